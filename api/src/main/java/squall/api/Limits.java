@@ -1,0 +1,43 @@
+package squall.api;
+
+/** What servers accept. Past a limit a call is refused, and the refusal names it. */
+public final class Limits {
+  /** The version of the Work stream's rules. */
+  public static final int WORK_PROTOCOL = 1;
+
+  public static final int REQUEST_BYTES = 8 << 20;
+
+  /** Servers keep replies under this by paging. */
+  public static final int REPLY_BYTES = 32 << 20;
+
+  public static final int JOBS_IN_SUBMISSION = 10_000;
+  public static final int JOBS_IN_SWEEP = 100_000_000;
+
+  /** One job's command, environment, scripts and other settings together. */
+  public static final int JOB_BYTES = 256 << 10;
+
+  public static final int ROW_BYTES = 64 << 10;
+
+  /** Rows are staged in multiples of this. */
+  public static final int ROWS_IN_PAGE = 64;
+
+  /** A key, or the name of a queue, job, worker or label, in UTF-8. */
+  public static final int NAME_BYTES = 256;
+
+  public static final int FILES_BYTES = 1 << 20;
+  public static final int CHECKPOINT_BYTES = 1 << 20;
+  public static final int OUTPUT_BYTES = 64 << 10;
+  public static final int RESULT_DATA_BYTES = 16 << 10;
+  public static final int SLOTS = 65_536;
+
+  /** IDs in one read, leases in one renewal, and jobs in one page. */
+  public static final int ITEMS_IN_CALL = 100_000;
+
+  /** Leases lost in a row with no progress, from which a job runs apart from other suspects. */
+  public static final int LOSSES_TO_SUSPECT = 3;
+
+  /** Leases lost in a row with no progress, from which a job's next holder fails it. */
+  public static final int LOSSES_TO_FAIL = 6;
+
+  private Limits() {}
+}

@@ -1,0 +1,36 @@
+package squall.platform;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * Messages between the servers of one cluster, by peer address (HOST:PORT). A message may be lost,
+ * and after a reconnection may be overtaken, but it is never altered, and comes only from a server
+ * of the same cluster and protocol version. Any thread may call.
+ */
+public interface Network {
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /** Each kind has its own stream between two servers, so that none waits behind another. */
+  enum Traffic {
+    /** Heartbeats, votes, acknowledgements and polls: small and urgent. */
+    CONTROL,
+    /** Log entries, forwarded calls and their answers. */
+    DATA,
+    /** Snapshots. */
+    BULK
+  }
+
+  /** Starts to accept messages. Called once. */
+  void listen(Receiver receiver);
+
+  /** Never blocks. Drops the message if the peer is away or too much is waiting for it. */
+  void send(String address, Traffic traffic, ByteString message);
+
+  /** Takes messages on the network's own threads, and must not block. */
+  interface Receiver {
+    void receive(String fromAddress, ByteString message);
+
+    /** A hint, never proof, that the peer's process has ended: its connection was closed. */
+    void disconnected(String fromAddress);
+  }
+}

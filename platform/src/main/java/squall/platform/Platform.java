@@ -1,0 +1,26 @@
+package squall.platform;
+
+/** All that one run of a server touches outside its own memory. A simulation replaces it whole. */
+public interface Platform {
+  /** A new loop whose tasks do not wait for the disk, except to read. */
+  Loop newLoop(String name);
+
+  /** A new loop for tasks that write and sync, which a slow disk may hold up for any time. */
+  Loop newDiskLoop(String name);
+
+  /** How many busy loops can run at once. */
+  int cores();
+
+  Disk disk();
+
+  Network network();
+
+  /** Opens the store, creating it if there is none. Throws {@link StoreException} if damaged. */
+  KeyValueStore openStore();
+
+  /** Puts a closed or unopenable store out of the way, so that the next one opens empty. */
+  void discardStore();
+
+  /** Stops the process at once, as a crash would, after saying why. */
+  void halt(String reason, Throwable cause);
+}

@@ -1,0 +1,71 @@
+package squall.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole cluster as one server reaches it. Any thread may call, and no call blocks. Each
+ * callback runs exactly once, on the executor given, and at the latest when its time is up.
+ */
+public interface Cluster {
+  /** This server's name. */
+  String self();
+
+  /** Fixed when the cluster was made. Partitions are numbered from 0. */
+  int partitions();
+
+  /** A guess, good for choosing where to send work. */
+  boolean leadsHere(int partition);
+
+  /**
+   * Appends a command at the partition's leader, at most once, and answers when it is applied there
+   * and synced on a majority. While there is no leader it waits for one. If the leader changes with
+   * the command in flight, the answer is {@link Answer.Unknown} at once.
+   */
+  void propose(
+      int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback);
+
+  /** A linearizable read at the partition's leader, sent again if the leader changes. */
+  void query(
+      int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback);
+
+  /** The servers of the cluster, this one included, as last heard. */
+  List<Member> members();
+
+  /** Sends a request, at most once, to a service of one server, which may be this one. */
+  void call(
+      String server,
+      String service,
+      ByteString request,
+      long timeoutMs,
+      Executor on,
+      Consumer<Answer> callback);
+
+  /** Answers calls to a service. The handler is given each request and a way to answer it. */
+  void serve(String service, Executor on, BiConsumer<ByteString, Consumer<ByteString>> handler);
+
+  /** Small cluster-wide values, such as tokens, as last heard. They outlast a restart. */
+  Map<String, ByteString> settings();
+
+  /** Answers once {@link #settings} holds every change that was answered before this call. */
+  void refreshSettings(long timeoutMs, Executor on, Consumer<Answer> callback);
+
+  /**
+   * Sets a value, or with null removes it, if it is still {@code expected} (null for absent).
+   * Answers once every server within reach has the change.
+   */
+  void changeSetting(
+      String key,
+      @Nullable ByteString expected,
+      @Nullable ByteString value,
+      Executor on,
+      Consumer<Answer> callback);
+
+  /** One server. {@code reachable} says whether it was heard from in the last seconds. */
+  record Member(String name, String url, String peerAddress, String zone, boolean reachable) {}
+}

@@ -1,0 +1,17 @@
+package squall.replication;
+
+import squall.platform.OrderedReads;
+
+/**
+ * One replica's ordered map. Reads see all earlier writes. Writes stay in memory until the next
+ * {@link Machine#save}, and then reach the disk atomically with the index of the last command
+ * applied. The caller gives up the arrays that it passes.
+ */
+public interface Keyspace extends OrderedReads {
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Deletes the keys in [from, to). */
+  void deleteRange(byte[] from, byte[] to);
+}

@@ -1,0 +1,62 @@
+package squall.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import squall.platform.Loop;
+
+/**
+ * The deterministic state behind one replica of a partition. Every call is made on the replica's
+ * loop. An exception from any of them halts the server.
+ */
+public interface Machine {
+  /**
+   * Applies a committed command. Indexes rise, with gaps. The answer is dropped unless {@code
+   * wantsAnswer}, which must change nothing else.
+   */
+  ByteString apply(long index, ByteString command, boolean wantsAnswer);
+
+  /**
+   * Answers a query, from a state that holds every command answered before the query was sent. The
+   * answer may be given later, from a later state, or never.
+   */
+  void query(ByteString query, Consumer<ByteString> answer);
+
+  /** Whether enough has changed in memory that a {@link #save} is due. */
+  boolean wantsSave();
+
+  /**
+   * Puts into the keyspace whatever a new machine needs to carry on from the last command applied.
+   * Afterwards neither this machine nor the saved state may refer to commands up to {@code
+   * releaseThrough}, which the log may then drop.
+   */
+  void save(long releaseThrough);
+
+  /** This replica now leads, and has applied all that earlier leaders committed. */
+  void lead(Leadership leadership);
+
+  /** It no longer leads. Also called before a leading machine is discarded. */
+  void follow();
+
+  /** Opens a machine on the state that was last saved or received, which may be empty. */
+  interface Factory {
+    Machine open(int partition, Loop loop, Keyspace state, CommandLog log);
+  }
+
+  /** Commands that were applied and are not yet released, so that their bytes need no copy. */
+  interface CommandLog {
+    /** Part of a command. It is read without a checksum, so the caller keeps its own. */
+    byte[] read(long index, int offset, int length);
+
+    /** Reports that what was read is not what was written. Never returns normally. */
+    RuntimeException damaged(long index);
+  }
+
+  /** One term of leadership. */
+  interface Leadership {
+    /** Rises with each leader of the partition. */
+    long term();
+
+    /** Appends a command in this term or never. The callback runs on the replica's loop. */
+    void propose(ByteString command, Consumer<Answer> callback);
+  }
+}

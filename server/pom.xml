@@ -1,0 +1,13 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>squall</groupId><artifactId>squall-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>squall-server</artifactId>
+  <description>The front, dispatch and dashboard.</description>
+
+  <dependencies>
+    <dependency><groupId>squall</groupId><artifactId>squall-core</artifactId></dependency>
+    <dependency><groupId>squall</groupId><artifactId>squall-replication</artifactId></dependency>
+    <dependency><groupId>com.linecorp.armeria</groupId><artifactId>armeria-grpc</artifactId></dependency>
+  </dependencies>
+</project>
