@@ -19,6 +19,7 @@ public interface Disk {
   /** Atomically gives a file another name, replacing any file of that name. */
   void rename(String from, String to) throws IOException;
 
+  /** Does nothing if there is no such file. */
   void delete(String name) throws IOException;
 
   /** Makes earlier creations, renames and deletions last. */
@@ -38,6 +39,7 @@ public interface Disk {
     /** Writes the whole buffer. A full disk throws, perhaps after writing a part. */
     void write(long position, ByteBuffer from) throws IOException;
 
+    /** Shortens the file. A greater size changes nothing. */
     void truncate(long size) throws IOException;
 
     /** Makes earlier writes and the size last. */

@@ -1,0 +1,131 @@
+package squall.platform.sim;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Platform;
+
+/** A simulated machine: a disk and a wall clock that last, and at most one process at a time. */
+public final class Host {
+  /** The ways in which a process can be ended from outside. */
+  public enum Crash {
+    /** Peers see its connections close. Unsynced files survive; the store's memory does not. */
+    KILL,
+    /** The same, but peers are told nothing. */
+    SILENT,
+    /** Peers are told nothing, and any part of what was not synced is lost. */
+    POWER_LOSS
+  }
+
+  private final World world;
+  private final String address;
+  private final SplittableRandom chance;
+  private final SimDisk disk;
+  private @Nullable Run run;
+  private long wallSkewMs;
+  private int cores = 2;
+
+  Host(World world, String address, SplittableRandom chance) {
+    this.world = world;
+    this.address = address;
+    this.chance = chance;
+    this.disk = new SimDisk(this, chance.split());
+  }
+
+  public String address() {
+    return address;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  public boolean isUp() {
+    return run != null;
+  }
+
+  /** What later runs are told by {@link Platform#cores}. The default is 2. */
+  public void setCores(int cores) {
+    this.cores = cores;
+  }
+
+  /** Starts a process, and returns all that it can touch. */
+  public Platform start() {
+    return newRun();
+  }
+
+  /** Starts a process and runs its main at once. If that throws or halts, the host is down. */
+  public void start(Consumer<Platform> main) {
+    Run started = newRun();
+    started.guard("main", () -> main.accept(started));
+  }
+
+  /** Ends the process, if there is one. A power loss also acts on a host that is down. */
+  public void crash(Crash how) {
+    Run ending = run;
+    run = null;
+    if (ending != null) {
+      disk.store().loseMemory();
+      if (how == Crash.KILL) {
+        world.network().closeConnectionsOf(address);
+      }
+    }
+    if (how == Crash.POWER_LOSS) {
+      disk.files().losePower();
+    }
+  }
+
+  /**
+   * Ends the process inside a task: it makes {@code changes} more changes to the disk (writes,
+   * syncs, renames, flushes and so on), and crashes just before the next.
+   */
+  public void crashAfterDiskChanges(int changes, Crash how) {
+    if (run != null) {
+      run.crashAfter(changes, how);
+    }
+  }
+
+  /** Freezes the process. Its clocks run on, and its messages and timers wait. */
+  public void pause() {
+    if (run != null) {
+      run.setPaused(true);
+    }
+  }
+
+  public void resume() {
+    if (run != null) {
+      run.setPaused(false);
+    }
+  }
+
+  public boolean isPaused() {
+    return run != null && run.paused();
+  }
+
+  /** Steps the wall clock, forward or back. */
+  public void jumpWallClock(long byMs) {
+    wallSkewMs += byMs;
+  }
+
+  long wallSkewMs() {
+    return wallSkewMs;
+  }
+
+  @Nullable Run run() {
+    return run;
+  }
+
+  private Run newRun() {
+    checkState(run == null, "%s is already up", address);
+    Run started = new Run(world, this, cores, chance.split());
+    run = started;
+    return started;
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

@@ -1,0 +1,159 @@
+package squall.platform.sim;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import squall.platform.Network;
+import squall.platform.Network.Traffic;
+
+/**
+ * The links between hosts. By default a message takes 0.2 to 2 ms, none is lost, and those of one
+ * kind between two hosts stay in order. A message reaches whichever process is up when it arrives.
+ */
+public final class SimNetwork {
+  /** A message on its way. */
+  public record Envelope(String from, String to, Traffic traffic, ByteString message) {}
+
+  private final World world;
+  private final RandomGenerator random;
+  private final Map<String, Map<String, Link>> links = new HashMap<>();
+  private Predicate<Envelope> filter = _ -> true;
+  private long minDelayMicros = 200;
+  private long maxDelayMicros = 2_000;
+  private double lossChance;
+  private double reorderChance;
+  private long maxLateMicros;
+  private long messagesSent;
+  private long bytesSent;
+
+  SimNetwork(World world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  /** The time that a message takes one way. */
+  public void setDelay(double minMs, double maxMs) {
+    minDelayMicros = (long) (minMs * 1000);
+    maxDelayMicros = (long) (maxMs * 1000);
+  }
+
+  /** The chance, from 0 to 1, that a message is lost. */
+  public void setLoss(double chance) {
+    lossChance = chance;
+  }
+
+  /** The chance that a message is held back, for up to {@code maxLateMs}, while others pass it. */
+  public void setReordering(double chance, long maxLateMs) {
+    reorderChance = chance;
+    maxLateMicros = maxLateMs * 1000;
+  }
+
+  /** Shows every message to a test as it is sent. Those that it says false to are dropped. */
+  public void setFilter(Predicate<Envelope> filter) {
+    this.filter = filter;
+  }
+
+  /** Hands a message to its receiver now, whatever the faults: one that a filter kept, say. */
+  public void deliver(Envelope envelope) {
+    tell(envelope.to(), receiver -> receiver.receive(envelope.from(), envelope.message()));
+  }
+
+  /** Silently loses what one host sends to another, in that direction only. */
+  public void cut(Host from, Host to) {
+    link(from.address(), to.address()).cut = true;
+  }
+
+  /** Undoes one {@link #cut}. */
+  public void mend(Host from, Host to) {
+    link(from.address(), to.address()).cut = false;
+  }
+
+  /** Cuts a host off from all others, both ways. */
+  public void isolate(Host host) {
+    for (Host other : world.hosts()) {
+      if (other != host) {
+        cut(host, other);
+        cut(other, host);
+      }
+    }
+  }
+
+  /** Undoes all cuts. Delay, loss, reordering and the filter stay. */
+  public void heal() {
+    links.values().forEach(from -> from.values().forEach(link -> link.cut = false));
+  }
+
+  /** Tells every host within reach that this one's connection closed, whether it is up or not. */
+  public void closeConnectionsOf(String address) {
+    for (Host peer : world.hosts()) {
+      if (!peer.address().equals(address) && !link(address, peer.address()).cut) {
+        world.at(
+            world.nowMicros() + drawDelayMicros(),
+            () -> tell(peer.address(), receiver -> receiver.disconnected(address)));
+      }
+    }
+  }
+
+  public long messagesSent() {
+    return messagesSent;
+  }
+
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  void send(Envelope envelope) {
+    messagesSent++;
+    bytesSent += envelope.message().size();
+    Link link = link(envelope.from(), envelope.to());
+    if (!filter.test(envelope) || link.cut || happens(lossChance)) {
+      return;
+    }
+    world.at(
+        drawArrivalMicros(link, envelope.traffic()),
+        () -> {
+          if (!link.cut) {
+            deliver(envelope);
+          }
+        });
+  }
+
+  @SuppressWarnings("EnumOrdinal") // An index in memory, never stored.
+  private long drawArrivalMicros(Link link, Traffic traffic) {
+    long arrival = world.nowMicros() + drawDelayMicros();
+    if (happens(reorderChance)) {
+      return arrival + random.nextLong(maxLateMicros + 1);
+    }
+    int stream = traffic.ordinal();
+    link.lastArrivalMicros[stream] = Math.max(arrival, link.lastArrivalMicros[stream]);
+    return link.lastArrivalMicros[stream];
+  }
+
+  private long drawDelayMicros() {
+    return random.nextLong(minDelayMicros, maxDelayMicros + 1);
+  }
+
+  private boolean happens(double chance) {
+    return chance > 0 && random.nextDouble() < chance;
+  }
+
+  private void tell(String address, Consumer<Network.Receiver> news) {
+    Host host = world.host(address);
+    Run run = host == null ? null : host.run();
+    if (run != null) {
+      run.tellReceiver(news);
+    }
+  }
+
+  private Link link(String from, String to) {
+    return links.computeIfAbsent(from, _ -> new HashMap<>()).computeIfAbsent(to, _ -> new Link());
+  }
+
+  private static final class Link {
+    final long[] lastArrivalMicros = new long[Traffic.values().length];
+    boolean cut;
+  }
+}
