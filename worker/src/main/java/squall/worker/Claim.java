@@ -1,0 +1,103 @@
+package squall.worker;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import squall.api.CheckpointRequest;
+import squall.api.CompleteRequest;
+import squall.api.Lease;
+import squall.api.LeaseRef;
+import squall.api.Limits;
+import squall.api.Outcome;
+import squall.api.ReleaseRequest;
+import squall.api.Report;
+
+/** One lease, from its grant until the servers have its last report and its job is gone. */
+final class Claim {
+  final LeaseRef ref;
+  final int slots;
+  final int memoryMib;
+  final boolean suspect;
+
+  /** Kept only until the job starts, since its command and checkpoint may be large. */
+  @Nullable Lease unstarted;
+
+  Runner.@Nullable Run run;
+
+  /** The ID of a renewal that must be confirmed before the job starts, or 0. */
+  long awaitedRenewal;
+
+  /** An earlier lease on the same job, whose copy must be gone before this one starts. */
+  @Nullable Claim predecessor;
+
+  boolean askedToSave;
+  boolean stopping;
+
+  /** The lease is over as far as the servers go: lost, or ended by an answered report. */
+  boolean closed;
+
+  /** The newest save that the servers have not accepted. */
+  @Nullable CheckpointRequest checkpoint;
+
+  /** The report that ends the lease. It goes after the checkpoint. */
+  @Nullable Report last;
+
+  /** It is queued in the outbox, awaits an answer, or waits to try again. */
+  boolean inOutbox;
+
+  private long sequence;
+
+  Claim(Lease lease) {
+    ref = LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch()).build();
+    slots = Math.max(1, lease.getSpec().getSlots());
+    memoryMib = lease.getSpec().getMemoryMib();
+    suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
+    sequence = lease.getCheckpoint().getSequence();
+    unstarted = lease;
+  }
+
+  String jobId() {
+    return ref.getJobId();
+  }
+
+  boolean hasSaved() {
+    return sequence > 0;
+  }
+
+  void save(ByteString data) {
+    checkpoint =
+        CheckpointRequest.newBuilder()
+            .setId(jobId())
+            .setEpoch(ref.getEpoch())
+            .setSequence(++sequence)
+            .setData(data)
+            .build();
+  }
+
+  Report completion(Ending ending) {
+    CompleteRequest.Builder complete =
+        CompleteRequest.newBuilder()
+            .setId(jobId())
+            .setEpoch(ref.getEpoch())
+            .setOutcome(ending.outcome())
+            .setExitCode(ending.exitCode())
+            .setOutput(ending.output())
+            .setCpuMs(ending.cpuMs())
+            .setPeakMemoryMib(ending.peakMemoryMib());
+    if (ending.data().getFieldsCount() > 0) {
+      complete.setData(ending.data());
+    }
+    return Report.newBuilder().setComplete(complete).build();
+  }
+
+  Report release(Outcome outcome, String detail, Ending usage) {
+    ReleaseRequest.Builder release =
+        ReleaseRequest.newBuilder()
+            .setId(jobId())
+            .setEpoch(ref.getEpoch())
+            .setOutcome(outcome)
+            .setDetail(Texts.detail(detail))
+            .setCpuMs(usage.cpuMs())
+            .setPeakMemoryMib(usage.peakMemoryMib());
+    return Report.newBuilder().setRelease(release).build();
+  }
+}

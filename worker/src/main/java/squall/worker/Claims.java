@@ -1,0 +1,293 @@
+package squall.worker;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import squall.api.Lease;
+import squall.api.LeaseRef;
+import squall.api.Limits;
+import squall.api.Outcome;
+import squall.api.Renewal;
+import squall.api.RenewalAnswer;
+import squall.api.Report;
+import squall.api.Tail;
+
+/** The leases that a worker holds: starts and stops their jobs, and says what each reports. */
+final class Claims {
+  private static final Ending UNUSED = Ending.exited(0, "");
+
+  /** A machine that shuts down may send TERM to the jobs a moment before it does to us. */
+  private static final long SHUTDOWN_RACE_MS = 1_000;
+
+  private static final int KILLED_BY_TERM = 128 + 15;
+
+  final Room room;
+  final Outbox outbox;
+  final Judge judge;
+  final FailedSetups failedSetups;
+
+  private final String worker;
+  private final Scheduler scheduler;
+  private final Runner runner;
+  private final Runnable onChange;
+
+  /** Each job's newest lease, until that is closed and its job is gone. */
+  private final Map<String, Claim> byJob = new LinkedHashMap<>();
+
+  private int running;
+  private boolean handingBack;
+
+  Claims(
+      Settings settings, Scheduler scheduler, Runner runner, Witness witness, Runnable onChange) {
+    this.worker = settings.name();
+    this.scheduler = scheduler;
+    this.runner = runner;
+    this.onChange = onChange;
+    room = new Room(settings);
+    outbox = new Outbox(scheduler, onChange, this::close);
+    judge = new Judge(scheduler, witness, room::busySlots, this::finish, onChange);
+    failedSetups = new FailedSetups(scheduler, onChange);
+  }
+
+  int size() {
+    return byJob.size();
+  }
+
+  boolean isEmpty() {
+    return byJob.isEmpty() && running == 0;
+  }
+
+  /** Whether it runs jobs, and each of them has a checkpoint. */
+  boolean movable() {
+    for (Claim claim : byJob.values()) {
+      if (claim.run != null && !claim.hasSaved()) {
+        return false;
+      }
+    }
+    return running > 0;
+  }
+
+  /**
+   * Takes a lease.
+   *
+   * @param awaitedRenewal the renewal that must confirm it before its job starts, or 0
+   */
+  void admit(Lease lease, long awaitedRenewal) {
+    Claim claim = new Claim(lease);
+    claim.awaitedRenewal = awaitedRenewal;
+    room.take(claim);
+    Claim old = byJob.get(claim.jobId());
+    if (old != null && old.ref.getEpoch() >= lease.getEpoch()) {
+      room.free(claim);
+      return;
+    }
+    byJob.put(claim.jobId(), claim);
+    if (old != null) {
+      replace(old, claim);
+    }
+    if (handingBack) {
+      release(claim, UNUSED);
+    } else if (lease.getLosses() >= Limits.LOSSES_TO_FAIL) {
+      String why =
+          "squall: not run again. The last %d machines that ran this job vanished before it made progress.\n"
+              .formatted(lease.getLosses());
+      finish(claim, claim.completion(Ending.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
+    } else {
+      startIfReady(claim);
+    }
+  }
+
+  void addTo(Renewal.Builder renewal) {
+    for (Claim claim : byJob.values()) {
+      if (!claim.closed) {
+        renewal.addLeases(claim.ref);
+      }
+    }
+  }
+
+  void onRenewed(RenewalAnswer answer) {
+    for (LeaseRef lost : answer.getLostList()) {
+      Claim claim = byJob.get(lost.getJobId());
+      // Our own last report may be what ended the lease. Its answer will tell.
+      if (claim != null && claim.ref.getEpoch() == lost.getEpoch() && claim.last == null) {
+        close(claim, lost.getCancelled() ? Outcome.OUTCOME_CANCELLED : Outcome.OUTCOME_LOST);
+      }
+    }
+    if (answer.getUnconfirmed()) {
+      return;
+    }
+    for (Claim claim : byJob.values()) {
+      if (claim.awaitedRenewal != 0 && claim.awaitedRenewal <= answer.getId()) {
+        claim.awaitedRenewal = 0;
+        startIfReady(claim);
+      }
+    }
+  }
+
+  Tail tail(Tail question) {
+    Claim claim = byJob.get(question.getJobId());
+    Runner.Run run = claim == null ? null : claim.run;
+    Tail.Builder answer = question.toBuilder();
+    return (run == null ? answer.setAbsent(true) : answer.setOutput(run.tail())).build();
+  }
+
+  /** Begins to hand every job back: those that can be asked to save first are. */
+  void handBack() {
+    handingBack = true;
+    judge.adjourn();
+    for (Claim claim : List.copyOf(byJob.values())) {
+      if (claim.unstarted != null) {
+        release(claim, UNUSED);
+      } else if (claim.run != null && !claim.stopping && claim.run.askToSave()) {
+        claim.askedToSave = true;
+      } else {
+        stop(claim, Outcome.OUTCOME_RELEASED);
+      }
+    }
+  }
+
+  /** Stops the jobs that were asked to save and have not. */
+  void stopAll() {
+    byJob.values().forEach(claim -> stop(claim, Outcome.OUTCOME_RELEASED));
+  }
+
+  /** Releases the leases even of jobs that are still stopping. */
+  void releaseAll() {
+    byJob.values().forEach(claim -> release(claim, UNUSED));
+  }
+
+  private void replace(Claim old, Claim claim) {
+    Claim copy = old.run != null ? old : old.predecessor;
+    close(old, Outcome.OUTCOME_LOST);
+    if (copy != null && copy.run != null) {
+      claim.predecessor = copy;
+    }
+  }
+
+  private void startIfReady(Claim claim) {
+    Lease lease = claim.unstarted;
+    if (lease != null && claim.awaitedRenewal == 0 && claim.predecessor == null) {
+      claim.unstarted = null;
+      running++;
+      claim.run = runner.start(lease, new Attempt(claim, lease));
+    }
+  }
+
+  private void stop(Claim claim, Outcome reason) {
+    if (claim.run != null && !claim.stopping) {
+      claim.stopping = true;
+      claim.run.stop(reason);
+    }
+  }
+
+  private void release(Claim claim, Ending usage) {
+    finish(claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine was leaving", usage));
+  }
+
+  private void finish(Claim claim, Report last) {
+    if (claim.last == null) {
+      claim.last = last;
+      neverStart(claim);
+      outbox.post(claim);
+    }
+  }
+
+  private void close(Claim claim, Outcome reason) {
+    claim.closed = true;
+    claim.checkpoint = null;
+    neverStart(claim);
+    stop(claim, reason);
+    forgetIfDone(claim);
+  }
+
+  private void neverStart(Claim claim) {
+    if (claim.unstarted != null) {
+      claim.unstarted = null;
+      room.free(claim);
+    }
+  }
+
+  private void forgetIfDone(Claim claim) {
+    if (claim.closed && claim.run == null && claim.predecessor == null) {
+      byJob.remove(claim.jobId(), claim);
+    }
+    onChange.run();
+  }
+
+  /** Hears from one running job. */
+  private final class Attempt implements Runner.Events {
+    private final Claim claim;
+    private final Failure.Background background;
+    private final String setupKey;
+    private final long startedMs = scheduler.nowMs();
+
+    Attempt(Claim claim, Lease lease) {
+      this.claim = claim;
+      background = Failure.Background.of(lease, worker);
+      setupKey = lease.getSetupKey();
+    }
+
+    @Override
+    public void saved(ByteString checkpoint) {
+      if (claim.closed || claim.last != null) {
+        return;
+      }
+      claim.save(checkpoint);
+      outbox.post(claim);
+      if (claim.askedToSave) {
+        stop(claim, Outcome.OUTCOME_RELEASED);
+      }
+    }
+
+    @Override
+    public void ended(Ending ending) {
+      claim.run = null;
+      running--;
+      room.free(claim);
+      if (!claim.closed) {
+        conclude(ending);
+      }
+      forgetIfDone(claim);
+      Claim successor = byJob.get(claim.jobId());
+      if (successor != null && claim.equals(successor.predecessor)) {
+        successor.predecessor = null;
+        startIfReady(successor);
+        forgetIfDone(successor);
+      }
+    }
+
+    private void conclude(Ending ending) {
+      if (claim.stopping || claim.askedToSave) {
+        // Even exit code 0 may mean only "I have saved", so the next holder must find out.
+        release(claim, ending);
+      } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
+        failedSetups.add(setupKey, ending.output());
+        finish(claim, claim.release(ending.outcome(), ending.output(), ending));
+      } else if (ending.succeeded()) {
+        claim.checkpoint = null;
+        finish(claim, claim.completion(ending));
+        judge.onSuccess();
+      } else {
+        fail(new Failure(claim, background, ending, scheduler.nowMs() - startedMs));
+      }
+    }
+
+    private void fail(Failure failure) {
+      Ending ending = failure.ending();
+      if (ending.outcome() != Outcome.OUTCOME_UNSPECIFIED || ending.exitCode() != KILLED_BY_TERM) {
+        judge.onFailure(failure);
+        return;
+      }
+      scheduler.schedule(
+          SHUTDOWN_RACE_MS,
+          () -> {
+            if (handingBack) {
+              release(claim, ending);
+            } else {
+              judge.onFailure(failure);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package squall.worker;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+
+/**
+ * Keeps one stream open to some server, and moves to another when that one fails.
+ *
+ * <p>Its timers shrink with the lease. A dead server costs at most a renewal period, a quarter of
+ * the lease in patience and a fifteenth in backoff, which leaves time to get past a second one.
+ */
+final class Connection {
+  private static final Logger log = LoggerFactory.getLogger(Connection.class);
+  private static final long PATIENCE_MS = 4_000;
+  private static final long BACKOFF_MS = 2_000;
+  private static final long FIRST_BACKOFF_MS = 20;
+
+  /** The slowest upload that is not taken for silence: 2 Mbit/s. */
+  private static final long UPLOAD_BYTES_PER_MS = 256;
+
+  /** The worker, as its connection sees it. */
+  interface Owner {
+    /** A new stream is open. Nothing sent on an earlier one will be answered. */
+    void onOpen();
+
+    void onMessage(ServerMessage message);
+
+    /** The server that we were with turned us away for a reason that waiting will not mend. */
+    void onRefused(String reason);
+
+    /** Something changed that the next message, or the worker's exit, depends on. */
+    void onChange();
+
+    boolean awaitsAnswer();
+
+    boolean holdsLeases();
+  }
+
+  private final Scheduler scheduler;
+  private final Link link;
+  private final Owner owner;
+  private final Alarm silence;
+  private final Alarm farewell;
+  private final Alarm reopening;
+
+  /** Servers not tried since one last served us well. */
+  private final List<Integer> untried = new ArrayList<>();
+
+  private @Nullable Session session;
+  private int server = -1;
+  private int failures;
+  private int refusals;
+  private long leaseMs = 30_000;
+  private boolean everHeard;
+  private boolean moving;
+
+  Connection(Scheduler scheduler, Link link, Owner owner) {
+    this.scheduler = scheduler;
+    this.link = link;
+    this.owner = owner;
+    silence = new Alarm(scheduler, this::onSilence);
+    farewell = new Alarm(scheduler, this::reconnect);
+    reopening = new Alarm(scheduler, this::open);
+  }
+
+  void open() {
+    server = pickServer();
+    session = new Session(server);
+    owner.onOpen();
+  }
+
+  void close() {
+    if (session != null) {
+      session.stream.close();
+    }
+    abandon();
+  }
+
+  /** Stops listening and trying, without telling the server. */
+  void abandon() {
+    session = null;
+    moving = false;
+    silence.clear();
+    farewell.clear();
+    reopening.clear();
+  }
+
+  boolean isOpen() {
+    return session != null;
+  }
+
+  /** Whether a server has spoken on the present stream. */
+  boolean isHeard() {
+    return session != null && session.heard;
+  }
+
+  boolean everHeard() {
+    return everHeard;
+  }
+
+  /** Whether it waits for `quiet` before it goes to another server. */
+  boolean isMoving() {
+    return moving;
+  }
+
+  void send(WorkerMessage message, long checkpointBytes) {
+    if (session == null) {
+      return;
+    }
+    session.stream.send(message);
+    if (message.hasRenewal() || message.getReportsCount() > 0) {
+      long uploadMs = Math.min(patienceMs(), checkpointBytes / UPLOAD_BYTES_PER_MS);
+      silence.setUnlessSet(patienceMs() + uploadMs);
+    }
+  }
+
+  void learnLease(long ttlMs) {
+    leaseMs = ttlMs;
+  }
+
+  /** How long an answer may take. */
+  long patienceMs() {
+    if (owner.holdsLeases()) {
+      return Math.min(PATIENCE_MS, leaseMs / 4);
+    }
+    // With nothing at stake, outwait a handshake on a machine that is starved of CPU.
+    return PATIENCE_MS << Math.min(3, failures / link.serverCount());
+  }
+
+  /** The server has confirmed a renewal. */
+  void onServedWell() {
+    if (failures > 0) {
+      log.info("Connected to server {} of {}.", server + 1, link.serverCount());
+    }
+    failures = 0;
+    refusals = 0;
+    untried.clear();
+  }
+
+  /** Leaves a server that still talks, first letting it deliver grants that are on their way. */
+  void move(long waitMs) {
+    if (session != null && !moving) {
+      moving = true;
+      farewell.setIn(waitMs);
+      owner.onChange();
+    }
+  }
+
+  private void onSilence() {
+    if (silence.lateMs() > patienceMs() / 4) {
+      // We were paused, and the answer may be waiting in the socket.
+      silence.setIn(patienceMs());
+    } else {
+      fail("it does not answer");
+    }
+  }
+
+  private void fail(String why) {
+    if (failures < link.serverCount()) {
+      log.warn("Leaving server {} of {}: {}.", server + 1, link.serverCount(), why);
+    }
+    reconnect();
+  }
+
+  private void reconnect() {
+    close();
+    failures++;
+    reopening.setIn(scheduler.random().nextLong(backoffMs() + 1));
+    owner.onChange();
+  }
+
+  private long backoffMs() {
+    boolean firstRound = failures < link.serverCount();
+    if (firstRound && !everHeard) {
+      return FIRST_BACKOFF_MS;
+    }
+    long longestMs = Math.min(BACKOFF_MS, leaseMs / 15);
+    return firstRound ? longestMs / 2 : longestMs;
+  }
+
+  private int pickServer() {
+    if (untried.isEmpty()) {
+      for (int other = 0; other < link.serverCount(); other++) {
+        if (other != server || link.serverCount() == 1) {
+          untried.add(other);
+        }
+      }
+    }
+    return untried.remove(/* index */ scheduler.random().nextInt(untried.size()));
+  }
+
+  private static boolean isRefusal(Status status) {
+    return switch (status.getCode()) {
+      case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT, FAILED_PRECONDITION -> true;
+      default -> false;
+    };
+  }
+
+  /** One stream. Once replaced it ignores what it hears. */
+  private final class Session implements Link.Listener {
+    private final Link.Stream stream;
+    private boolean heard;
+
+    Session(int server) {
+      stream = link.open(server, this);
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+      if (!equals(session)) {
+        return;
+      }
+      heard = true;
+      everHeard = true;
+      owner.onMessage(message);
+      if (moving && message.getQuiet()) {
+        reconnect();
+      } else if (equals(session) && owner.awaitsAnswer()) {
+        silence.setIn(patienceMs());
+      } else {
+        silence.clear();
+      }
+    }
+
+    @Override
+    public void onBreak(Status status) {
+      if (!equals(session)) {
+        return;
+      }
+      String why = status.getDescription() == null ? "the stream ended" : status.getDescription();
+      fail(status.getCause() == null ? why : why + " (" + status.getCause().getMessage() + ")");
+      // One server alone may be behind on tokens.
+      if (isRefusal(status) && ++refusals >= link.serverCount()) {
+        owner.onRefused(why);
+      }
+    }
+  }
+}

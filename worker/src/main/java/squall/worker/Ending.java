@@ -1,0 +1,29 @@
+package squall.worker;
+
+import com.google.protobuf.Struct;
+import squall.api.Outcome;
+
+/**
+ * How an attempt ended. Of one that was told to stop, only the usage counts.
+ *
+ * @param outcome unspecified if the exit code decides; else a timeout, a failed setup and so on
+ * @param exitCode 128 plus the signal's number if a signal killed it
+ * @param data what it wrote to SQUALL_RESULT
+ */
+public record Ending(
+    Outcome outcome, int exitCode, String output, Struct data, long cpuMs, int peakMemoryMib) {
+
+  /** A job that exited, or was stopped, with no more to say. */
+  public static Ending exited(int exitCode, String output) {
+    return of(Outcome.OUTCOME_UNSPECIFIED, exitCode, output);
+  }
+
+  /** An attempt with no result data and no measured usage. */
+  public static Ending of(Outcome outcome, int exitCode, String output) {
+    return new Ending(outcome, exitCode, output, Struct.getDefaultInstance(), 0, 0);
+  }
+
+  public boolean succeeded() {
+    return outcome == Outcome.OUTCOME_UNSPECIFIED && exitCode == 0;
+  }
+}

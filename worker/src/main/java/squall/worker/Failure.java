@@ -1,0 +1,39 @@
+package squall.worker;
+
+import java.util.List;
+import squall.api.Attempt;
+import squall.api.Lease;
+import squall.api.Outcome;
+
+/** A failed attempt whose verdict is not yet reported. */
+record Failure(Claim claim, Background background, Ending ending, long ranMs) {
+
+  /**
+   * What a lease says that bears on who is to blame if its job fails.
+   *
+   * @param family the sweep, or for a lone job its program: jobs that tend to fail alike
+   * @param doubts how often machines that doubted themselves have handed it back
+   * @param doubtedElsewhere another machine is among those
+   */
+  record Background(String family, int doubts, boolean doubtedElsewhere, List<Integer> retryOn) {
+    static Background of(Lease lease, String worker) {
+      int doubts = 0;
+      boolean elsewhere = false;
+      for (Attempt attempt : lease.getAttemptsList()) {
+        if (attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+          doubts++;
+          elsewhere |= !attempt.getWorker().equals(worker);
+        }
+      }
+      return new Background(family(lease), doubts, elsewhere, lease.getSpec().getRetryOnList());
+    }
+
+    private static String family(Lease lease) {
+      int colon = lease.getJobId().indexOf(':');
+      if (colon >= 0) {
+        return lease.getJobId().substring(0, colon);
+      }
+      return lease.getCommandCount() == 0 ? "" : lease.getCommand(0);
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package squall.worker;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.api.Job;
+import squall.api.JobState;
+import squall.api.Outcome;
+import squall.api.Report;
+
+/**
+ * Decides whether quick failures are the jobs' fault or this machine's. A recorded failure is
+ * final, so it holds verdicts back until a success clears the machine, the failures stop, or there
+ * are enough of them to hand back for a second opinion. journal/bad-machines.md has the reasoning.
+ */
+final class Judge {
+  private static final Logger log = LoggerFactory.getLogger(Judge.class);
+
+  /** A job that ran for longer got far enough to have failed by itself. */
+  private static final long QUICK_MS = 5_000;
+
+  private static final long HOLD_MS = 500;
+
+  /** Fewer failures in a row than this are never blamed on the machine. */
+  private static final int FEW = 4;
+
+  /** This many are, even when nothing shows that other machines do better. */
+  private static final int MANY = 24;
+
+  /** A job that was handed back this often gets its verdict wherever it fails next. */
+  private static final int MOST_DOUBTS = 5;
+
+  private static final long PROVEN_MS = 600_000;
+  private static final long EXCUSE_MS = 60_000;
+  private static final long FIRST_PAUSE_MS = 1_000;
+  private static final long LONGEST_PAUSE_MS = 300_000;
+  private static final long QUARANTINE_MS = 600_000;
+
+  private enum State {
+    WORKING,
+    ASKING,
+    PAUSED,
+    QUARANTINED
+  }
+
+  private final Scheduler scheduler;
+  private final Witness witness;
+  private final IntSupplier busySlots;
+  private final BiConsumer<Claim, Report> report;
+  private final Runnable onChange;
+  private final Alarm alarm;
+  private final List<Failure> held = new ArrayList<>();
+  private final List<Failure> victims = new ArrayList<>();
+  private final Set<String> excused = new HashSet<>();
+  private State state = State.WORKING;
+  private String quarantine = "";
+  private long provenUntilMs = Long.MIN_VALUE;
+  private long excusedUntilMs = Long.MIN_VALUE;
+  private long holdUntilMs;
+  private long pausedAtMs;
+  private int pausesInARow;
+
+  Judge(
+      Scheduler scheduler,
+      Witness witness,
+      IntSupplier busySlots,
+      BiConsumer<Claim, Report> report,
+      Runnable onChange) {
+    this.scheduler = scheduler;
+    this.witness = witness;
+    this.busySlots = busySlots;
+    this.report = report;
+    this.onChange = onChange;
+    alarm = new Alarm(scheduler, this::onAlarm);
+  }
+
+  boolean takesJobs() {
+    return state == State.WORKING;
+  }
+
+  /** Why this machine has taken itself out, or "". */
+  String quarantine() {
+    return quarantine;
+  }
+
+  void onSuccess() {
+    provenUntilMs = scheduler.nowMs() + PROVEN_MS;
+    pausesInARow = 0;
+    reportHeld();
+  }
+
+  void onFailure(Failure failure) {
+    if (!mayBeOurFault(failure)) {
+      reportPlainly(failure);
+    } else if (state == State.PAUSED || state == State.QUARANTINED) {
+      handBack(failure);
+    } else {
+      hold(failure);
+    }
+  }
+
+  /** The worker is leaving, and cannot wait to learn more. */
+  void adjourn() {
+    if (held.size() >= FEW) {
+      held.forEach(this::handBack);
+      held.clear();
+    }
+    reportHeld();
+  }
+
+  private boolean mayBeOurFault(Failure failure) {
+    Failure.Background job = failure.background();
+    Outcome outcome = failure.ending().outcome();
+    long nowMs = scheduler.nowMs();
+    return failure.ranMs() < QUICK_MS
+        && (outcome == Outcome.OUTCOME_UNSPECIFIED || outcome == Outcome.OUTCOME_LAUNCH_FAILED)
+        && !job.retryOn().contains(failure.ending().exitCode())
+        && job.doubts() < MOST_DOUBTS
+        && !(job.doubtedElsewhere() && nowMs < provenUntilMs)
+        && !(excused.contains(job.family()) && nowMs < excusedUntilMs);
+  }
+
+  private void hold(Failure failure) {
+    held.add(failure);
+    if (state != State.WORKING) {
+      return;
+    }
+    // Jobs that have just started get as long to fail as this one took, and some more.
+    holdUntilMs = scheduler.nowMs() + 2 * HOLD_MS + failure.ranMs();
+    alarm.setIn(HOLD_MS);
+    if (held.size() >= MANY) {
+      askFleet();
+    }
+  }
+
+  private void onAlarm() {
+    switch (state) {
+      case WORKING -> onFailuresStopped();
+      case PAUSED -> witness.jobs(victimIds(), this::onVictims);
+      case QUARANTINED -> enter(State.WORKING);
+      case ASKING -> {}
+    }
+  }
+
+  private void onFailuresStopped() {
+    boolean busy = busySlots.getAsInt() > 0;
+    if (busy && scheduler.nowMs() < holdUntilMs) {
+      alarm.setIn(HOLD_MS);
+    } else if (busy || held.size() < FEW) {
+      reportHeld();
+    } else {
+      askFleet();
+    }
+  }
+
+  private void askFleet() {
+    int ourSlots = busySlots.getAsInt();
+    enter(State.ASKING);
+    witness.fleet(fleet -> onFleet(fleet.machines() > 1, fleet.busySlots() > ourSlots));
+  }
+
+  private void onFleet(boolean others, boolean othersBusy) {
+    boolean firstOpinion = held.stream().allMatch(each -> each.background().doubts() == 0);
+    boolean many = held.size() >= MANY;
+    if (!held.isEmpty() && others && (othersBusy || (many && firstOpinion))) {
+      pause();
+      return;
+    }
+    if (many) {
+      excuse(held);
+    }
+    reportHeld();
+    enter(State.WORKING);
+  }
+
+  private void pause() {
+    log.warn("{} jobs in a row failed at once. Trying them on other machines.", held.size());
+    victims.clear();
+    victims.addAll(held);
+    held.forEach(this::handBack);
+    held.clear();
+    pausedAtMs = scheduler.nowMs();
+    pausesInARow++;
+    enter(State.PAUSED);
+    alarm.setIn(HOLD_MS + scheduler.random().nextLong(HOLD_MS));
+  }
+
+  private void onVictims(List<Job> jobs) {
+    long passed = count(jobs, JobState.JOB_STATE_SUCCEEDED);
+    long failed = count(jobs, JobState.JOB_STATE_FAILED);
+    long pausedMs = scheduler.nowMs() - pausedAtMs;
+    boolean beingTried = passed > 0 || count(jobs, JobState.JOB_STATE_RUNNING) > 0;
+    if (passed >= FEW - 1 && passed > 2 * failed) {
+      quarantine(passed);
+    } else if (failed >= FEW - 1) {
+      excuse(victims);
+      pausesInARow = 0;
+      enter(State.WORKING);
+    } else if (pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs()) || allEnded(jobs)) {
+      enter(State.WORKING);
+    } else {
+      alarm.setIn(HOLD_MS + pausedMs / 8);
+    }
+  }
+
+  private long pauseMs() {
+    return Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << (2 * Math.min(pausesInARow - 1, 5)));
+  }
+
+  private void quarantine(long passed) {
+    Ending example = victims.getLast().ending();
+    enter(State.QUARANTINED);
+    quarantine =
+        "%d jobs in a row failed here at once, and %d of them then passed elsewhere. The last exited with %d: %s"
+            .formatted(
+                victims.size(), passed, example.exitCode(), Texts.lastLine(example.output()));
+    log.error("Quarantined for {} minutes. {}", QUARANTINE_MS / 60_000, quarantine);
+    provenUntilMs = Long.MIN_VALUE;
+    alarm.setIn(QUARANTINE_MS);
+  }
+
+  private void excuse(List<Failure> failures) {
+    if (scheduler.nowMs() >= excusedUntilMs || excused.size() > MANY * MANY) {
+      excused.clear();
+    }
+    failures.forEach(failure -> excused.add(failure.background().family()));
+    excusedUntilMs = scheduler.nowMs() + EXCUSE_MS;
+  }
+
+  private void enter(State next) {
+    state = next;
+    quarantine = "";
+    onChange.run();
+  }
+
+  private void reportHeld() {
+    held.forEach(this::reportPlainly);
+    held.clear();
+  }
+
+  private void reportPlainly(Failure failure) {
+    report.accept(failure.claim(), failure.claim().completion(failure.ending()));
+  }
+
+  private void handBack(Failure failure) {
+    Ending ending = failure.ending();
+    String detail = ending.output() + "(exit code " + ending.exitCode() + ")";
+    Claim claim = failure.claim();
+    report.accept(claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, detail, ending));
+  }
+
+  private List<String> victimIds() {
+    return victims.stream().map(victim -> victim.claim().jobId()).toList();
+  }
+
+  private static boolean allEnded(List<Job> jobs) {
+    return !jobs.isEmpty()
+        && count(jobs, JobState.JOB_STATE_QUEUED) + count(jobs, JobState.JOB_STATE_RUNNING) == 0;
+  }
+
+  private static long count(List<Job> jobs, JobState state) {
+    return jobs.stream().filter(job -> job.getState() == state).count();
+  }
+}

@@ -1,0 +1,168 @@
+package squall.worker;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.api.CheckpointRequest;
+import squall.api.Outcome;
+import squall.api.Rejection;
+import squall.api.Report;
+import squall.api.WorkerMessage;
+
+/**
+ * Delivers reports until they are answered. A lease has one in flight at a time, which puts its
+ * checkpoint before its release, and lets a newer save replace one that is still waiting.
+ */
+final class Outbox {
+  private static final Logger log = LoggerFactory.getLogger(Outbox.class);
+
+  /**
+   * No report is sent while this many bytes are unanswered. That bounds a message, and what a
+   * renewal can find ahead of it in the socket, to this plus one report.
+   */
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  private static final long LEAST_RETRY_MS = 50;
+
+  private record Sent(Claim claim, Report report, long atMs) {}
+
+  private final Scheduler scheduler;
+  private final Runnable onReady;
+  private final BiConsumer<Claim, Outcome> onClosed;
+  private final ArrayDeque<Claim> results = new ArrayDeque<>(2);
+  private final ArrayDeque<Claim> checkpoints = new ArrayDeque<>(2);
+  private final Map<Long, Sent> inFlight = new LinkedHashMap<>(4);
+  private long inFlightBytes;
+  private long nextId = 1;
+
+  /**
+   * Makes an empty outbox.
+   *
+   * @param onReady told when there may be something to send
+   * @param onClosed told when a lease is over, and what to tell its job if that still runs
+   */
+  Outbox(Scheduler scheduler, Runnable onReady, BiConsumer<Claim, Outcome> onClosed) {
+    this.scheduler = scheduler;
+    this.onReady = onReady;
+    this.onClosed = onClosed;
+  }
+
+  /** Sends whatever the claim has to report, now or after its present report is answered. */
+  void post(Claim claim) {
+    if (!claim.inOutbox && !claim.closed && (claim.checkpoint != null || claim.last != null)) {
+      claim.inOutbox = true;
+      (claim.last == null ? checkpoints : results).add(claim);
+      onReady.run();
+    }
+  }
+
+  /** Queues again all that the last stream left unanswered. */
+  void onOpen() {
+    inFlight.values().forEach(sent -> repost(sent.claim()));
+    inFlight.clear();
+    inFlightBytes = 0;
+  }
+
+  /** Adds the reports that fit, results first, and returns the bytes that are now unanswered. */
+  long fill(WorkerMessage.Builder message) {
+    while (inFlightBytes < WINDOW_BYTES && !(results.isEmpty() && checkpoints.isEmpty())) {
+      Claim claim = (results.isEmpty() ? checkpoints : results).remove();
+      Report report = nextReport(claim);
+      if (report == null) {
+        claim.inOutbox = false;
+      } else {
+        inFlight.put(report.getId(), new Sent(claim, report, scheduler.nowMs()));
+        inFlightBytes += report.getSerializedSize();
+        message.addReports(report);
+      }
+    }
+    return inFlightBytes;
+  }
+
+  boolean awaitsAnswer() {
+    return !inFlight.isEmpty();
+  }
+
+  /** How long the oldest unanswered report has waited. */
+  long longestWaitMs() {
+    return inFlight.isEmpty() ? 0 : scheduler.nowMs() - inFlight.values().iterator().next().atMs();
+  }
+
+  void onAccepted(long id) {
+    Sent sent = answered(id);
+    if (sent != null) {
+      moveOn(sent);
+    }
+  }
+
+  void onRejected(Rejection rejection) {
+    Sent sent = answered(rejection.getId());
+    if (sent == null) {
+      return;
+    }
+    Claim claim = sent.claim();
+    switch (rejection.getKind()) {
+      case KIND_STALE -> onClosed.accept(claim, Outcome.OUTCOME_LOST);
+      case KIND_CANCELLED -> onClosed.accept(claim, Outcome.OUTCOME_CANCELLED);
+      case KIND_OLD_SEQUENCE -> moveOn(sent);
+      case KIND_INVALID -> onInvalid(sent, rejection.getMessage());
+      case KIND_TRY_AGAIN, KIND_UNSPECIFIED, UNRECOGNIZED ->
+          scheduler.schedule(
+              Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
+    }
+  }
+
+  private @Nullable Report nextReport(Claim claim) {
+    if (claim.closed) {
+      return null;
+    }
+    if (claim.checkpoint != null) {
+      return Report.newBuilder().setId(nextId++).setCheckpoint(claim.checkpoint).build();
+    }
+    return claim.last == null ? null : claim.last.toBuilder().setId(nextId++).build();
+  }
+
+  private @Nullable Sent answered(long id) {
+    Sent sent = inFlight.remove(id);
+    if (sent != null) {
+      inFlightBytes -= sent.report().getSerializedSize();
+    }
+    return sent;
+  }
+
+  private void moveOn(Sent sent) {
+    Claim claim = sent.claim();
+    if (!sent.report().hasCheckpoint()) {
+      onClosed.accept(claim, Outcome.OUTCOME_RELEASED);
+      return;
+    }
+    CheckpointRequest newest = claim.checkpoint;
+    if (newest != null && newest.getSequence() == sent.report().getCheckpoint().getSequence()) {
+      claim.checkpoint = null;
+    }
+    repost(claim);
+  }
+
+  /** A verdict matters more than its trimmings, so a refused result is sent once more, bare. */
+  private void onInvalid(Sent sent, String why) {
+    log.warn("A report on job {} was refused: {}", sent.claim().jobId(), why);
+    String note = "squall: this job's output and data were refused: " + why;
+    if (sent.report().hasComplete() && !sent.report().getComplete().getOutput().equals(note)) {
+      Report.Builder bare = sent.report().toBuilder();
+      bare.getCompleteBuilder().clearData().setOutput(note);
+      sent.claim().last = bare.build();
+      repost(sent.claim());
+    } else {
+      moveOn(sent);
+    }
+  }
+
+  private void repost(Claim claim) {
+    claim.inOutbox = false;
+    post(claim);
+  }
+}

@@ -1,0 +1,138 @@
+package squall.worker;
+
+import java.util.ArrayDeque;
+import squall.api.RenewalAnswer;
+
+/** Says when to renew, and gives up on a server that does not confirm renewals. */
+final class Renewals {
+  private static final int UNCONFIRMED_TO_MOVE = 2;
+
+  private record Sent(long id, long atMs) {}
+
+  private final Scheduler scheduler;
+  private final Connection connection;
+  private final Runnable onDue;
+  private final Alarm beat;
+  private final Alarm overdue;
+
+  /** Oldest first. Bounded, since a renewal that is overdue counts as unconfirmed. */
+  private final ArrayDeque<Sent> unanswered = new ArrayDeque<>(2);
+
+  private long periodMs;
+  private long nextId = 1;
+  private long freshAsOfMs;
+  private int unconfirmed;
+  private boolean due;
+
+  Renewals(Scheduler scheduler, Connection connection, Runnable onDue) {
+    this.scheduler = scheduler;
+    this.connection = connection;
+    this.onDue = onDue;
+    beat = new Alarm(scheduler, this::onBeat);
+    overdue = new Alarm(scheduler, this::onOverdue);
+  }
+
+  void onOpen() {
+    unanswered.clear();
+    overdue.clear();
+    unconfirmed = 0;
+    freshAsOfMs = scheduler.nowMs();
+    renewNow();
+  }
+
+  void stop() {
+    beat.clear();
+    overdue.clear();
+  }
+
+  void setPeriod(long newPeriodMs) {
+    if (newPeriodMs != periodMs) {
+      periodMs = newPeriodMs;
+      pickPhase();
+    }
+  }
+
+  /** Asks for a renewal in the next message, and returns the ID that it will have. */
+  long renewNow() {
+    due = true;
+    onDue.run();
+    return nextId;
+  }
+
+  boolean isDue() {
+    return due;
+  }
+
+  /** Notes that a renewal is being sent, and returns its ID. */
+  long send() {
+    due = false;
+    unanswered.add(new Sent(nextId, scheduler.nowMs()));
+    overdue.setUnlessSet(overdueMs());
+    return nextId++;
+  }
+
+  boolean awaitsAnswer() {
+    return !unanswered.isEmpty();
+  }
+
+  /**
+   * The most time that the next message can have spent on its way or in our socket: it was sent
+   * after the last answer, which was sent after its question.
+   */
+  long greatestDelayMs() {
+    return scheduler.nowMs() - freshAsOfMs;
+  }
+
+  void onAnswer(RenewalAnswer answer) {
+    while (!unanswered.isEmpty() && unanswered.getFirst().id() <= answer.getId()) {
+      freshAsOfMs = unanswered.removeFirst().atMs();
+    }
+    if (unanswered.isEmpty()) {
+      overdue.clear();
+    } else {
+      overdue.setIn(overdueMs());
+    }
+    if (answer.getUnconfirmed()) {
+      onUnconfirmed();
+    } else {
+      unconfirmed = 0;
+      connection.onServedWell();
+    }
+  }
+
+  private void onUnconfirmed() {
+    if (++unconfirmed < UNCONFIRMED_TO_MOVE) {
+      renewNow();
+    } else {
+      connection.move(connection.patienceMs() / 4);
+    }
+  }
+
+  /** The server talks, or the connection would have left it, but not about our renewal. */
+  private void onOverdue() {
+    if (overdue.lateMs() > connection.patienceMs() / 4) {
+      overdue.setIn(overdueMs());
+    } else if (connection.isHeard()) {
+      onUnconfirmed();
+    }
+  }
+
+  /** A little longer than the connection waits in silence, so that it speaks first. */
+  private long overdueMs() {
+    return connection.patienceMs() * 9 / 8;
+  }
+
+  private void onBeat() {
+    if (beat.lateMs() > periodMs) {
+      // Machines that were paused together wake together.
+      pickPhase();
+    } else {
+      beat.setIn(periodMs - beat.lateMs());
+    }
+    renewNow();
+  }
+
+  private void pickPhase() {
+    beat.setIn(1 + scheduler.random().nextLong(periodMs));
+  }
+}

@@ -1,0 +1,291 @@
+package squall.worker;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.api.Hello;
+import squall.api.Lease;
+import squall.api.Limits;
+import squall.api.Offer;
+import squall.api.Order;
+import squall.api.RenewalAnswer;
+import squall.api.ServerMessage;
+import squall.api.Tail;
+import squall.api.WorkerMessage;
+import squall.api.WorkerStatus;
+
+/**
+ * A worker without its processes and sockets: it pulls leases over a {@link Link}, has a {@link
+ * Runner} run them, and reports. It has no thread of its own, so thousands fit in one JVM, on real
+ * or simulated time. Call it only on its {@link Scheduler}.
+ *
+ * <p>Events only change state. One task then gathers all that they left to say into one message.
+ */
+public final class Worker {
+  private static final Logger log = LoggerFactory.getLogger(Worker.class);
+
+  /** A change in load rides on another message if one goes within this time. */
+  private static final long STATUS_DELAY_MS = 200;
+
+  /** Unreported jobs, for each slot and overall, beyond which it takes no more. */
+  private static final int BACKLOG_FOR_SLOT = 4;
+
+  private static final int BACKLOG = 64;
+
+  /** A server that answers renewals but sits on a report for this long is left. */
+  private static final long STUCK_REPORT_MS = 20_000;
+
+  private final Settings settings;
+  private final Scheduler scheduler;
+  private final Consumer<Exit> onExit;
+  private final Connection connection;
+  private final Renewals renewals;
+  private final Claims claims;
+  private final Departure departure;
+  private final Alarm idle;
+  private final Alarm statusDue;
+
+  private @Nullable Offer sentOffer;
+  private WorkerStatus sentStatus = WorkerStatus.getDefaultInstance();
+  private boolean greeted;
+  private boolean quiet;
+  private boolean draining;
+  private boolean flushQueued;
+  private boolean statusOverdue;
+  private boolean gone;
+
+  /** Makes a worker that does nothing until it is started. */
+  public Worker(
+      Settings settings,
+      Scheduler scheduler,
+      Link link,
+      Runner runner,
+      Witness witness,
+      Consumer<Exit> onExit) {
+    this.settings = settings;
+    this.scheduler = scheduler;
+    this.onExit = onExit;
+    connection = new Connection(scheduler, link, new Ear());
+    renewals = new Renewals(scheduler, connection, this::flushSoon);
+    claims = new Claims(settings, scheduler, runner, witness, this::flushSoon);
+    departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
+    idle = new Alarm(scheduler, this::onIdle);
+    statusDue = new Alarm(scheduler, this::onStatusDue);
+  }
+
+  public void start() {
+    connection.open();
+  }
+
+  /**
+   * Takes no more jobs, hands back those that it has, and exits.
+   *
+   * @param warning how long the machine has left; zero if that is not known
+   */
+  public void leave(Duration warning) {
+    departure.warn(warning.toMillis());
+    flushSoon();
+  }
+
+  /** Falls silent for good, as if the machine had vanished. It closes and stops nothing. */
+  public void vanish() {
+    gone = true;
+    connection.abandon();
+    renewals.stop();
+    idle.clear();
+  }
+
+  private void exit(Exit exit) {
+    if (!gone) {
+      connection.close();
+      vanish();
+      onExit.accept(exit);
+    }
+  }
+
+  private void onIdle() {
+    log.info("No work for a while: leaving.");
+    leave(Duration.ZERO);
+  }
+
+  private void onStatusDue() {
+    statusOverdue = true;
+    flushSoon();
+  }
+
+  private void flushSoon() {
+    if (!flushQueued && !gone) {
+      flushQueued = true;
+      scheduler.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    if (gone) {
+      return;
+    }
+    if (!claims.isEmpty()) {
+      idle.clear();
+    } else if (departure.isAnnounced() && (quiet || !connection.isOpen())) {
+      exit(new Exit.Left());
+    } else if (settings.idleExit().isPositive() && !departure.isAnnounced()) {
+      idle.setUnlessSet(settings.idleExit().toMillis());
+    }
+    if (connection.isOpen()) {
+      sendNews();
+    }
+  }
+
+  private void sendNews() {
+    WorkerMessage.Builder message = WorkerMessage.newBuilder();
+    if (!greeted) {
+      greeted = true;
+      message.setHello(hello());
+    }
+    if (renewals.isDue()) {
+      claims.addTo(message.getRenewalBuilder().setId(renewals.send()));
+    }
+    long unansweredBytes = claims.outbox.fill(message);
+    Offer offer = claims.room.offer(takesJobs());
+    if (sentOffer == null || !offer.equals(sentOffer)) {
+      sentOffer = offer;
+      quiet = false;
+      message.setOffer(offer);
+    }
+    boolean goesAnyway =
+        message.hasRenewal() || message.hasOffer() || message.getReportsCount() > 0;
+    addStatus(message, goesAnyway || statusOverdue);
+    statusOverdue = false;
+    if (goesAnyway || message.hasStatus()) {
+      connection.send(message.build(), unansweredBytes);
+    }
+  }
+
+  private void addStatus(WorkerMessage.Builder message, boolean now) {
+    WorkerStatus status =
+        WorkerStatus.newBuilder()
+            .setBusySlots(claims.room.busySlots())
+            .setQuarantine(claims.judge.quarantine())
+            .setLeaving(draining || departure.isAnnounced())
+            .addAllFailedSetups(claims.failedSetups.all())
+            .setMovable(claims.movable())
+            .build();
+    if (status.equals(sentStatus)) {
+      statusDue.clear();
+    } else if (now) {
+      statusDue.clear();
+      sentStatus = status;
+      message.setStatus(status);
+    } else {
+      statusDue.setUnlessSet(STATUS_DELAY_MS);
+    }
+  }
+
+  private boolean takesJobs() {
+    return !draining
+        && !departure.isAnnounced()
+        && !connection.isMoving()
+        && claims.judge.takesJobs()
+        && claims.size() < BACKLOG + BACKLOG_FOR_SLOT * settings.slots();
+  }
+
+  private Hello hello() {
+    return Hello.newBuilder()
+        .setProtocol(Limits.WORK_PROTOCOL)
+        .setWorker(settings.name())
+        .setSlots(settings.slots())
+        .setMemoryMib(settings.memoryMib())
+        .putAllLabels(settings.labels())
+        .addAllSecrets(settings.secrets())
+        .setReconnect(connection.everHeard())
+        .build();
+  }
+
+  private void admit(Lease lease) {
+    connection.learnLease(lease.getTtlMs());
+    boolean mayHaveExpired = renewals.greatestDelayMs() > lease.getTtlMs() / 2;
+    boolean suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
+    claims.admit(lease, mayHaveExpired || suspect ? renewals.renewNow() : 0);
+  }
+
+  private void obey(Order order) {
+    switch (order) {
+      case ORDER_DRAIN -> draining = true;
+      case ORDER_RESUME -> draining = false;
+      case ORDER_LEAVE -> leave(Duration.ZERO);
+      case ORDER_MOVE -> connection.move(quiet ? 0 : connection.patienceMs());
+      case ORDER_UNSPECIFIED, UNRECOGNIZED -> {}
+    }
+  }
+
+  /** Hears from the connection. */
+  private final class Ear implements Connection.Owner {
+    @Override
+    public void onOpen() {
+      greeted = false;
+      quiet = false;
+      // The next server repeats an order to drain if it still stands.
+      draining = false;
+      sentOffer = null;
+      sentStatus = WorkerStatus.getDefaultInstance();
+      claims.room.onOpen();
+      claims.outbox.onOpen();
+      renewals.onOpen();
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+      if (message.getRenewEveryMs() > 0) {
+        renewals.setPeriod(message.getRenewEveryMs());
+      }
+      for (int i = 0; i < message.getAcceptedCount(); i++) {
+        claims.outbox.onAccepted(message.getAccepted(i));
+      }
+      message.getRejectedList().forEach(claims.outbox::onRejected);
+      // Before the answers to renewals, which say nothing of the age of what came with them.
+      message.getLeasesList().forEach(Worker.this::admit);
+      for (RenewalAnswer answer : message.getRenewalsList()) {
+        renewals.onAnswer(answer);
+        claims.onRenewed(answer);
+      }
+      for (Tail question : message.getTailsList()) {
+        connection.send(WorkerMessage.newBuilder().addTails(claims.tail(question)).build(), 0);
+      }
+      quiet |= message.getQuiet() && sentOffer != null && sentOffer.getClosed();
+      obey(message.getOrder());
+      if (message.getRenewalsCount() > 0 && isReportStuck()) {
+        connection.move(connection.patienceMs());
+      }
+      flushSoon();
+    }
+
+    private boolean isReportStuck() {
+      return claims.outbox.longestWaitMs() - renewals.greatestDelayMs() > STUCK_REPORT_MS;
+    }
+
+    @Override
+    public void onRefused(String reason) {
+      if (claims.isEmpty()) {
+        exit(new Exit.Refused(reason));
+      }
+    }
+
+    @Override
+    public void onChange() {
+      flushSoon();
+    }
+
+    @Override
+    public boolean awaitsAnswer() {
+      return renewals.awaitsAnswer() || claims.outbox.awaitsAnswer();
+    }
+
+    @Override
+    public boolean holdsLeases() {
+      return claims.size() > 0;
+    }
+  }
+}
