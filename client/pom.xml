@@ -9,6 +9,7 @@
 
   <dependencies>
     <dependency><groupId>squall</groupId><artifactId>squall-api</artifactId></dependency>
+    <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty</artifactId></dependency>
   </dependencies>
 </project>

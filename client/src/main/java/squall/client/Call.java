@@ -1,0 +1,230 @@
+package squall.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import squall.api.Durations;
+
+/**
+ * One call, from its first attempt to its answer. Runs on the client's thread.
+ *
+ * <p>A slow server cannot be told from a frozen one, so a silent attempt is not abandoned: another
+ * starts beside it at the next server, and the first answer wins. Keys make that harmless.
+ */
+final class Call<Q, R> {
+  private static final int ATTEMPTS_AT_ONCE = 3;
+  private static final long FIRST_BACKOFF_MS = 50;
+  private static final long LAST_BACKOFF_MS = 800;
+
+  private final Caller caller;
+  private final MethodDescriptor<Q, R> method;
+  private final Q request;
+  private final Pace pace;
+  private final CompletableFuture<R> answer;
+  private final long startNanos = System.nanoTime();
+  private final List<Attempt> open = new ArrayList<>(1);
+  private final Map<String, SquallException> lastFailures = new TreeMap<>();
+  private int failures;
+  private int silences;
+  private @Nullable Future<?> timer;
+  private @Nullable SquallException refusal;
+  private boolean waitingToRetry;
+  private boolean ended;
+
+  Call(Caller caller, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> answer) {
+    this.caller = caller;
+    this.method = method;
+    this.request = request;
+    this.pace = Pace.of(method, request);
+    this.answer = answer;
+  }
+
+  void attempt() {
+    waitingToRetry = false;
+    if (answer.isCancelled()) {
+      end();
+      return;
+    }
+    if (open.size() == ATTEMPTS_AT_ONCE) {
+      open.remove(0).cancel();
+    }
+    Attempt attempt = new Attempt(caller.servers().best(this::isOpenAt));
+    open.add(attempt);
+    after(Pace.QUICK.patience(), () -> checkOn(attempt));
+    attempt.start();
+  }
+
+  private boolean isOpenAt(Server server) {
+    return open.stream().anyMatch(attempt -> attempt.server.equals(server));
+  }
+
+  /** Runs every second while the newest attempt is silent. */
+  private void checkOn(Attempt attempt) {
+    // A call that outlasts several attempts may just be long, and must not be restarted for ever.
+    Duration patience = pace.patience().multipliedBy(1L << Math.min(silences / 4, 3));
+    if (attempt.server.isConnected() && since(attempt.startNanos).compareTo(patience) < 0) {
+      after(Pace.QUICK.patience(), () -> checkOn(attempt));
+      return;
+    }
+    silences++;
+    lastFailures.put(attempt.server.url().toString(), Failures.silence(attempt.server.url()));
+    // A server that answers other calls is only waiting for a partition's leader.
+    if (attempt.server.answers() == attempt.answersAtStart) {
+      caller.servers().demote(attempt.server);
+    }
+    retryAfter(Duration.ZERO);
+  }
+
+  private void onFailure(Server server, SquallException failure) {
+    caller.listener().onFailure(server.url(), request, failure);
+    failures++;
+    if (!failure.isTemporary()) {
+      fail(failure);
+      return;
+    }
+    if (failure.code() == Status.Code.RESOURCE_EXHAUSTED) {
+      refusal = failure;
+      retryAfter(failure.retryAfter().orElse(backoff()));
+      return;
+    }
+    lastFailures.put(server.url().toString(), failure);
+    caller.servers().demote(server);
+    if (lastFailures.size() == caller.servers().count()
+        && lastFailures.values().stream().allMatch(Failures::isUntrusted)) {
+      fail(new SquallException(Status.Code.UNAUTHENTICATED, describeFailures(), null, failure));
+    } else if (!waitingToRetry) {
+      boolean othersUntried = failures < caller.servers().count();
+      retryAfter(othersUntried ? Duration.ZERO : failure.retryAfter().orElse(backoff()));
+    }
+  }
+
+  private Duration backoff() {
+    long ceiling = Math.min(LAST_BACKOFF_MS, FIRST_BACKOFF_MS << Math.min(failures / 2, 10));
+    return Duration.ofMillis(ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling));
+  }
+
+  private void retryAfter(Duration delay) {
+    waitingToRetry = true;
+    if (since(startNanos).plus(delay).compareTo(caller.giveUpAfter()) < 0) {
+      after(delay, this::attempt);
+    } else {
+      giveUp();
+    }
+  }
+
+  /** Starts no more attempts, but lets a long one finish while its server is there. */
+  private void giveUp() {
+    if (pace.isLong() && open.stream().anyMatch(attempt -> attempt.server.isConnected())) {
+      after(Pace.QUICK.patience(), this::giveUp);
+    } else if (refusal != null && open.isEmpty() && !anyOutcomeUnknown()) {
+      fail(refusal);
+    } else {
+      String message =
+          "The cluster did not answer within %s.\n%s"
+              .formatted(Durations.format(caller.giveUpAfter()), describeFailures());
+      fail(new SquallException(Status.Code.UNAVAILABLE, message));
+    }
+  }
+
+  /** A refusal says "not saved" only of its own attempt. */
+  private boolean anyOutcomeUnknown() {
+    return lastFailures.values().stream().anyMatch(failure -> !Failures.isUnsent(failure));
+  }
+
+  private String describeFailures() {
+    List<String> lines = new ArrayList<>();
+    lastFailures.values().forEach(failure -> lines.add("  " + failure.getMessage()));
+    if (refusal != null) {
+      lines.add("  " + refusal.getMessage());
+    }
+    return String.join("\n", lines);
+  }
+
+  void fail(SquallException failure) {
+    end();
+    caller.deliver(() -> answer.completeExceptionally(failure));
+  }
+
+  private void end() {
+    ended = true;
+    cancelTimer();
+    List<Attempt> abandoned = List.copyOf(open);
+    open.clear();
+    abandoned.forEach(Attempt::cancel);
+    caller.forget(this);
+  }
+
+  private void after(Duration delay, Runnable task) {
+    cancelTimer();
+    timer = caller.thread().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
+  }
+
+  private final class Attempt extends ClientCall.Listener<R> {
+    final Server server;
+    final long startNanos = System.nanoTime();
+    final long answersAtStart;
+    private final ClientCall<Q, R> call;
+    private @Nullable R reply;
+
+    Attempt(Server server) {
+      this.server = server;
+      this.answersAtStart = server.answers();
+      CallOptions options =
+          CallOptions.DEFAULT.withDeadlineAfter(pace.limit()).withExecutor(caller.thread());
+      this.call = server.channel().newCall(method, options);
+    }
+
+    void start() {
+      call.start(this, new Metadata());
+      call.request(1);
+      call.sendMessage(request);
+      call.halfClose();
+    }
+
+    void cancel() {
+      call.cancel("Another attempt took its place.", null);
+    }
+
+    @Override
+    public void onMessage(R message) {
+      reply = message;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (ended || !open.remove(this)) {
+        return;
+      }
+      R received = reply;
+      if (status.isOk() && received != null) {
+        server.countAnswer();
+        end();
+        caller.deliver(() -> answer.complete(received));
+      } else {
+        onFailure(server, Failures.of(server.url(), status, trailers));
+      }
+    }
+  }
+}

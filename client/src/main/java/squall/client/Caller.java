@@ -1,0 +1,83 @@
+package squall.client;
+
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Makes calls to whichever server answers. One network thread owns all of its state. */
+final class Caller {
+  private final ScheduledExecutorService thread;
+  private final Servers servers;
+  private final ClientOptions options;
+  private final Set<Call<?, ?>> unanswered = new HashSet<>();
+  private boolean closed;
+
+  Caller(Channels channels, ClientOptions options) {
+    this.thread = channels.nextThread();
+    this.servers = new Servers(channels, options.firstServer());
+    this.options = options;
+  }
+
+  /** May be called from any thread. */
+  <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    Call<Q, R> call = new Call<>(this, method, request, answer);
+    run(answer, () -> start(call));
+    return answer;
+  }
+
+  /** Runs a task on the client's thread, or fails {@code answer} if that has stopped. */
+  void run(CompletableFuture<?> answer, Runnable task) {
+    try {
+      thread.execute(task);
+    } catch (RejectedExecutionException e) {
+      answer.completeExceptionally(Failures.closed());
+    }
+  }
+
+  private void start(Call<?, ?> call) {
+    if (closed) {
+      call.fail(Failures.closed());
+    } else {
+      unanswered.add(call);
+      call.attempt();
+    }
+  }
+
+  void forget(Call<?, ?> call) {
+    unanswered.remove(call);
+  }
+
+  /** Hands an answer over, away from the network thread, so that its receiver may block. */
+  void deliver(Runnable completion) {
+
+    options.callbacks().execute(completion);
+  }
+
+  void close() {
+    closed = true;
+    List.copyOf(unanswered).forEach(call -> call.fail(Failures.closed()));
+    servers.close();
+  }
+
+  ScheduledExecutorService thread() {
+    return thread;
+  }
+
+  Servers servers() {
+    return servers;
+  }
+
+  AttemptListener listener() {
+    return options.listener();
+  }
+
+  Duration giveUpAfter() {
+    return options.giveUpAfter();
+  }
+}

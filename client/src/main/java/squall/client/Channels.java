@@ -1,0 +1,111 @@
+package squall.client;
+
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
+
+/**
+ * Opens channels to a cluster's servers. They all share this object's threads and TLS context, so
+ * one of these can carry thousands of connections.
+ *
+ * <p>A channel's callbacks run on those threads and must not block.
+ */
+public final class Channels implements AutoCloseable {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** A fixed window spares every connection the pings that would tune it. */
+  private static final int WINDOW_BYTES = 8 << 20;
+
+  private final ConnectionSettings settings;
+  private final @Nullable SslContext tls;
+  private final EventLoopGroup loops;
+
+  /** Starts {@code threads} daemon threads, each when it is first needed. */
+  public Channels(ConnectionSettings settings, int threads) {
+    this.settings = settings;
+    this.tls = settings.servers().stream().anyMatch(ServerUrl::tls) ? tlsContext(settings) : null;
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("squall-io", true), NioIoHandler.newFactory());
+  }
+
+  public ConnectionSettings settings() {
+    return settings;
+  }
+
+  /** The shared threads, for timers that do not block. */
+  public ScheduledExecutorService scheduler() {
+    return loops;
+  }
+
+  /** One of the shared threads, each in its turn. */
+  ScheduledExecutorService nextThread() {
+    return loops.next();
+  }
+
+  /**
+   * A channel with a connection of its own, whose calls carry the token. Shut it down after use.
+   */
+  public ManagedChannel open(ServerUrl server) {
+    return builder(server).build();
+  }
+
+  /** What {@link #open} builds, for callers that want to change it first. */
+  public NettyChannelBuilder builder(ServerUrl server) {
+    Metadata headers = new Metadata();
+    headers.put(AUTHORIZATION, "Bearer " + settings.token().secret());
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forAddress(server.host().replaceAll("[\\[\\]]", ""), server.port())
+            .eventLoopGroup(loops)
+            .channelType(NioSocketChannel.class)
+            .directExecutor()
+            .disableRetry()
+            .disableServiceConfigLookUp()
+            .flowControlWindow(WINDOW_BYTES)
+            .maxInboundMessageSize(2 * Limits.REPLY_BYTES)
+            .keepAliveTime(15, TimeUnit.SECONDS)
+            .keepAliveTimeout(10, TimeUnit.SECONDS)
+            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+    if (!server.tls()) {
+      return builder.usePlaintext();
+    }
+    return builder.sslContext(tls != null ? tls : tlsContext(settings));
+  }
+
+  private static SslContext tlsContext(ConnectionSettings settings) {
+    SslContextBuilder builder = SslContextBuilder.forClient();
+    String pin = settings.token().pin();
+    try {
+      if (pin != null) {
+        builder.trustManager(new PinnedTrust(pin));
+      } else if (settings.caFile() != null) {
+        builder.trustManager(settings.caFile().toFile());
+      }
+      return GrpcSslContexts.configure(builder, SslProvider.JDK).build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("TLS cannot be set up: " + e.getMessage(), e);
+    }
+  }
+
+  /** Stops the threads, and with them every connection. */
+  @Override
+  public void close() {
+    var unused = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+}

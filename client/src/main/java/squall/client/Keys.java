@@ -1,0 +1,43 @@
+package squall.client;
+
+import java.security.SecureRandom;
+import java.util.Base64;
+import squall.api.ActRequest;
+import squall.api.RerunRequest;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
+
+/** The keys that make it harmless to send a request twice. */
+public final class Keys {
+  private Keys() {}
+
+  /** Kept apart, so that a process that only reads never pays for starting it. */
+  private static final class Source {
+    static final SecureRandom RANDOM = new SecureRandom();
+  }
+
+  /** A key that nobody else will choose. */
+  public static String random() {
+    byte[] bits = new byte[15];
+    Source.RANDOM.nextBytes(bits);
+    return "k" + Base64.getUrlEncoder().encodeToString(bits);
+  }
+
+  /** The request, with a random key if it takes one and has none. */
+  @SuppressWarnings("unchecked") // Each branch returns the type that it was given.
+  static <Q> Q ensure(Q request) {
+    if (request instanceof SubmitRequest submit && submit.getKey().isEmpty()) {
+      return (Q) submit.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SubmitSweepRequest sweep && sweep.getKey().isEmpty()) {
+      return (Q) sweep.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof RerunRequest rerun && rerun.getKey().isEmpty()) {
+      return (Q) rerun.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof ActRequest act && act.getKey().isEmpty()) {
+      return (Q) act.toBuilder().setKey(random()).build();
+    }
+    return request;
+  }
+}

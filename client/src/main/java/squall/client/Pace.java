@@ -1,0 +1,54 @@
+package squall.client;
+
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import squall.api.FollowRequest;
+import squall.api.LeaseRequest;
+import squall.api.ListJobsRequest;
+
+/**
+ * How long a kind of call takes on a healthy server.
+ *
+ * @param patience the silence after which another server is asked as well
+ * @param limit the time that an attempt is given
+ */
+record Pace(Duration patience, Duration limit) {
+  static final Pace QUICK = new Pace(Duration.ofSeconds(1), Duration.ofSeconds(30));
+
+  /** Megabytes travel one way or the other. */
+  private static final Pace BULK = new Pace(Duration.ofSeconds(3), Duration.ofMinutes(1));
+
+  /** The server may have to read millions of jobs. */
+  private static final Pace SCAN = new Pace(Duration.ofSeconds(10), Duration.ofMinutes(5));
+
+  /** A second copy would be refused because of the first, so none is sent while that one lives. */
+  private static final Pace SINGLE = new Pace(Duration.ofSeconds(30), Duration.ofSeconds(30));
+
+  static Pace of(MethodDescriptor<?, ?> method, Object request) {
+    if (request instanceof FollowRequest follow) {
+      return BULK.after(Duration.ofMillis(follow.getWaitMs()));
+    }
+    if (request instanceof LeaseRequest lease) {
+      return SINGLE.after(Duration.ofMillis(lease.getWaitMs()));
+    }
+    if (request instanceof ListJobsRequest) {
+      return BULK;
+    }
+    return switch (String.valueOf(method.getBareMethodName())) {
+      case "GetJobs", "StageRows", "GetLogs" -> BULK;
+      case "Count", "Failures", "Act", "Rerun" -> SCAN;
+      case "AddServer", "RemoveServer", "CreateToken", "RevokeToken", "Complete", "Release" ->
+          SINGLE;
+      default -> QUICK;
+    };
+  }
+
+  /** Whether silence from a connected server is nothing unusual. */
+  boolean isLong() {
+    return patience.compareTo(SCAN.patience) >= 0;
+  }
+
+  private Pace after(Duration wait) {
+    return new Pace(patience.plus(wait), limit.plus(wait));
+  }
+}

@@ -1,0 +1,40 @@
+package squall.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The servers, in the order in which calls try them. One that lets a call down goes to the back, so
+ * a client stays with a good server and returns to a bad one last. Used only on the client's
+ * thread.
+ */
+final class Servers {
+  private final List<Server> order = new ArrayList<>();
+
+  Servers(Channels channels, int first) {
+    channels.settings().servers().forEach(url -> order.add(new Server(url, channels)));
+    Collections.rotate(order, -first);
+    // Or all the clients of a failed server would move to the same one.
+    Collections.shuffle(order.subList(1, order.size()));
+  }
+
+  int count() {
+    return order.size();
+  }
+
+  /** The best server that is not {@code busy}, or the best of all if each is. */
+  Server best(Predicate<Server> busy) {
+    return order.stream().filter(busy.negate()).findFirst().orElse(order.get(0));
+  }
+
+  void demote(Server server) {
+    order.remove(server);
+    order.add(server);
+  }
+
+  void close() {
+    order.forEach(Server::close);
+  }
+}

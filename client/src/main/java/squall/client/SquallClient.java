@@ -1,0 +1,154 @@
+package squall.client;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import squall.api.GetJobsReply;
+import squall.api.GetJobsRequest;
+import squall.api.GetSweepRequest;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobSpec;
+import squall.api.JobsGrpc;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
+import squall.api.Sweep;
+
+/**
+ * A connection to a cluster, which any number of threads may share.
+ *
+ * <p>Every call carries a key where it needs one, moves to another server when its own fails or
+ * falls silent, and waits as long as a refusal asks. A call that cannot succeed throws, or fails
+ * its future with, a {@link SquallException}.
+ */
+public final class SquallClient implements AutoCloseable {
+  private final Caller caller;
+  private final SubmitBatcher batcher;
+  private final Runnable releaseChannels;
+
+  private SquallClient(Channels channels, ClientOptions options, Runnable releaseChannels) {
+    this.caller = new Caller(channels, options);
+    this.batcher = new SubmitBatcher(caller);
+    this.releaseChannels = releaseChannels;
+  }
+
+  /** Connects on the first call, so this never fails for want of a server. */
+  public static SquallClient connect(ConnectionSettings settings) {
+    return connect(settings, ClientOptions.defaults());
+  }
+
+  public static SquallClient connect(ConnectionSettings settings, ClientOptions options) {
+    Channels channels = new Channels(settings, 1);
+    return new SquallClient(channels, options, channels::close);
+  }
+
+  /** A client on shared threads. Closing it leaves {@code channels} open. */
+  public static SquallClient connect(Channels channels, ClientOptions options) {
+    return new SquallClient(channels, options, () -> {});
+  }
+
+  /** Makes any call of the protocol, such as {@code JobsGrpc.getFailuresMethod()}. */
+  public <Q, R> CompletableFuture<R> callAsync(MethodDescriptor<Q, R> method, Q request) {
+    return caller.call(method, Keys.ensure(request));
+  }
+
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return await(callAsync(method, request));
+  }
+
+  /** Saves one job and gives its ID. Jobs submitted at about the same time share a call. */
+  public CompletableFuture<String> submitAsync(JobSpec job) {
+    return batcher.submit(job);
+  }
+
+  public String submit(JobSpec job) {
+    return await(submitAsync(job));
+  }
+
+  /** Saves jobs, all or none. The same key with the same jobs gives the same IDs. */
+  public CompletableFuture<List<String>> submitAsync(String key, List<JobSpec> jobs) {
+    SubmitRequest request = SubmitRequest.newBuilder().setKey(key).addAllJobs(jobs).build();
+    return callAsync(JobsGrpc.getSubmitMethod(), request).thenApply(SubmitReply::getIdsList);
+  }
+
+  public List<String> submit(String key, List<JobSpec> jobs) {
+    return await(submitAsync(key, jobs));
+  }
+
+  /** Saves a sweep over indexes or a product, and gives its ID. */
+  public String submitSweep(SubmitSweepRequest request) {
+    return call(JobsGrpc.getSubmitSweepMethod(), request).getId();
+  }
+
+  public CompletableFuture<Job> jobAsync(String id) {
+    return callAsync(JobsGrpc.getGetJobMethod(), jobRequest(id));
+  }
+
+  public Job job(String id) {
+    return await(jobAsync(id));
+  }
+
+  /** Reads many jobs in one call. One that does not exist has only its ID. */
+  public CompletableFuture<List<Job>> jobsAsync(List<String> ids) {
+    GetJobsRequest request = GetJobsRequest.newBuilder().addAllIds(ids).build();
+    return callAsync(JobsGrpc.getGetJobsMethod(), request).thenApply(GetJobsReply::getJobsList);
+  }
+
+  public List<Job> jobs(List<String> ids) {
+    return await(jobsAsync(ids));
+  }
+
+  /** Reads a sweep's counters. */
+  public CompletableFuture<Sweep> sweepAsync(String id) {
+    return callAsync(JobsGrpc.getGetSweepMethod(), GetSweepRequest.newBuilder().setId(id).build());
+  }
+
+  public Sweep sweep(String id) {
+    return await(sweepAsync(id));
+  }
+
+  /** Cancels one job, and gives it as it now stands. */
+  public CompletableFuture<Job> cancelAsync(String id) {
+    return callAsync(JobsGrpc.getCancelJobMethod(), jobRequest(id));
+  }
+
+  public Job cancel(String id) {
+    return await(cancelAsync(id));
+  }
+
+  private static JobRequest jobRequest(String id) {
+    return JobRequest.newBuilder().setId(id).build();
+  }
+
+  /** Waits for one of this client's futures, and throws its failure as it is. */
+  public static <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      future.cancel(false);
+      Thread.currentThread().interrupt();
+      throw new SquallException(Status.Code.CANCELLED, "The call was interrupted.", null, e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException(e.getCause());
+    }
+  }
+
+  /** Fails the calls that are still unanswered. Whether they took effect is then unknown. */
+  @Override
+  public void close() {
+    caller.run(
+        new CompletableFuture<>(),
+        () -> {
+          caller.close();
+          batcher.flush();
+          releaseChannels.run();
+        });
+  }
+}

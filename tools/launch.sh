@@ -1,0 +1,69 @@
+# shellcheck shell=bash
+# Finds a JDK and starts Squall on it. Sourced by ./squall. It runs before every command, so the
+# usual path starts no other process.
+
+is_jdk_25() {
+  local line
+  [[ -x $1/bin/javac && -r $1/release ]] || return 1
+  while read -r line; do
+    [[ $line == JAVA_VERSION=\"25[.\"]* ]] && return 0
+  done <"$1/release"
+  return 1
+}
+
+# Sets `jdk`.
+find_jdk() {
+  for jdk in "${SQUALL_JAVA_HOME:-}" "${JAVA_HOME:-}" /usr/lib/jvm/*25* /usr/lib64/jvm/*25* \
+    /usr/java/*25* /opt/*jdk*25* /opt/java/* "${HOME:-}"/.sdkman/candidates/java/25* \
+    "${HOME:-}"/.jdks/*25* {"${HOME:-}",}/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    is_jdk_25 "$jdk" && return
+  done
+  jdk=$(readlink -f "$(command -v javac)" || true)
+  jdk=${jdk%/bin/javac}
+  is_jdk_25 "$jdk" && return
+  cat >&2 <<'TEXT'
+squall: no JDK 25 was found. Install one beside your usual Java, for example:
+  Debian 13, Ubuntu    sudo apt install openjdk-25-jdk-headless
+  Fedora               sudo dnf install java-25-openjdk-devel
+  macOS                brew install --cask temurin@25
+  anywhere             https://adoptium.net/temurin/releases/?version=25
+If it is in an unusual place, set SQUALL_JAVA_HOME to its folder.
+TEXT
+  exit 2
+}
+
+# Sets `flags` for the command $2, given the build in the folder $1.
+choose_flags() {
+  flags=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+    -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError)
+  case $2 in
+    server | rig)
+      flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxRAMPercentage=40 -Xms256m
+        -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem)
+      return
+      ;;
+    worker) flags+=(-XX:TieredStopAtLevel=1 -Xms8m -Xmn4m -Xmx1g -Xss512k) ;;
+    # These may pass millions of jobs, which repays the optimising compiler.
+    submit | results | export | wait | list) flags+=(-Xms96m -Xmn64m -Xmx1g) ;;
+    *) flags+=(-XX:TieredStopAtLevel=1 -Xms48m -Xmn32m -Xmx1g) ;;
+  esac
+  flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true)
+  if [[ -f $1/squall.aot ]]; then
+    flags+=("-XX:AOTCache=$1/squall.aot" -Xlog:aot*=off:stderr)
+  fi
+}
+
+# Replaces this shell with Squall: $1 is the launcher's path, $2 the build, the rest its arguments.
+launch() {
+  local launcher=$1 build=$2 extra
+  shift 2
+  choose_flags "$build" "${1:-}"
+  [[ -t 1 ]] && flags+=(-Dsquall.stdout.terminal=true)
+  [[ -t 2 ]] && flags+=(-Dsquall.stderr.terminal=true)
+  # Under any other locale Java would garble accents in arguments, variables and file names.
+  [[ $OSTYPE == darwin* ]] || export LC_ALL=C.UTF-8
+  read -ra extra <<<"${SQUALL_JAVA_OPTS:-}"
+  exec "$jdk/bin/java" "${flags[@]}" ${extra[@]+"${extra[@]}"} "-Dsquall.launcher=$launcher" \
+    -cp "$build/lib/*" squall.cli.Main "$@"
+}
