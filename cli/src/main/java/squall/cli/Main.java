@@ -32,22 +32,19 @@ public final class Main {
       return ExitCode.USAGE;
     }
     List<String> rest = args.subList(1, args.size());
-    switch (args.getFirst()) {
-      case "help", "--help", "-h" -> {
-        if (!rest.isEmpty()) {
-          return dispatch(terminal, Stream.concat(rest.stream(), Stream.of("--help")).toList());
-        }
-        terminal.println(Overview.text());
-        return ExitCode.OK;
-      }
-      case "version", "--version", "-V" -> {
-        terminal.println("squall " + version());
-        return ExitCode.OK;
-      }
-      default -> {
-        return parserFor(terminal, args.getFirst()).execute(rest.toArray(String[]::new));
-      }
-    }
+    return switch (args.getFirst()) {
+      case "help", "--help", "-h" ->
+          rest.isEmpty()
+              ? print(terminal, Overview.text())
+              : dispatch(terminal, Stream.concat(rest.stream(), Stream.of("--help")).toList());
+      case "version", "--version", "-V" -> print(terminal, "squall " + version());
+      default -> parserFor(terminal, args.getFirst()).execute(rest.toArray(String[]::new));
+    };
+  }
+
+  private static int print(Terminal terminal, String text) {
+    terminal.println(text);
+    return ExitCode.OK;
   }
 
   /** The version in the jar's manifest. */
