@@ -1,0 +1,56 @@
+package squall.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * Timers and limits. None of them bears on safety.
+ *
+ * @param voteOutMs how long a server may be silent before its groups carry on without it
+ * @param replaceMs how long before its replicas are rebuilt on other servers
+ * @param logKeepMs how long entries stay in the log, for the machine and for replicas that lag
+ * @param logFloorBytes the size below which the log is not trimmed
+ * @param logCapBytes the size past which it is trimmed whatever its age; a quarter of the disk
+ *     takes its place if that is less
+ * @param saveBytes how much a keyspace buffers before it is saved
+ * @param snapshotBytesPerSecond what one server sends in snapshots, all together
+ */
+public record Tuning(
+    long voteOutMs,
+    long replaceMs,
+    long logKeepMs,
+    long logFloorBytes,
+    long logCapBytes,
+    int saveBytes,
+    long snapshotBytesPerSecond) {
+  /** How often servers tell each other how they are. */
+  public static final long PULSE_MS = 100;
+
+  /** How long a leader may be silent before another is elected. */
+  public static final long LEADER_TIMEOUT_MS = 1000;
+
+  public static final Tuning DEFAULT =
+      new Tuning(30_000, 90_000, 90_000, 64L << 20, 4L << 30, 4 << 20, 100L << 20);
+
+  /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
+  public static final Tuning TINY =
+      new Tuning(6_000, 12_000, 4_000, 8 << 10, 1 << 20, 4 << 10, 1 << 20);
+
+  public Tuning {
+    checkArgument(
+        voteOutMs > LEADER_TIMEOUT_MS && replaceMs >= voteOutMs,
+        "A server must be voted out after over %s ms, and replaced no sooner than that.",
+        LEADER_TIMEOUT_MS);
+    checkArgument(
+        logKeepMs > 0 && logFloorBytes >= 4096 && logCapBytes >= logFloorBytes,
+        "The log needs a time to keep, a floor of at least 4096 bytes and a cap no lower.");
+    checkArgument(saveBytes >= 1024, "A keyspace must buffer at least 1024 bytes.");
+    checkArgument(snapshotBytesPerSecond > 0, "The rate of snapshots must be positive.");
+  }
+
+  /** The same, but for how long and how large the log may be. */
+  public Tuning withLog(long keepMs, long capBytes) {
+    long floorBytes = Math.min(logFloorBytes, capBytes);
+    return new Tuning(
+        voteOutMs, replaceMs, keepMs, floorBytes, capBytes, saveBytes, snapshotBytesPerSecond);
+  }
+}
