@@ -40,7 +40,7 @@ final class StoreContents {
       switch (change) {
         case Put(byte[] key, var value) -> undo.add(new Put(key, set(key, value)));
         case DeleteRange(byte[] from, byte[] to) -> {
-          for (byte[] key : List.copyOf(version.map.subMap(from, to).keySet())) {
+          for (byte[] key : List.copyOf(version.range(from, to).keySet())) {
             undo.add(new Put(key, set(key, null)));
           }
         }
@@ -136,10 +136,7 @@ final class StoreContents {
 
     @Override
     public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-      if (Arrays.compareUnsigned(from, to) >= 0) {
-        return;
-      }
-      for (var entry : map.subMap(from, to).entrySet()) {
+      for (var entry : range(from, to).entrySet()) {
         if (!visitor.test(entry.getKey(), checked(entry.getValue()))) {
           return;
         }
@@ -149,6 +146,10 @@ final class StoreContents {
     @Override
     public void close() {
       readers--;
+    }
+
+    SortedMap<byte[], byte[]> range(byte[] from, byte[] to) {
+      return map.subMap(from, Arrays.compareUnsigned(from, to) < 0 ? to : from);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -1,0 +1,93 @@
+package squall.platform.real;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.DecoderException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each end sends a greeting, then a keyed hash of both greetings that proves it knows the cluster's
+ * secret. Greetings hold a fresh nonce, so a proof cannot be replayed, and each end puts its own
+ * first, so a proof cannot be sent back to its maker.
+ */
+final class Handshake {
+  static final int MAX_FRAME_BYTES = 1024;
+  private static final String FORMAT = "squall-peer/1";
+
+  private final PeerSettings self;
+  private final @Nullable String dialled;
+  private final String greeting;
+  private String theirGreeting = "";
+  private String theirAddress = "";
+
+  /** {@code dialled} is the address that this end called, or null if it accepted the call. */
+  Handshake(PeerSettings self, @Nullable String dialled) {
+    this.self = self;
+    this.dialled = dialled;
+    this.greeting =
+        String.join(
+            " ",
+            FORMAT,
+            Integer.toString(self.protocol()),
+            self.clusterId(),
+            self.address(),
+            side(dialled != null),
+            UUID.randomUUID().toString());
+  }
+
+  ByteString greeting() {
+    return ByteString.copyFromUtf8(greeting);
+  }
+
+  boolean greeted() {
+    return !theirGreeting.isEmpty();
+  }
+
+  /** Checks the other end's greeting, and returns this end's proof. */
+  ByteString answer(ByteString frame) {
+    // The fields go into logs.
+    String text = frame.toStringUtf8().replaceAll("[^ -~]", "?");
+    List<String> fields = Splitter.on(' ').splitToList(text);
+    require("handshake format", fields.getFirst(), FORMAT);
+    require("greeting's length", Integer.toString(fields.size()), "6");
+    require("protocol version", fields.get(1), Integer.toString(self.protocol()));
+    require("cluster ID", fields.get(2), self.clusterId());
+    require("side", fields.get(4), side(dialled == null));
+    theirAddress = fields.get(3);
+    if (dialled != null) {
+      require("peer address", theirAddress, dialled);
+    }
+    theirGreeting = text;
+    return ByteString.copyFrom(proof(greeting, theirGreeting));
+  }
+
+  /** Checks the other end's proof, and returns its address. */
+  String verify(ByteString frame) {
+    if (!MessageDigest.isEqual(frame.toByteArray(), proof(theirGreeting, greeting))) {
+      throw new DecoderException("it does not know this cluster's secret");
+    }
+    return theirAddress;
+  }
+
+  private byte[] proof(String own, String other) {
+    return Hashing.hmacSha256(self.secret().getBytes(UTF_8))
+        .hashString(own + "\n" + other, UTF_8)
+        .asBytes();
+  }
+
+  private static String side(boolean calls) {
+    return calls ? "calls" : "answers";
+  }
+
+  private static void require(String what, String found, String expected) {
+    if (!found.equals(expected)) {
+      throw new DecoderException("its " + what + " is " + found + ", not " + expected);
+    }
+  }
+}

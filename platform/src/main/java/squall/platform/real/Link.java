@@ -1,0 +1,173 @@
+package squall.platform.real;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to one peer for one kind of traffic: a bounded queue, and a connection made when there is
+ * something to send. Any thread may send; all else happens on the link's event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to exceptionCaught.
+final class Link implements PeerConnection.Owner {
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCHES_IN_TURN = 8;
+  private static final long RETRY_MS = 100;
+  private static final long RETRY_AFTER_REFUSAL_MS = 1_000;
+
+  private final PeerNetwork network;
+  private final String address;
+  private final EventLoop loop;
+  private final long maxQueuedBytes;
+  private final Queue<ByteString> queue = new MpscUnboundedAtomicArrayQueue<>(256);
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean drainDue = new AtomicBoolean();
+  private final List<ByteString> batch = new ArrayList<>();
+  private State state = State.IDLE;
+  private @Nullable Channel channel;
+
+  private enum State {
+    IDLE,
+    CONNECTING,
+    /** Connecting again at once after the peer hung up, to learn whether it has ended. */
+    PROBING,
+    REFUSED,
+    READY,
+    RESTING
+  }
+
+  Link(PeerNetwork network, String address, EventLoop loop, long maxQueuedBytes) {
+    this.network = network;
+    this.address = address;
+    this.loop = loop;
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  /** False if the queue is full. Messages sent close together share one write. */
+  boolean send(ByteString message) {
+    if (queuedBytes.get() >= maxQueuedBytes) {
+      return false;
+    }
+    queuedBytes.addAndGet(Frames.HEADER_BYTES + message.size());
+    queue.add(message);
+    drainSoon();
+    return true;
+  }
+
+  void opened(Channel opened) {
+    channel = opened;
+  }
+
+  void failedToConnect(Throwable failure) {
+    // Netty's timeout is a subclass, and silence proves nothing.
+    closed(failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException));
+  }
+
+  @Override
+  public void ready() {
+    state = State.READY;
+    drain();
+  }
+
+  @Override
+  public void writable() {
+    drainSoon();
+  }
+
+  @Override
+  public void refused(String reason) {
+    state = State.REFUSED;
+    network.logRefusal(address, reason);
+  }
+
+  @Override
+  public void closed(boolean byPeer) {
+    channel = null;
+    if (state == State.READY) {
+      connect(byPeer ? State.PROBING : State.CONNECTING);
+      return;
+    }
+    if (state == State.PROBING && byPeer) {
+      network.peerEnded(address);
+    }
+    while (queue.peek() != null) {
+      take();
+    }
+    rest(state == State.REFUSED ? RETRY_AFTER_REFUSAL_MS : RETRY_MS);
+  }
+
+  private void drainSoon() {
+    if (!drainDue.get() && drainDue.compareAndSet(false, true)) {
+      try {
+        loop.execute(this::drain);
+      } catch (RejectedExecutionException _) {
+        // The network has been closed, and a message may always be lost.
+      }
+    }
+  }
+
+  private void drain() {
+    drainDue.set(false);
+    if (state == State.IDLE && !queue.isEmpty()) {
+      connect(State.CONNECTING);
+    }
+    for (int batches = 0; state == State.READY && !queue.isEmpty(); batches++) {
+      Channel open = channel;
+      if (open == null || !open.isWritable()) {
+        return;
+      }
+      if (batches == BATCHES_IN_TURN) {
+        drainSoon();
+        return;
+      }
+      open.writeAndFlush(nextBatch(open), open.voidPromise());
+    }
+  }
+
+  private ByteBuf nextBatch(Channel open) {
+    int bytes = 0;
+    while (bytes < BATCH_BYTES && queue.peek() != null) {
+      batch.add(take());
+      bytes += Frames.HEADER_BYTES + batch.getLast().size();
+    }
+    ByteBuf out = open.alloc().ioBuffer(bytes);
+    batch.forEach(message -> Frames.write(message, out));
+    batch.clear();
+    return out;
+  }
+
+  private ByteString take() {
+    ByteString message = queue.remove();
+    queuedBytes.addAndGet(-Frames.HEADER_BYTES - message.size());
+    return message;
+  }
+
+  private void connect(State attempt) {
+    state = attempt;
+    network.dial(address, loop, this);
+  }
+
+  private void rest(long delayMs) {
+    state = State.RESTING;
+    loop.schedule(
+        () -> {
+          state = State.IDLE;
+          drain();
+        },
+        delayMs,
+        MILLISECONDS);
+  }
+}

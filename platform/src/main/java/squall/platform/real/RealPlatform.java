@@ -1,0 +1,169 @@
+package squall.platform.real;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Disk;
+import squall.platform.KeyValueStore;
+import squall.platform.Loop;
+import squall.platform.Platform;
+import squall.platform.StoreException;
+
+/** Threads, sockets and one data folder, which it locks against other servers. */
+public final class RealPlatform implements Platform, AutoCloseable {
+  /** The exit code of a server that halted itself. */
+  public static final int HALTED = 70;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
+
+  private final Path storeFolder;
+  private final Path discardedFolder;
+  private final FileDisk disk;
+  private final FileChannel lock;
+  private final PeerNetwork network;
+  private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+  private volatile @Nullable RocksStore store;
+  private volatile boolean closed;
+
+  /** Creates and locks the folder, and binds the peer port. */
+  public RealPlatform(Path folder, PeerSettings peers) throws IOException {
+    // Unpacking the library takes a good part of the start-up, so it overlaps with the rest.
+    Thread.ofPlatform().name("store-loader").daemon().start(RocksSettings::loadLibrary);
+    storeFolder = folder.resolve("store");
+    discardedFolder = folder.resolve("store.discarded");
+    disk = new FileDisk(folder);
+    lock = lock(folder);
+    try {
+      network =
+          new PeerNetwork(
+              peers, Math.clamp(cores() / 3, 1, 4), bug -> halt("The peer network failed", bug));
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    ThreadLoop loop =
+        new ThreadLoop(name, failure -> halt("A task of " + name + " failed", failure));
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public Loop newDiskLoop(String name) {
+    return newLoop(name);
+  }
+
+  @Override
+  public int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public PeerNetwork network() {
+    return network;
+  }
+
+  @Override
+  public KeyValueStore openStore() {
+    deleteDiscarded();
+    RocksStore opened = RocksStore.open(storeFolder);
+    store = opened;
+    try {
+      disk.syncNames();
+    } catch (IOException e) {
+      throw new StoreException(StoreException.Kind.OTHER, "cannot sync " + storeFolder, e);
+    }
+    return opened;
+  }
+
+  /** The folder is renamed first, so that a crash cannot leave half a store under its name. */
+  @Override
+  public void discardStore() {
+    store = null;
+    deleteDiscarded();
+    try {
+      if (Files.exists(storeFolder)) {
+        Files.move(storeFolder, discardedFolder);
+        disk.syncNames();
+      }
+    } catch (IOException e) {
+      throw new StoreException(StoreException.Kind.OTHER, "cannot move " + storeFolder, e);
+    }
+    deleteDiscarded();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    if (closed) {
+      LOG.debug("{}, during the stop", reason, cause);
+      return;
+    }
+    try {
+      LOG.error("{}. Stopping, since the state in memory is in doubt.", reason, cause);
+    } finally {
+      Runtime.getRuntime().halt(HALTED);
+    }
+  }
+
+  public List<ThreadLoop> loops() {
+    return List.copyOf(loops);
+  }
+
+  /** The store that was last opened. */
+  public Optional<RocksStore> store() {
+    return Optional.ofNullable(store);
+  }
+
+  /** Stops the loops without waiting for their queues, and lets go of the port and the folder. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    network.close();
+    loops.forEach(ThreadLoop::close);
+    store().ifPresent(RocksStore::close);
+    lock.close();
+  }
+
+  private void deleteDiscarded() {
+    try {
+      if (Files.exists(discardedFolder)) {
+        MoreFiles.deleteRecursively(discardedFolder);
+      }
+    } catch (IOException e) {
+      throw new StoreException(StoreException.Kind.OTHER, "cannot delete " + discardedFolder, e);
+    }
+  }
+
+  private static FileChannel lock(Path folder) throws IOException {
+    FileChannel file = FileChannel.open(folder.resolve(".lock"), CREATE, WRITE);
+    try {
+      if (file.tryLock() != null) {
+        return file;
+      }
+    } catch (OverlappingFileLockException _) {
+      // The other server is in this process.
+    }
+    file.close();
+    throw new IOException("another server is using " + folder + ". Stop that one first.");
+  }
+}

@@ -1,0 +1,116 @@
+package squall.platform.real;
+
+import com.google.common.base.Suppliers;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+
+/** How RocksDB is set up. Memory is at most three write buffers and the cache: 448 MiB. */
+final class RocksSettings {
+  private static final long MIB = 1 << 20;
+  private static final long WRITE_BUFFER_BYTES = 64 * MIB;
+  private static final long CACHE_BYTES = 256 * MIB;
+
+  private static final Supplier<Boolean> LIBRARY = Suppliers.memoize(RocksSettings::unpackAndLoad);
+
+  private RocksSettings() {}
+
+  /** Loads the native library, the first time. */
+  static boolean loadLibrary() {
+    return LIBRARY.get();
+  }
+
+  static Options options() {
+    loadLibrary();
+    Options options = new Options();
+    boundMemory(options);
+    keepLargeValuesOutOfTheTree(options);
+    shareTheDisk(options);
+    return options
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setMaxOpenFiles(RocksStore.MAX_OPEN_FILES)
+        .setMaxFileOpeningThreads(4)
+        .setAvoidFlushDuringShutdown(true)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(4 * MIB)
+        .setKeepLogFileNum(2)
+        .setMaxManifestFileSize(16 * MIB)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0);
+  }
+
+  /** Indexes and filters are cut into pages that live in the cache, so they cannot outgrow it. */
+  private static void boundMemory(Options options) {
+    // The options keep their own references to both.
+    try (LRUCache cache = new LRUCache(CACHE_BYTES, 4, false, 0.5);
+        BloomFilter filter = new BloomFilter(10)) {
+      options.setTableFormatConfig(
+          new BlockBasedTableConfig()
+              .setBlockCache(cache)
+              .setBlockSize(8 << 10)
+              .setFilterPolicy(filter)
+              .setIndexType(IndexType.kTwoLevelIndexSearch)
+              .setPartitionFilters(true)
+              .setCacheIndexAndFilterBlocks(true)
+              .setCacheIndexAndFilterBlocksWithHighPriority(true)
+              .setPinTopLevelIndexAndFilter(true)
+              .setPinL0FilterAndIndexBlocksInCache(true));
+    }
+    options
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setMaxWriteBufferNumber(3)
+        .setArenaBlockSize(MIB)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMemtableWholeKeyFiltering(true)
+        // Each new range tombstone in a write buffer makes the next read sort them all.
+        .setMemtableMaxRangeDeletions(2_000);
+  }
+
+  /** Compaction then moves only keys. {@link SpaceReclaimer} decides when values move. */
+  private static void keepLargeValuesOutOfTheTree(Options options) {
+    options
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(1024)
+        .setBlobFileSize(64 * MIB)
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobCompactionReadaheadSize(MIB)
+        .setTargetFileSizeBase(32 * MIB)
+        .setMaxBytesForLevelBase(128 * MIB);
+  }
+
+  /** The log's fsync waits behind whatever the disk has queued, so we queue a megabyte at most. */
+  private static void shareTheDisk(Options options) {
+    options
+        .setBytesPerSync(MIB)
+        .setStrictBytesPerSync(true)
+        .setMaxBackgroundJobs(3)
+        .setAllowFAllocate(false)
+        .setAvoidUnnecessaryBlockingIO(true);
+  }
+
+  /** Left to itself, RocksDB deletes its copy only at a clean exit, so each crash would leak it. */
+  private static boolean unpackAndLoad() {
+    try {
+      Path folder = Files.createTempDirectory("squall-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      } finally {
+        MoreFiles.deleteRecursively(folder);
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException("could not unpack RocksDB into the temporary folder", e);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package squall.platform.real;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import squall.platform.KeyValueStore;
+import squall.platform.StoreException;
+
+/**
+ * The store on RocksDB, without its write-ahead log. One column family keeps the writes in order:
+ * write buffers reach the disk whole, oldest first. After a full disk, RocksDB watches for room and
+ * carries on by itself, with nothing lost.
+ */
+public final class RocksStore implements KeyValueStore {
+  /** The share of the process's open-file limit that the store may take. */
+  public static final int MAX_OPEN_FILES = 512;
+
+  private final Options options;
+  private final RocksDB db;
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final Set<View> views = ConcurrentHashMap.newKeySet();
+  private final SpaceReclaimer reclaimer;
+
+  /** Every call holds the read lock, since native memory used after closing would crash the JVM. */
+  private final ReadWriteLock use = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  private RocksStore(Path folder, Options options, RocksDB db) {
+    this.options = options;
+    this.db = db;
+    this.reclaimer = new SpaceReclaimer(db, folder, views::isEmpty);
+  }
+
+  /** Opens the store in a folder, or makes one if the folder does not exist. */
+  public static RocksStore open(Path folder) {
+    Options options = RocksSettings.options().setCreateIfMissing(!Files.exists(folder));
+    try {
+      return new RocksStore(folder, options, RocksDB.open(options, folder.toString()));
+    } catch (RocksDBException e) {
+      options.close();
+      throw failure("open " + folder, e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return call("read", () -> db.get(key));
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    run("read", () -> scanAt(null, from, to, visitor));
+  }
+
+  @Override
+  public void write(List<Change> changes) {
+    run("write", () -> writeBatch(changes));
+  }
+
+  @Override
+  public void flush() {
+    try (FlushOptions now = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      run("flush", () -> db.flush(now));
+    }
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return call(
+        "read",
+        () -> {
+          View view = new View(db.getSnapshot());
+          views.add(view);
+          return view;
+        });
+  }
+
+  /** The size of the files that hold keys and values. */
+  public long diskBytes() {
+    return call(
+        "read",
+        () ->
+            db.getLongProperty("rocksdb.total-sst-files-size")
+                + db.getLongProperty("rocksdb.total-blob-file-size"));
+  }
+
+  /** Write buffers and cache. */
+  public long memoryBytes() {
+    return call(
+        "read",
+        () ->
+            db.getLongProperty("rocksdb.size-all-mem-tables")
+                + db.getLongProperty("rocksdb.block-cache-usage"));
+  }
+
+  /** Does now what is otherwise done every few seconds. */
+  void reclaimSpace() {
+    run("compact", reclaimer::reclaim);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    db.cancelAllBackgroundWork(false);
+    reclaimer.close();
+    use.writeLock().lock();
+    try {
+      closed = true;
+      views.forEach(View::release);
+      db.close();
+      unlogged.close();
+      options.close();
+    } finally {
+      use.writeLock().unlock();
+    }
+  }
+
+  private void writeBatch(List<Change> changes) throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Change change : changes) {
+        switch (change) {
+          case Put(byte[] key, var value) when value == null -> batch.delete(key);
+          case Put(byte[] key, var value) -> batch.put(key, value);
+          case DeleteRange range -> {
+            // RocksDB takes a backward range for damage, and refuses all later writes.
+            if (Arrays.compareUnsigned(range.from(), range.to()) < 0) {
+              batch.deleteRange(range.from(), range.to());
+            }
+          }
+        }
+      }
+      db.write(unlogged, batch);
+    }
+    for (Change change : changes) {
+      if (change instanceof DeleteRange range) {
+        reclaimer.deleted(range);
+      }
+    }
+  }
+
+  private void scanAt(
+      org.rocksdb.@Nullable Snapshot moment,
+      byte[] from,
+      byte[] to,
+      BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
+    // Without the bound, a scan of an empty range would walk its neighbours' tombstones.
+    try (Slice bound = new Slice(to);
+        ReadOptions bounded = new ReadOptions().setSnapshot(moment).setIterateUpperBound(bound);
+        RocksIterator keys = db.newIterator(bounded)) {
+      keys.seek(from);
+      while (keys.isValid() && visitor.test(keys.key(), keys.value())) {
+        keys.next();
+      }
+      keys.status();
+    }
+  }
+
+  private <T extends @Nullable Object> T call(String verb, Call<T> call) {
+    use.readLock().lock();
+    try {
+      checkState(!closed, "the store is closed");
+      return call.make();
+    } catch (RocksDBException e) {
+      throw failure(verb, e);
+    } finally {
+      use.readLock().unlock();
+    }
+  }
+
+  private void run(String verb, Action action) {
+    call(
+        verb,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private static StoreException failure(String verb, RocksDBException e) {
+    return new StoreException(kindOf(e), "the store could not " + verb + ": " + e.getMessage(), e);
+  }
+
+  private static StoreException.Kind kindOf(RocksDBException e) {
+    Status status = e.getStatus();
+    String text = String.valueOf(e.getMessage());
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+      return StoreException.Kind.DISK_FULL;
+    }
+    // A missing file has no code of its own.
+    if ((status != null && status.getCode() == Status.Code.Corruption)
+        || text.contains("No such file")
+        || text.contains("does not exist")) {
+      return StoreException.Kind.DAMAGED;
+    }
+    return StoreException.Kind.OTHER;
+  }
+
+  private interface Call<T extends @Nullable Object> {
+    T make() throws RocksDBException;
+  }
+
+  private interface Action {
+    void run() throws RocksDBException;
+  }
+
+  /** Its monitor, always taken after the store's lock, keeps a read apart from the release. */
+  private final class View implements Snapshot {
+    private final org.rocksdb.Snapshot moment;
+
+    View(org.rocksdb.Snapshot moment) {
+      this.moment = moment;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return call("read", () -> getIfOpen(key));
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+      run("read", () -> scanIfOpen(from, to, visitor));
+    }
+
+    @Override
+    public void close() {
+      use.readLock().lock();
+      try {
+        release();
+      } finally {
+        use.readLock().unlock();
+      }
+    }
+
+    private synchronized byte @Nullable [] getIfOpen(byte[] key) throws RocksDBException {
+      checkState(views.contains(this), "the snapshot is closed");
+      try (ReadOptions then = new ReadOptions().setSnapshot(moment)) {
+        return db.get(then, key);
+      }
+    }
+
+    private synchronized void scanIfOpen(
+        byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) throws RocksDBException {
+      checkState(views.contains(this), "the snapshot is closed");
+      scanAt(moment, from, to, visitor);
+    }
+
+    private synchronized void release() {
+      if (views.remove(this)) {
+        db.releaseSnapshot(moment);
+      }
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package squall.platform.real;
+
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_BLOB_FILES;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.KeyValueStore.DeleteRange;
+
+/**
+ * Gives back the disk space of deleted data, on a thread of its own.
+ *
+ * <p>RocksDB's own collection of blob garbage copies the oldest quarter of the values at every
+ * compaction, whether or not any has died. Ours are mostly written once, so it is switched on only
+ * while a good share of them is dead.
+ */
+final class SpaceReclaimer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final long LARGE_BYTES = 16 << 20;
+  private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
+
+  private final RocksDB db;
+  private final Path folder;
+  private final BooleanSupplier noSnapshots;
+  private final BlockingQueue<DeleteRange> deleted = new ArrayBlockingQueue<>(16_384);
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread thread;
+
+  SpaceReclaimer(RocksDB db, Path folder, BooleanSupplier noSnapshots) {
+    this.db = db;
+    this.folder = folder;
+    this.noSnapshots = noSnapshots;
+    this.thread = Thread.ofPlatform().name("store-reclaimer").daemon().start(this::run);
+  }
+
+  /** Ranges that do not fit in the queue are left to ordinary compaction. */
+  void deleted(DeleteRange range) {
+    if (Arrays.compareUnsigned(range.from(), range.to()) < 0) {
+      boolean _ = deleted.offer(range);
+    }
+  }
+
+  synchronized void reclaim() throws RocksDBException {
+    // An open snapshot would keep the dead data alive through the compaction.
+    if (noSnapshots.getAsBoolean()) {
+      compactLargeDeletedRanges();
+      collectDeadValues();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void run() {
+    while (!Uninterruptibles.awaitUninterruptibly(closed, PERIOD)) {
+      try {
+        reclaim();
+      } catch (RocksDBException e) {
+        // A full or damaged disk also fails the next write, whose caller can act on it.
+        LOG.debug("Could not reclaim disk space", e);
+      }
+    }
+  }
+
+  private void compactLargeDeletedRanges() throws RocksDBException {
+    List<DeleteRange> ranges = new ArrayList<>();
+    deleted.drainTo(ranges);
+    for (DeleteRange range : ranges) {
+      if (bytesIn(range) >= LARGE_BYTES) {
+        db.compactRange(range.from(), range.to());
+      }
+    }
+  }
+
+  private long bytesIn(DeleteRange range) {
+    try (Slice from = new Slice(range.from());
+        Slice to = new Slice(range.to())) {
+      return db.getApproximateSizes(
+              List.of(new Range(from, to)), INCLUDE_FILES, INCLUDE_BLOB_FILES)[0];
+    }
+  }
+
+  /** A pass rewrites the whole tree of keys, so it must stand to gain more than that. */
+  private void collectDeadValues() throws RocksDBException {
+    long values = db.getLongProperty("rocksdb.live-blob-file-size");
+    long dead = db.getLongProperty("rocksdb.live-blob-file-garbage-size");
+    long tree = db.getLongProperty("rocksdb.live-sst-files-size");
+    if (dead < LARGE_BYTES || dead < values / 3 || dead < tree) {
+      return;
+    }
+    // The copies need room until the old files go.
+    double share = Math.min(MAX_SHARE_IN_ONE_PASS, folder.toFile().getUsableSpace() / 2.0 / values);
+    long oneFile = Math.min(values, 64 << 20);
+    collectOldest(Math.min(1, Math.max(share, 1.5 * oneFile / values)));
+  }
+
+  private void collectOldest(double share) throws RocksDBException {
+    db.setOptions(
+        MutableColumnFamilyOptions.builder()
+            .setEnableBlobGarbageCollection(true)
+            .setBlobGarbageCollectionAgeCutoff(share)
+            .build());
+    try (CompactRangeOptions everything =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      db.compactRange(db.getDefaultColumnFamily(), null, null, everything);
+    } finally {
+      db.setOptions(
+          MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(false).build());
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package squall.platform.real;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Loop;
+
+/**
+ * A loop on a thread of its own. Handing it a task takes no lock, and a system call only if it is
+ * asleep. Its queue has no limit, since whoever lets work into the process must bound it there.
+ */
+public final class ThreadLoop implements Loop, AutoCloseable {
+  private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final long NANOS_IN_MS = 1_000_000;
+  private static final long MAX_DELAY_MS = Duration.ofDays(36_500).toMillis();
+  private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
+
+  private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
+  private final PriorityQueue<Scheduled> timers = new PriorityQueue<>();
+  private final RandomGenerator random = new SplittableRandom();
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private final Thread thread;
+  private volatile boolean closed;
+  private volatile long busyNanos;
+  private long timersMade;
+  private int cancelsSincePurge;
+
+  /** Starts the thread. If a task throws, the loop ends and {@code onFailure} is told. */
+  public ThreadLoop(String name, Consumer<Throwable> onFailure) {
+    thread =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
+            .start(this::run);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (asleep.get() && asleep.compareAndSet(true, false)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMs, Runnable task) {
+    Scheduled timer =
+        new Scheduled(nowNanos() + Math.clamp(delayMs, 0, MAX_DELAY_MS) * NANOS_IN_MS, task);
+    if (onOwnThread()) {
+      timer.enlist();
+    } else {
+      execute(timer::enlist);
+    }
+    return timer;
+  }
+
+  @Override
+  public long nowMs() {
+    return nowNanos() / NANOS_IN_MS;
+  }
+
+  @Override
+  public long wallMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  public String name() {
+    return thread.getName();
+  }
+
+  /** Time spent in tasks since the start. */
+  public double busySeconds() {
+    return busyNanos / 1e9;
+  }
+
+  public int waitingTasks() {
+    return tasks.size();
+  }
+
+  /** Drops the waiting tasks, and gives the one that is running a few seconds to end. */
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+    if (!onOwnThread()) {
+      Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(5));
+    }
+  }
+
+  private void run() {
+    long busy = 0;
+    long now = nowNanos();
+    while (!closed) {
+      long began = now;
+      queueDueTimers(now);
+      boolean drained = runSomeTasks();
+      now = nowNanos();
+      busy += now - began;
+      busyNanos = busy;
+      if (drained) {
+        sleep(now);
+        now = nowNanos();
+      }
+    }
+  }
+
+  /** They go behind the waiting tasks, so that no timeout overtakes an answer that has come. */
+  private void queueDueTimers(long now) {
+    for (Scheduled next; (next = timers.peek()) != null && next.dueNanos <= now; ) {
+      tasks.add(timers.remove());
+    }
+  }
+
+  private boolean runSomeTasks() {
+    for (int i = 0; i < TASKS_BETWEEN_TIMER_CHECKS && !closed; i++) {
+      Runnable task = tasks.poll();
+      if (task == null) {
+        return true;
+      }
+      task.run();
+    }
+    return false;
+  }
+
+  private void sleep(long now) {
+    Scheduled next = timers.peek();
+    // Whoever adds a task after this flag is set will see it; earlier tasks are seen below.
+    asleep.set(true);
+    if (tasks.isEmpty() && !closed) {
+      LockSupport.parkNanos(next == null ? Long.MAX_VALUE : next.dueNanos - now);
+    }
+    asleep.set(false);
+  }
+
+  private boolean onOwnThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  private static long nowNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  private final class Scheduled implements Timer, Runnable, Comparable<Scheduled> {
+    private final long dueNanos;
+    private @Nullable Runnable task;
+    private long order;
+
+    Scheduled(long dueNanos, Runnable task) {
+      this.dueNanos = dueNanos;
+      this.task = task;
+    }
+
+    /** Most timers are timeouts, cancelled long before they are due, so they go in bulk. */
+    void enlist() {
+      if (cancelsSincePurge > 1024 + timers.size() / 2) {
+        timers.removeIf(timer -> timer.task == null);
+        cancelsSincePurge = 0;
+      }
+      order = timersMade++;
+      timers.add(this);
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+      cancelsSincePurge++;
+    }
+
+    @Override
+    public int compareTo(Scheduled other) {
+      return dueNanos != other.dueNanos
+          ? Long.compare(dueNanos, other.dueNanos)
+          : Long.compare(order, other.order);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package squall.platform.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import com.google.protobuf.ByteString;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
+import squall.platform.Inbox;
+import squall.platform.Network.Traffic;
+
+class PeerNetworkTest {
+  private final String here = Loopback.freeAddress();
+  private final String there = Loopback.freeAddress();
+  private final List<RealPlatform> platforms = new ArrayList<>();
+  private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private final Logger log = (Logger) LoggerFactory.getLogger(PeerNetwork.class);
+  private final Path folder;
+
+  PeerNetworkTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @BeforeEach
+  void recordWarnings() {
+    AppenderBase<ILoggingEvent> recorder =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            warnings.add(event.getFormattedMessage());
+          }
+        };
+    recorder.start();
+    log.addAppender(recorder);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    log.detachAndStopAllAppenders();
+    for (RealPlatform platform : platforms) {
+      platform.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "other | secret | 1 | its cluster ID is other, not cluster",
+        "cluster | secret | 2 | its protocol version is 2, not 1",
+        "cluster | guess | 1 | it does not know this cluster's secret"
+      })
+  void aMismatchIsRefusedByName(String cluster, String secret, int protocol, String reason)
+      throws IOException {
+    Inbox inbox = Inbox.on(start(settings(there, there, null)));
+    RealPlatform stranger = start(new PeerSettings(cluster, secret, protocol, here, here, null));
+
+    sendUntil(stranger, there, () -> warned(reason));
+    assertThat(inbox.messages).isEmpty();
+  }
+
+  @Test
+  void tlsAdmitsOnlyPeersOfTheSameAuthority() throws Exception {
+    X509Bundle authority = newAuthority();
+    Inbox inbox = Inbox.on(start(settings(there, there, issue(authority, authority))));
+    String elsewhere = Loopback.freeAddress();
+    RealPlatform stranger = start(settings(elsewhere, elsewhere, issue(newAuthority(), authority)));
+    sendUntil(stranger, there, () -> !warnings.isEmpty());
+
+    RealPlatform member = start(settings(here, here, issue(authority, authority)));
+    sendUntil(member, there, () -> !inbox.messages.isEmpty());
+    assertThat(inbox.senders).containsOnly(here);
+  }
+
+  @Test
+  void aPeerWithoutTlsIsToldApart() throws Exception {
+    X509Bundle authority = newAuthority();
+    Inbox inbox = Inbox.on(start(settings(there, there, null)));
+
+    sendUntil(
+        start(settings(here, here, issue(authority, authority))),
+        there,
+        () -> warned("only one side uses TLS"));
+    assertThat(inbox.messages).isEmpty();
+  }
+
+  @Test
+  void aSilentConnectionIsReplacedAndItsPeerIsNotTakenForDead() throws IOException {
+    try (Relay relay = new Relay(there)) {
+      Inbox inbox = Inbox.on(start(settings(relay.address(), there, null)));
+      RealPlatform caller = start(settings(here, here.replace(".1:", ".2:"), null));
+      Inbox ofCaller = Inbox.on(caller);
+      sendUntil(caller, relay.address(), () -> !inbox.messages.isEmpty());
+      assertThat(relay.firstCaller().getHostAddress()).isEqualTo("127.0.0.2");
+
+      relay.silenceOpenConnections();
+      ByteString later = ByteString.copyFromUtf8("later");
+      Loopback.await(
+          () -> {
+            caller.network().send(relay.address(), Traffic.CONTROL, later);
+            return inbox.messages.contains(later);
+          });
+      assertThat(ofCaller.disconnected).isEmpty();
+    }
+  }
+
+  @Test
+  void whatWaitsForAPeerThatDoesNotReadIsBounded() throws IOException {
+    start(settings(there, there, null));
+    PeerNetwork network = start(settings(here, here, null)).network();
+    ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
+    for (int i = 0; i < 1_000; i++) {
+      network.send(there, Traffic.BULK, megabyte);
+    }
+
+    assertThat(network.droppedMessages()).isGreaterThan(900);
+  }
+
+  @Test
+  void twoServersCannotShareAFolderOrAPort() throws IOException {
+    start(settings(here, here, null));
+
+    assertThatThrownBy(() -> new RealPlatform(folder.resolve("0"), settings(there, there, null)))
+        .hasMessageContaining("another server is using");
+    assertThatThrownBy(() -> start(settings(here, here, null)))
+        .hasMessageContaining("cannot listen for peers on " + here);
+  }
+
+  private boolean warned(String text) {
+    return warnings.stream().anyMatch(warning -> warning.contains(text));
+  }
+
+  private static void sendUntil(RealPlatform from, String to, BooleanSupplier condition) {
+    Loopback.await(
+        () -> {
+          from.network().send(to, Traffic.CONTROL, ByteString.copyFromUtf8("hello"));
+          return condition.getAsBoolean();
+        });
+  }
+
+  private RealPlatform start(PeerSettings settings) throws IOException {
+    platforms.add(new RealPlatform(folder.resolve(Integer.toString(platforms.size())), settings));
+    return platforms.getLast();
+  }
+
+  private static PeerSettings settings(
+      String address, String listen, PeerSettings.@Nullable Tls tls) {
+    return new PeerSettings("cluster", "secret", 1, address, listen, tls);
+  }
+
+  private static X509Bundle newAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=ca")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private PeerSettings.Tls issue(X509Bundle issuer, X509Bundle trusted) throws Exception {
+    X509Bundle own = new CertificateBuilder().subject("CN=server").buildIssuedBy(issuer);
+    return new PeerSettings.Tls(
+        save(own.getCertificatePathPEM()),
+        save(own.getPrivateKeyPEM()),
+        save(trusted.getCertificatePEM()));
+  }
+
+  private Path save(String pem) throws IOException {
+    return Files.writeString(Files.createTempFile(folder, "tls", ".pem"), pem);
+  }
+}

@@ -1,0 +1,57 @@
+package squall.platform.real;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import squall.platform.Platform;
+import squall.platform.PlatformContract;
+
+class RealContractTest extends PlatformContract {
+  private final List<String> addresses = List.of(Loopback.freeAddress(), Loopback.freeAddress());
+  private final Map<Integer, RealPlatform> running = new HashMap<>();
+  private final Path folder;
+
+  RealContractTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  protected Platform start(int server) throws IOException {
+    String address = address(server);
+    RealPlatform platform =
+        new RealPlatform(
+            folder.resolve("server" + server),
+            new PeerSettings("cluster", "secret", 1, address, address, null));
+    running.put(server, platform);
+    return platform;
+  }
+
+  @Override
+  protected void stop(int server) throws IOException {
+    RealPlatform platform = running.remove(server);
+    if (platform != null) {
+      platform.close();
+    }
+  }
+
+  @Override
+  protected String address(int server) {
+    return addresses.get(server);
+  }
+
+  @Override
+  protected void await(BooleanSupplier condition) {
+    Loopback.await(condition);
+  }
+
+  @AfterEach
+  void stopAll() throws IOException {
+    stop(0);
+    stop(1);
+  }
+}

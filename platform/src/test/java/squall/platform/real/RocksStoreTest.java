@@ -1,0 +1,119 @@
+package squall.platform.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.platform.KeyValueStore.Change;
+import squall.platform.KeyValueStore.DeleteRange;
+import squall.platform.KeyValueStore.Put;
+import squall.platform.StoreException;
+
+class RocksStoreTest {
+  private static final int VALUE_BYTES = 10_000;
+
+  private final Path folder;
+
+  RocksStoreTest(@TempDir Path parent) {
+    folder = parent.resolve("store");
+  }
+
+  @Test
+  void aLargeDeletedRangeGivesItsSpaceBack() {
+    try (RocksStore store = filled(4_000)) {
+      store.write(List.of(new DeleteRange(key(0), key(4_000))));
+      store.reclaimSpace();
+
+      Loopback.await(() -> store.diskBytes() < VALUE_BYTES);
+    }
+  }
+
+  @Test
+  void deadValuesAmongLiveOnesGiveTheirSpaceBack() {
+    try (RocksStore store = filled(4_000)) {
+      store.write(List.of(new DeleteRange(key(0), key(3_000))));
+      store.reclaimSpace();
+
+      Loopback.await(() -> store.diskBytes() < 1_100L * VALUE_BYTES);
+      assertThat(store.get(key(3_500))).isEqualTo(value(3_500));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.blob", "*.sst", "CURRENT"})
+  void aFlippedBitIsReportedAsDamage(String files) throws IOException {
+    filled(100).close();
+    Path file = only(files);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 4] ^= 1;
+    Files.write(file, bytes);
+
+    assertReadingFindsDamage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.blob", "*.sst", "CURRENT", "MANIFEST-*"})
+  void aMissingFileIsReportedAsDamage(String files) throws IOException {
+    filled(100).close();
+    Files.delete(only(files));
+
+    assertReadingFindsDamage();
+  }
+
+  @Test
+  void useAfterClosingIsRefused() {
+    RocksStore store = filled(1);
+    var snapshot = store.snapshot();
+    store.close();
+    snapshot.close();
+
+    assertThatThrownBy(() -> store.get(key(0))).hasMessage("the store is closed");
+  }
+
+  private void assertReadingFindsDamage() {
+    assertThatThrownBy(
+            () -> {
+              try (RocksStore store = RocksStore.open(folder)) {
+                store.scan(key(0), key(100), (_, _) -> true);
+              }
+            })
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            e -> assertThat(e.kind()).as(e.getMessage()).isEqualTo(StoreException.Kind.DAMAGED));
+  }
+
+  private RocksStore filled(int count) {
+    RocksStore store = RocksStore.open(folder);
+    store.write(
+        IntStream.range(0, count).<Change>mapToObj(i -> new Put(key(i), value(i))).toList());
+    store.flush();
+    return store;
+  }
+
+  private Path only(String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
+      return files.iterator().next();
+    }
+  }
+
+  private static byte[] key(int index) {
+    return Ints.toByteArray(index);
+  }
+
+  private static byte[] value(int index) {
+    byte[] value = new byte[VALUE_BYTES];
+    new Random(index).nextBytes(value);
+    return value;
+  }
+}

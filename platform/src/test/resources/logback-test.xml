@@ -1,0 +1,4 @@
+<configuration>
+  <!-- Tests attach their own appenders. -->
+  <root level="WARN"/>
+</configuration>
