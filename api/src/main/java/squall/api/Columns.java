@@ -1,0 +1,77 @@
+package squall.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** How a sweep's columns reach its jobs. Clients, servers and workers all go by these rules. */
+public final class Columns {
+  private static final String INDEX = "index";
+  private static final Pattern FORBIDDEN = Pattern.compile("[{}=\\p{Cc}]");
+  private static final Pattern NOT_IN_VARIABLE = Pattern.compile("[^\\p{L}\\p{N}_]");
+
+  private Columns() {}
+
+  /** Throws IllegalArgumentException, with a message for the user, unless the names can be used. */
+  public static void check(List<String> columns) {
+    Map<String, String> byVariable = new HashMap<>();
+    for (String column : columns) {
+      checkName(column);
+      String earlier = byVariable.put(variable(column), column);
+      if (earlier != null) {
+        throw new IllegalArgumentException(
+            "The columns '%s' and '%s' would both be %s. Rename one."
+                .formatted(earlier, column, variable(column)));
+      }
+    }
+  }
+
+  private static void checkName(String column) {
+    if (column.isBlank() || column.getBytes(UTF_8).length > Limits.NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "A column's name must take 1 to " + Limits.NAME_BYTES + " bytes.");
+    }
+    if (FORBIDDEN.matcher(column).find()) {
+      throw new IllegalArgumentException(
+          "The column '" + column + "' has a brace, '=' or a line break in its name. Rename it.");
+    }
+    if (column.equals(INDEX)) {
+      throw new IllegalArgumentException(
+          "A column cannot be called 'index', as {index} is the job's own. Rename it.");
+    }
+  }
+
+  /** The variable that holds a column: "Test name" is SQUALL_PARAM_TEST_NAME. */
+  public static String variable(String column) {
+    return "SQUALL_PARAM_"
+        + NOT_IN_VARIABLE.matcher(column.toUpperCase(Locale.ROOT)).replaceAll("_");
+  }
+
+  /**
+   * Replaces "{index}" and each "{column}" in one argument. Letter case matters, other braces are
+   * left alone, and nothing inside a value is replaced in its turn.
+   */
+  public static String fill(String argument, int index, Map<String, String> row) {
+    int open = argument.indexOf('{');
+    if (open < 0) {
+      return argument;
+    }
+    StringBuilder filled = new StringBuilder();
+    int copied = 0;
+    for (int close; open >= 0 && (close = argument.indexOf('}', open)) >= 0; ) {
+      open = argument.lastIndexOf('{', close);
+      String name = argument.substring(open + 1, close);
+      String value = name.equals(INDEX) ? Integer.toString(index) : row.get(name);
+      if (value != null) {
+        filled.append(argument, copied, open).append(value);
+        copied = close + 1;
+      }
+      open = argument.indexOf('{', close);
+    }
+    return filled.append(argument, copied, argument.length()).toString();
+  }
+}
