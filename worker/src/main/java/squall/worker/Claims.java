@@ -39,14 +39,14 @@ final class Claims {
   private boolean handingBack;
 
   Claims(
-      Settings settings, Scheduler scheduler, Runner runner, Witness witness, Runnable onChange) {
+      Settings settings, Scheduler scheduler, Runner runner, Witness witness, Observer observer, Runnable onChange) {
     this.worker = settings.name();
     this.scheduler = scheduler;
     this.runner = runner;
     this.onChange = onChange;
     room = new Room(settings);
-    outbox = new Outbox(scheduler, onChange, this::close);
-    judge = new Judge(scheduler, witness, room::busySlots, this::finish, onChange);
+    outbox = new Outbox(scheduler, observer, onChange, this::close);
+    judge = new Judge(scheduler, witness, observer, room::busySlots, this::finish, onChange);
     failedSetups = new FailedSetups(scheduler, onChange);
   }
 
@@ -139,9 +139,9 @@ final class Claims {
     for (Claim claim : List.copyOf(byJob.values())) {
       if (claim.unstarted != null) {
         release(claim, UNUSED);
-      } else if (claim.run != null && !claim.stopping && claim.run.askToSave()) {
+      } else if (claim.run != null && isInterruptible(claim) && claim.run.askToSave()) {
         claim.askedToSave = true;
-      } else {
+      } else if (isInterruptible(claim)) {
         stop(claim, Outcome.OUTCOME_RELEASED);
       }
     }
@@ -149,12 +149,21 @@ final class Claims {
 
   /** Stops the jobs that were asked to save and have not. */
   void stopAll() {
-    byJob.values().forEach(claim -> stop(claim, Outcome.OUTCOME_RELEASED));
+    for (Claim claim : byJob.values()) {
+      if (claim.askedToSave) {
+        stop(claim, Outcome.OUTCOME_RELEASED);
+      }
+    }
   }
 
   /** Releases the leases even of jobs that are still stopping. */
   void releaseAll() {
     byJob.values().forEach(claim -> release(claim, UNUSED));
+  }
+
+  /** A job that has already exited by itself has earned its verdict. */
+  private static boolean isInterruptible(Claim claim) {
+    return claim.run != null && !claim.stopping && !claim.run.hasExited();
   }
 
   private void replace(Claim old, Claim claim) {

@@ -4,8 +4,6 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 
@@ -16,7 +14,6 @@ import squall.api.WorkerMessage;
  * the lease in patience and a fifteenth in backoff, which leaves time to get past a second one.
  */
 final class Connection {
-  private static final Logger log = LoggerFactory.getLogger(Connection.class);
   private static final long PATIENCE_MS = 4_000;
   private static final long BACKOFF_MS = 2_000;
   private static final long FIRST_BACKOFF_MS = 20;
@@ -45,6 +42,7 @@ final class Connection {
   private final Scheduler scheduler;
   private final Link link;
   private final Owner owner;
+ private final Observer observer;
   private final Alarm silence;
   private final Alarm farewell;
   private final Alarm reopening;
@@ -60,7 +58,8 @@ final class Connection {
   private boolean everHeard;
   private boolean moving;
 
-  Connection(Scheduler scheduler, Link link, Owner owner) {
+  Connection(Scheduler scheduler, Link link, Owner owner, Observer observer) {
+ this.observer = observer;
     this.scheduler = scheduler;
     this.link = link;
     this.owner = owner;
@@ -135,8 +134,9 @@ final class Connection {
 
   /** The server has confirmed a renewal. */
   void onServedWell() {
-    if (failures > 0) {
-      log.info("Connected to server {} of {}.", server + 1, link.serverCount());
+    if (session != null && !session.servedWell) {
+ session.servedWell = true;
+      observer.onNote("Connected to " + link.serverName(server) + ".");
     }
     failures = 0;
     refusals = 0;
@@ -157,13 +157,13 @@ final class Connection {
       // We were paused, and the answer may be waiting in the socket.
       silence.setIn(patienceMs());
     } else {
-      fail("it does not answer");
+      fail("it does not answer.");
     }
   }
 
   private void fail(String why) {
     if (failures < link.serverCount()) {
-      log.warn("Leaving server {} of {}: {}.", server + 1, link.serverCount(), why);
+      observer.onNote("Cannot use " + link.serverName(server) + ": " + why);
     }
     reconnect();
   }
@@ -206,6 +206,7 @@ final class Connection {
   private final class Session implements Link.Listener {
     private final Link.Stream stream;
     private boolean heard;
+ private boolean servedWell;
 
     Session(int server) {
       stream = link.open(server, this);

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Outcome;
@@ -19,8 +17,6 @@ import squall.api.Report;
  * are enough of them to hand back for a second opinion. journal/bad-machines.md has the reasoning.
  */
 final class Judge {
-  private static final Logger log = LoggerFactory.getLogger(Judge.class);
-
   /** A job that ran for longer got far enough to have failed by itself. */
   private static final long QUICK_MS = 5_000;
 
@@ -50,6 +46,7 @@ final class Judge {
 
   private final Scheduler scheduler;
   private final Witness witness;
+private final Observer observer;
   private final IntSupplier busySlots;
   private final BiConsumer<Claim, Report> report;
   private final Runnable onChange;
@@ -67,12 +64,12 @@ final class Judge {
 
   Judge(
       Scheduler scheduler,
-      Witness witness,
+      Witness witness, Observer observer,
       IntSupplier busySlots,
       BiConsumer<Claim, Report> report,
       Runnable onChange) {
     this.scheduler = scheduler;
-    this.witness = witness;
+    this.witness = witness; this.observer = observer;
     this.busySlots = busySlots;
     this.report = report;
     this.onChange = onChange;
@@ -179,7 +176,7 @@ final class Judge {
   }
 
   private void pause() {
-    log.warn("{} jobs in a row failed at once. Trying them on other machines.", held.size());
+    observer.onNote(held.size() + " jobs in a row failed at once. Trying them on other machines.");
     victims.clear();
     victims.addAll(held);
     held.forEach(this::handBack);
@@ -219,7 +216,7 @@ final class Judge {
         "%d jobs in a row failed here at once, and %d of them then passed elsewhere. The last exited with %d: %s"
             .formatted(
                 victims.size(), passed, example.exitCode(), Texts.lastLine(example.output()));
-    log.error("Quarantined for {} minutes. {}", QUARANTINE_MS / 60_000, quarantine);
+    observer.onNote("Quarantined for " + QUARANTINE_MS / 60_000 + " minutes. " + quarantine);
     provenUntilMs = Long.MIN_VALUE;
     alarm.setIn(QUARANTINE_MS);
   }

@@ -5,8 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import squall.api.CheckpointRequest;
 import squall.api.Outcome;
 import squall.api.Rejection;
@@ -18,8 +16,6 @@ import squall.api.WorkerMessage;
  * checkpoint before its release, and lets a newer save replace one that is still waiting.
  */
 final class Outbox {
-  private static final Logger log = LoggerFactory.getLogger(Outbox.class);
-
   /**
    * No report is sent while this many bytes are unanswered. That bounds a message, and what a
    * renewal can find ahead of it in the socket, to this plus one report.
@@ -31,6 +27,7 @@ final class Outbox {
   private record Sent(Claim claim, Report report, long atMs) {}
 
   private final Scheduler scheduler;
+private final Observer observer;
   private final Runnable onReady;
   private final BiConsumer<Claim, Outcome> onClosed;
   private final ArrayDeque<Claim> results = new ArrayDeque<>(2);
@@ -45,8 +42,9 @@ final class Outbox {
    * @param onReady told when there may be something to send
    * @param onClosed told when a lease is over, and what to tell its job if that still runs
    */
-  Outbox(Scheduler scheduler, Runnable onReady, BiConsumer<Claim, Outcome> onClosed) {
+  Outbox(Scheduler scheduler, Observer observer, Runnable onReady, BiConsumer<Claim, Outcome> onClosed) {
     this.scheduler = scheduler;
+this.observer = observer;
     this.onReady = onReady;
     this.onClosed = onClosed;
   }
@@ -149,7 +147,7 @@ final class Outbox {
 
   /** A verdict matters more than its trimmings, so a refused result is sent once more, bare. */
   private void onInvalid(Sent sent, String why) {
-    log.warn("A report on job {} was refused: {}", sent.claim().jobId(), why);
+    observer.onNote("A report on job " + sent.claim().jobId() + " was refused: " + why);
     String note = "squall: this job's output and data were refused: " + why;
     if (sent.report().hasComplete() && !sent.report().getComplete().getOutput().equals(note)) {
       Report.Builder bare = sent.report().toBuilder();

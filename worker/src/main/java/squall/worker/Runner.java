@@ -20,6 +20,11 @@ public interface Runner {
      */
     void stop(Outcome reason);
 
+    /** Whether the job's command is over, and only tidying up is left. */
+    default boolean hasExited() {
+      return false;
+    }
+
     /** The end of its output so far. */
     String tail();
   }

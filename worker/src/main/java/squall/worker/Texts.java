@@ -1,7 +1,7 @@
 package squall.worker;
 
 /** Shortens output for the places that keep only a little of it. */
-final class Texts {
+public final class Texts {
   private static final int DETAIL_CHARS = 1_000;
 
   private Texts() {}
@@ -15,7 +15,7 @@ final class Texts {
     return text.substring(Character.isLowSurrogate(text.charAt(start)) ? start + 1 : start);
   }
 
-  static String lastLine(String text) {
+  public static String lastLine(String text) {
     String trimmed = detail(text).strip();
     return trimmed.substring(trimmed.lastIndexOf('\n') + 1);
   }

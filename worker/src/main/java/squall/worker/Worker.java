@@ -1,10 +1,7 @@
 package squall.worker;
 
 import java.time.Duration;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import squall.api.Hello;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -24,8 +21,6 @@ import squall.api.WorkerStatus;
  * <p>Events only change state. One task then gathers all that they left to say into one message.
  */
 public final class Worker {
-  private static final Logger log = LoggerFactory.getLogger(Worker.class);
-
   /** A change in load rides on another message if one goes within this time. */
   private static final long STATUS_DELAY_MS = 200;
 
@@ -39,7 +34,7 @@ public final class Worker {
 
   private final Settings settings;
   private final Scheduler scheduler;
-  private final Consumer<Exit> onExit;
+  private final Observer observer;
   private final Connection connection;
   private final Renewals renewals;
   private final Claims claims;
@@ -63,13 +58,13 @@ public final class Worker {
       Link link,
       Runner runner,
       Witness witness,
-      Consumer<Exit> onExit) {
+      Observer observer) {
     this.settings = settings;
     this.scheduler = scheduler;
-    this.onExit = onExit;
-    connection = new Connection(scheduler, link, new Ear());
+    this.observer = observer;
+    connection = new Connection(scheduler, link, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
-    claims = new Claims(settings, scheduler, runner, witness, this::flushSoon);
+    claims = new Claims(settings, scheduler, runner, witness, observer, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
     idle = new Alarm(scheduler, this::onIdle);
     statusDue = new Alarm(scheduler, this::onStatusDue);
@@ -101,12 +96,12 @@ public final class Worker {
     if (!gone) {
       connection.close();
       vanish();
-      onExit.accept(exit);
+      observer.onExit(exit);
     }
   }
 
   private void onIdle() {
-    log.info("No work for a while: leaving.");
+    observer.onNote("No work for a while: leaving.");
     leave(Duration.ZERO);
   }
 

@@ -1,0 +1,149 @@
+package squall.worker.grpc;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.api.Files;
+import squall.api.FleetRequest;
+import squall.api.FleetsGrpc;
+import squall.api.GetJobsReply;
+import squall.api.GetJobsRequest;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.api.LeasesGrpc;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.client.Channels;
+import squall.worker.Link;
+import squall.worker.Witness;
+
+/**
+ * One worker's link over real sockets. Each stream has a connection of its own, and the worker's
+ * few other calls borrow the newest, so it never holds more than one.
+ */
+public final class GrpcLink implements Link, Witness {
+  private static final long QUESTION_MS = 3_000;
+  private static final long FILES_MS = 30_000;
+
+  private final Channels channels;
+  private final Executor scheduler;
+  private volatile @Nullable ManagedChannel newest;
+
+  /** Listeners and answers run on {@code scheduler}. */
+  public GrpcLink(Channels channels, Executor scheduler) {
+    this.channels = channels;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public int serverCount() {
+    return channels.settings().servers().size();
+  }
+
+  @Override
+  public String serverName(int server) {
+    return channels.settings().servers().get(server).toString();
+  }
+
+  @Override
+  public Stream open(int server, Listener listener) {
+    ManagedChannel channel = channels.open(channels.settings().servers().get(server));
+    newest = channel;
+    ClientCall<WorkerMessage, ServerMessage> call =
+        channel.newCall(LeasesGrpc.getWorkMethod(), CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(ServerMessage message) {
+            scheduler.execute(() -> listener.onMessage(message));
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            scheduler.execute(() -> listener.onBreak(status));
+          }
+        },
+        new Metadata());
+    // The worker's offers and its own reports bound what a server has to say.
+    call.request(Integer.MAX_VALUE);
+    return new Stream() {
+      @Override
+      public void send(WorkerMessage message) {
+        call.sendMessage(message);
+      }
+
+      @Override
+      public void close() {
+        channel.shutdownNow();
+      }
+    };
+  }
+
+  @Override
+  public void fleet(Consumer<Census> answer) {
+    ask(
+        FleetsGrpc.getGetFleetMethod(),
+        FleetRequest.getDefaultInstance(),
+        QUESTION_MS,
+        reply ->
+            answer.accept(
+                reply
+                    .map(fleet -> fleet.getTotal())
+                    .map(total -> new Census(total.getMachines(), total.getBusySlots()))
+                    .orElse(Census.UNKNOWN)));
+  }
+
+  @Override
+  public void jobs(List<String> ids, Consumer<List<Job>> answer) {
+    ask(
+        JobsGrpc.getGetJobsMethod(),
+        GetJobsRequest.newBuilder().addAllIds(ids).setBrief(true).build(),
+        QUESTION_MS,
+        reply -> answer.accept(reply.map(GetJobsReply::getJobsList).orElse(List.of())));
+  }
+
+  /** Fetches the files shipped with a job, or nothing if that fails. Any thread may call this. */
+  public void files(String jobId, Consumer<Optional<Files>> answer) {
+    ask(JobsGrpc.getGetFilesMethod(), JobRequest.newBuilder().setId(jobId).build(), FILES_MS, answer);
+  }
+
+  private <Q, R> void ask(
+      MethodDescriptor<Q, R> method, Q request, long timeoutMs, Consumer<Optional<R>> answer) {
+    ManagedChannel channel = newest;
+    if (channel == null) {
+      scheduler.execute(() -> answer.accept(Optional.empty()));
+      return;
+    }
+    ClientCall<Q, R> call =
+        channel.newCall(
+            method, CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS));
+    call.start(
+        new ClientCall.Listener<>() {
+          private Optional<R> reply = Optional.empty();
+
+          @Override
+          public void onMessage(R message) {
+            reply = Optional.of(message);
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            scheduler.execute(() -> answer.accept(reply));
+          }
+        },
+        new Metadata());
+    call.request(1);
+    call.sendMessage(request);
+    call.halfClose();
+  }
+}

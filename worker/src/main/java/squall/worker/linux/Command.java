@@ -1,0 +1,38 @@
+package squall.worker.linux;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A program to start, with all that it inherits. */
+public record Command(List<String> arguments, Map<String, String> environment, Path folder) {
+  public static final String DEFAULT_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+  /** A script of the worker's own, with the system's tools on its path. */
+  public static Command chore(String script, String... parameters) {
+    var arguments = new ArrayList<>(List.of("/bin/sh", "-c", script, "squall"));
+    arguments.addAll(List.of(parameters));
+    String path = DEFAULT_PATH + ":" + System.getenv().getOrDefault("PATH", "/bin");
+    return new Command(arguments, Map.of("PATH", path), Path.of("/"));
+  }
+
+  /** Finds the program as a shell would: from this command's own folder and PATH. */
+  public Path program() throws IOException {
+    String name = arguments.getFirst();
+    if (name.contains("/")) {
+      return folder.resolve(name);
+    }
+    String path = environment.getOrDefault("PATH", DEFAULT_PATH);
+    for (String entry : path.split(":", -1)) {
+      Path candidate = folder.resolve(entry).resolve(name);
+      if (Files.isRegularFile(candidate) && Files.isExecutable(candidate)) {
+        return candidate;
+      }
+    }
+    String hint = Files.isRegularFile(folder.resolve(name)) ? ". Write ./" + name : "";
+    throw new IOException("no such program in the PATH " + path + hint);
+  }
+}

@@ -1,0 +1,102 @@
+package squall.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+
+/** An open file descriptor. Closing it twice is harmless. */
+public final class Descriptor implements AutoCloseable {
+  /** What {@link #read} returns when there is nothing to read yet. */
+  public static final int NOT_YET = -1;
+
+  public static final int CHUNK_BYTES = 64 << 10;
+
+  private static final int O_NOFOLLOW =
+      "aarch64".equals(System.getProperty("os.arch")) ? 0x8000 : 0x20000;
+  private static final int F_SETFL = 4;
+  private static final int F_SETSIG = 10;
+  private static final int F_SETLEASE = 1024;
+  private static final int F_RDLCK = 0;
+  private static final int LOCK_EX_NB = 2 | 4;
+
+  private static final ThreadLocal<MemorySegment> CHUNK =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(CHUNK_BYTES, 8));
+
+  private int number;
+
+  Descriptor(int number) {
+    this.number = number;
+  }
+
+  /** A pipe's two ends. */
+  public record Pipe(Descriptor reader, Descriptor writer) {
+    public static Pipe open() throws IOException {
+      MemorySegment ends = CHUNK.get();
+      Libc.PIPE2.checked(ends.address(), Libc.O_CLOEXEC);
+      return new Pipe(new Descriptor(ends.get(JAVA_INT, 0)), new Descriptor(ends.get(JAVA_INT, 4)));
+    }
+  }
+
+  /** Opens a file or folder to read. It follows no link, and does not wait if that is a pipe. */
+  public static Descriptor open(Path path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(path.toString()).address();
+      return new Descriptor(Libc.OPEN.checked(name, O_NOFOLLOW | Libc.O_NONBLOCK | Libc.O_CLOEXEC));
+    }
+  }
+
+  /** Returns the bytes read, 0 at the end, or {@link #NOT_YET}. */
+  public int read(byte[] into) {
+    MemorySegment chunk = CHUNK.get();
+    int count = Libc.READ.call(number, chunk.address(), Math.min(into.length, CHUNK_BYTES));
+    if (count < 0) {
+      return Libc.errno() == Libc.EAGAIN || Libc.errno() == Libc.EINTR ? NOT_YET : 0;
+    }
+    MemorySegment.copy(chunk, JAVA_BYTE, 0, into, 0, count);
+    return count;
+  }
+
+  public void neverBlock() {
+    Libc.FCNTL.call(number, F_SETFL, Libc.O_NONBLOCK);
+  }
+
+  /** Lets a job of another user open this pipe again, as /dev/stdout. */
+  public void allowAnyUser() {
+    Libc.FCHMOD.call(number, 0666);
+  }
+
+  /** Takes a lock that lasts until this is closed, or its process dies. */
+  public boolean tryLock() {
+    return Libc.FLOCK.call(number, LOCK_EX_NB) == 0;
+  }
+
+  /**
+   * Keeps writers out until this is closed. Returns false if one has the file open now. Where the
+   * file system cannot tell, it returns true.
+   */
+  public boolean excludeWriters() {
+    // A writer that is kept waiting signals us, by default with SIGIO, which would kill us.
+    Libc.FCNTL.call(number, F_SETSIG, Signal.URG.number());
+    return Libc.FCNTL.call(number, F_SETLEASE, F_RDLCK) == 0 || Libc.errno() != Libc.EAGAIN;
+  }
+
+  public boolean isOpen() {
+    return number >= 0;
+  }
+
+  int number() {
+    return number;
+  }
+
+  @Override
+  public void close() {
+    if (isOpen()) {
+      Libc.CLOSE.call(number);
+      number = -1;
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package squall.worker.linux;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringTokenizer;
+
+/** What /proc says of processes. One that has gone has no children, mark or memory. */
+public final class Processes {
+  /** The kernel hands orphans to our first thread, which starts no process of its own. */
+  private static final String ORPHANS = childList(Self.PID, String.valueOf(Self.PID));
+
+  private Processes() {}
+
+  /** A process's resident memory, now and at its highest. */
+  public record Memory(long nowKib, long peakKib) {}
+
+  /** The processes that became our children when their parents ended. */
+  public static List<Integer> orphans() {
+    List<Integer> pids = new ArrayList<>();
+    addNumbers(read(ORPHANS), pids);
+    return pids;
+  }
+
+  /** These processes and all their descendants, parents first. */
+  public static List<Integer> withDescendants(List<Integer> roots) {
+    List<Integer> pids = new ArrayList<>(roots);
+    for (int i = 0; i < pids.size(); i++) {
+      String[] threads = new File("/proc/" + pids.get(i) + "/task").list();
+      for (String thread : threads == null ? new String[0] : threads) {
+        addNumbers(read(childList(pids.get(i), thread)), pids);
+      }
+    }
+    return pids;
+  }
+
+  /** The mark that {@link Spawner} gave it or an ancestor. */
+  public static long mark(int pid) {
+    String limit = field(read("/proc/" + pid + "/limits"), "Max file locks");
+    return Character.isDigit(limit.charAt(0)) ? Long.parseUnsignedLong(limit) : Spawner.UNMARKED;
+  }
+
+  public static Memory memory(int pid) {
+    String status = read("/proc/" + pid + "/status");
+    return new Memory(number(status, "VmRSS:"), number(status, "VmHWM:"));
+  }
+
+  /**
+   * Its part of the memory that only killing it can free: cached files are left out, and pages
+   * that it shares are divided among the sharers. This is slow for a large process.
+   */
+  public static long ownMemoryKib(int pid) {
+    String shares = read("/proc/" + pid + "/smaps_rollup");
+    if (shares.isEmpty()) {
+      return number(read("/proc/" + pid + "/status"), "RssAnon:");
+    }
+    return number(shares, "Pss_Anon:") + number(shares, "Pss_Shmem:") + number(shares, "SwapPss:");
+  }
+
+  public static boolean hasHandler(int pid, Signal signal) {
+    long caught = Long.parseUnsignedLong(field(read("/proc/" + pid + "/status"), "SigCgt:"), 16);
+    return (caught & (1L << (signal.number() - 1))) != 0;
+  }
+
+  /** Asks the kernel to kill this process before the worker when memory runs out. */
+  public static void sacrificeFirst(int pid) {
+    try (OutputStream score = new FileOutputStream("/proc/" + pid + "/oom_score_adj")) {
+      score.write("500".getBytes(ISO_8859_1));
+    } catch (IOException _) {
+      // It has ended already, or has made itself private. It runs no worse for that.
+    }
+  }
+
+  static void requireChildLists() throws IOException {
+    if (!new File(ORPHANS).exists()) {
+      throw new IOException("A worker needs /proc, and a kernel built with CONFIG_PROC_CHILDREN.");
+    }
+  }
+
+  private static String childList(int pid, String thread) {
+    return "/proc/" + pid + "/task/" + thread + "/children";
+  }
+
+  private static void addNumbers(String text, List<Integer> numbers) {
+    for (StringTokenizer words = new StringTokenizer(text); words.hasMoreTokens(); ) {
+      numbers.add(Integer.valueOf(words.nextToken()));
+    }
+  }
+
+  private static long number(String text, String name) {
+    return Long.parseLong(field(text, name));
+  }
+
+  /** The word after a name that starts a line, or "0". */
+  private static String field(String text, String name) {
+    int at = text.indexOf("\n" + name);
+    return at < 0 ? "0" : new StringTokenizer(text.substring(at + 1 + name.length())).nextToken();
+  }
+
+  private static String read(String path) {
+    try (InputStream file = new FileInputStream(path)) {
+      return new String(file.readAllBytes(), ISO_8859_1);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}

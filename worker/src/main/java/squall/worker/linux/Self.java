@@ -1,0 +1,49 @@
+package squall.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/** The worker's own process. */
+public final class Self {
+  static final int PID = (int) ProcessHandle.current().pid();
+
+  private static final int PR_SET_CHILD_SUBREAPER = 36;
+
+  private Self() {}
+
+  /**
+   * Checks that this system can run jobs, and makes this process the parent of every descendant
+   * that loses its own, so that none can slip away.
+   */
+  public static void adoptOrphans() throws IOException {
+    Libc.requireAll();
+    Libc.PRCTL.checked(PR_SET_CHILD_SUBREAPER, 1);
+    Libc.CLOSE.call(Child.openPidFd(PID));
+    Processes.requireChildLists();
+  }
+
+  public static int userId() {
+    return Libc.GETEUID.call();
+  }
+
+  /** Overwrites a variable's value where other processes could read it: /proc/PID/environ. */
+  public static void blot(String variable) {
+    try (Arena arena = Arena.ofConfined()) {
+      long value = Libc.GETENV.callLong(arena.allocateFrom(variable).address());
+      if (value != 0) {
+        Libc.MEMSET.call(value, '*', Libc.STRLEN.callLong(value));
+      }
+    }
+  }
+
+  static long peakMemoryKib() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment usage = arena.allocate(Child.RUSAGE_BYTES, 8);
+      Libc.GETRUSAGE.call(0, usage.address());
+      return usage.get(JAVA_LONG, Child.MAXRSS_OFFSET);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package squall.worker.process;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.worker.linux.Command;
+
+/** The variables that jobs and their scripts see. docs/jobs.md lists them. */
+public final class Environments {
+  private static final List<String> INHERITED =
+      List.of("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ", "TMPDIR");
+
+  private Environments() {}
+
+  /** What jobs inherit from a worker's environment: a few variables, and any that it passes on. */
+  public static Map<String, String> inherited(Map<String, String> own, Collection<String> passed) {
+    Map<String, String> variables = new HashMap<>();
+    variables.put("PATH", Command.DEFAULT_PATH);
+    variables.put("LANG", "C.UTF-8");
+    own.forEach(
+        (name, value) -> {
+          if (INHERITED.contains(name) || passed.contains(name)) {
+            variables.put(name, value);
+          }
+        });
+    return variables;
+  }
+
+  /** The secrets that a job asked for and the worker holds. */
+  static Map<String, String> secrets(RunnerSettings settings, JobSpec spec) {
+    Map<String, String> secrets = new HashMap<>(settings.secrets());
+    secrets.keySet().retainAll(spec.getSecretsList());
+    return secrets;
+  }
+
+  /** What all the jobs of a submission have in common, which is what its setup script sees. */
+  static Map<String, String> shared(RunnerSettings settings, JobSpec spec) {
+    Map<String, String> variables = new TreeMap<>(settings.environment());
+    variables.putAll(settings.user().variables());
+    variables.putAll(spec.getEnvMap());
+    variables.putAll(secrets(settings, spec));
+    variables.put("SQUALL_WORKER", settings.worker());
+    return variables;
+  }
+
+  static Map<String, String> forJob(RunnerSettings settings, Lease lease, JobFolder folder) {
+    Map<String, String> variables = shared(settings, lease.getSpec());
+    variables.put("SQUALL_JOB_ID", lease.getJobId());
+    variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));
+    variables.put("SQUALL_SLOTS", String.valueOf(Math.max(1, lease.getSpec().getSlots())));
+    variables.put("SQUALL_JOB_DIR", folder.work().toString());
+    variables.put("SQUALL_CHECKPOINT", folder.checkpoint().toString());
+    variables.put("SQUALL_RESULT", folder.result().toString());
+    if (lease.hasIndex()) {
+      variables.put("SQUALL_INDEX", Integer.toUnsignedString(lease.getIndex()));
+    }
+    lease.getParamsMap().forEach((column, value) -> variables.put(parameterName(column), value));
+    return variables;
+  }
+
+  private static String parameterName(String column) {
+    return "SQUALL_PARAM_" + column.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9_]", "_");
+  }
+}

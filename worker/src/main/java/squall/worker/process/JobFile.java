@@ -1,0 +1,34 @@
+package squall.worker.process;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Optional;
+import squall.worker.linux.Descriptor;
+
+/** Reads a small file that a job wrote, trusting nothing about it. */
+final class JobFile {
+  private JobFile() {}
+
+  /**
+   * Returns the file's content, which is longer than {@code limit} if the file is; or nothing while
+   * a process has it open for writing.
+   */
+  static Optional<ByteString> read(Path path, int limit, byte[] chunk) throws IOException {
+    try (Descriptor file = Descriptor.open(path)) {
+      if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IOException("it is not a plain file");
+      }
+      if (!file.excludeWriters()) {
+        return Optional.empty();
+      }
+      ByteString content = ByteString.EMPTY;
+      for (int count; content.size() <= limit && (count = file.read(chunk)) > 0; ) {
+        content = content.concat(ByteString.copyFrom(chunk, 0, count));
+      }
+      return Optional.of(content);
+    }
+  }
+}

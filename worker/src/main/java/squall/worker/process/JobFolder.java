@@ -1,0 +1,58 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import squall.api.Lease;
+
+/** An attempt's folder: the one that it runs in, and beside that the files it shares with us. */
+record JobFolder(Path root) {
+  Path work() {
+    return root.resolve("work");
+  }
+
+  Path checkpoint() {
+    return root.resolve("checkpoint");
+  }
+
+  Path result() {
+    return root.resolve("result");
+  }
+
+  Path output() {
+    return root.resolve("output");
+  }
+
+  /** Fills it first, and only then gives it away, so that no job can steer the worker's writes. */
+  void create(Lease lease, squall.api.Files files, Output output, JobUser user) throws IOException {
+    Files.createDirectory(root);
+    ShippedFiles.layOut(files, work(), user);
+    if (lease.getCheckpoint().getSequence() > 0) {
+      try (OutputStream file = Files.newOutputStream(checkpoint(), StandardOpenOption.CREATE_NEW)) {
+        lease.getCheckpoint().getData().writeTo(file);
+      }
+      user.give(checkpoint());
+    }
+    // Nothing but the finally script could ever read the whole output.
+    if (!lease.getSpec().getFinallyScript().isEmpty()) {
+      output.copyTo(Files.newOutputStream(output(), StandardOpenOption.CREATE_NEW));
+      user.give(output());
+    }
+    user.give(root);
+  }
+
+  /** Removes it if the job left nothing of its own, and says whether that was so. */
+  boolean removeIfBare() {
+    if (!work().toFile().delete()) {
+      return false;
+    }
+    if (root.toFile().delete()) {
+      return true;
+    }
+    checkpoint().toFile().delete();
+    result().toFile().delete();
+    return root.toFile().delete();
+  }
+}

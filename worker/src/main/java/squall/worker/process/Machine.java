@@ -1,0 +1,18 @@
+package squall.worker.process;
+
+import squall.worker.linux.EventLoop;
+import squall.worker.linux.FolderEvents;
+
+/** What all the attempts on one worker share. */
+record Machine(
+    RunnerSettings settings,
+    Workspace workspace,
+    Supervisor supervisor,
+    FolderEvents events,
+    ShippedFiles files,
+    SetupCache setups) {
+
+  EventLoop loop() {
+    return supervisor.loop;
+  }
+}

@@ -1,0 +1,76 @@
+package squall.worker.process;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import squall.api.Lease;
+import squall.worker.Ending;
+import squall.worker.Runner;
+import squall.worker.linux.EventLoop;
+import squall.worker.linux.FolderEvents;
+import squall.worker.linux.Self;
+
+/**
+ * Runs jobs as real processes. They have a thread to themselves, so that a slow disk or a slow
+ * start never delays the renewal of a lease.
+ */
+public final class ProcessRunner implements Runner {
+  private final Executor scheduler;
+  private final Machine machine;
+
+  /**
+   * Prepares the machine, which includes killing what a dead worker left in the same work folder.
+   *
+   * @param scheduler the worker's, on which events are reported
+   * @param onCrash told if the runner's thread dies
+   */
+  public ProcessRunner(
+      RunnerSettings settings, ShippedFiles.Source files, Executor scheduler, Consumer<Throwable> onCrash)
+      throws IOException, InterruptedException {
+    this.scheduler = scheduler;
+    Self.adoptOrphans();
+    Marks marks = new Marks(new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
+    Workspace workspace = new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
+    EventLoop loop = new EventLoop("squall-jobs", onCrash);
+    Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
+    machine =
+        new Machine(
+            settings,
+            workspace,
+            supervisor,
+            new FolderEvents(loop),
+            new ShippedFiles(loop, files),
+            new SetupCache(settings, supervisor, workspace));
+    loop.start();
+  }
+
+  @Override
+  public Run start(Lease lease, Events events) {
+    ProcessRun run = new ProcessRun(machine, lease, onScheduler(events));
+    machine.loop().execute(run::begin);
+    return run;
+  }
+
+  /** Kills every process that is left, and removes the worker's folder. */
+  public void close() throws InterruptedException {
+    machine.loop().stop();
+    machine.workspace().close();
+    machine.events().close();
+  }
+
+  private Events onScheduler(Events events) {
+    return new Events() {
+      @Override
+      public void saved(ByteString checkpoint) {
+        scheduler.execute(() -> events.saved(checkpoint));
+      }
+
+      @Override
+      public void ended(Ending ending) {
+        scheduler.execute(() -> events.ended(ending));
+      }
+    };
+  }
+}

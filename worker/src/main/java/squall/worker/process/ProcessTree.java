@@ -1,0 +1,254 @@
+package squall.worker.process;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Durations;
+import squall.api.Outcome;
+import squall.worker.linux.Child;
+import squall.worker.linux.Descriptor;
+import squall.worker.linux.EventLoop;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Signal;
+
+/**
+ * A command and all its descendants, from its start until the last of them is gone. Whatever
+ * outlives the command is stopped. Lives on the event loop.
+ */
+final class ProcessTree {
+  private static final long FIRST_SAMPLE_MS = 50;
+  private static final long LIMITED_SAMPLE_MS = 250;
+  private static final long LONGEST_SAMPLE_MS = 10_000;
+
+  /** Time for the end of a pipeline, such as a tee, to finish by itself. */
+  private static final long LINGER_MS = 200;
+
+  private static final long LONGEST_SWEEP_MS = 100;
+
+  /** More than a pipe can hold, so that draining ends even if a stranger keeps writing. */
+  private static final int DRAIN_CHUNKS = 32;
+
+  /** What a tree may use. Zero means no bound. */
+  record Bounds(Duration time, int memoryMib) {
+    static final Bounds NONE = new Bounds(Duration.ZERO, 0);
+  }
+
+  /** The outcome is unspecified, unless the tree broke a bound. */
+  record Result(Outcome outcome, int exitCode, long cpuMs, int peakMemoryMib) {
+    /** A job that broke a bound never shows exit code 0, even if it bowed out politely. */
+    Result {
+      if (outcome != Outcome.OUTCOME_UNSPECIFIED && exitCode == 0) {
+        exitCode = 1;
+      }
+    }
+
+    Result as(Outcome other) {
+      return new Result(other, exitCode, cpuMs, peakMemoryMib);
+    }
+
+    boolean succeeded() {
+      return exitCode == 0;
+    }
+  }
+
+  interface Listener {
+    /** The command has exited or is being stopped, so its processes may now die mid-write. */
+    default void onDying() {}
+
+    void onGone(Result result);
+  }
+
+  private final Supervisor supervisor;
+  private final EventLoop loop;
+  private final long mark;
+  private final Child root;
+  private final Descriptor pipe;
+  private final Output output;
+  private final Listener listener;
+  private final List<EventLoop.Timer> timers = new ArrayList<>(2);
+  private EventLoop.@Nullable Timer sampler;
+  private Outcome outcome = Outcome.OUTCOME_UNSPECIFIED;
+  private int exitCode;
+  private long cpuMicros;
+  private long peakKib;
+  private boolean stopping;
+  private boolean killing;
+  private boolean gone;
+
+  ProcessTree(
+      Supervisor supervisor, long mark, Child root, Descriptor pipe, Output output, Listener listener) {
+    this.supervisor = supervisor;
+    this.loop = supervisor.loop;
+    this.mark = mark;
+    this.root = root;
+    this.pipe = pipe;
+    this.output = output;
+    this.listener = listener;
+  }
+
+  void enforce(Bounds bounds) {
+    Processes.sacrificeFirst(root.pid());
+    loop.watch(pipe, this::readOutput);
+    loop.watch(root.exit(), this::onRootExit);
+    sampleIn(FIRST_SAMPLE_MS, bounds.memoryMib());
+    if (bounds.time().isPositive()) {
+      timers.add(loop.schedule(bounds.time().toMillis(), () -> onTimeout(bounds.time())));
+    }
+  }
+
+  /** Sends TERM to every process, and KILL to those that are left after the grace period. */
+  void stop() {
+    if (stopping || gone) {
+      return;
+    }
+    stopping = true;
+    listener.onDying();
+    for (int pid : members()) {
+      Signal.TERM.sendTo(pid);
+      Signal.CONT.sendTo(pid);
+    }
+    timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
+  }
+
+  /**
+   * Sends a signal to the processes that have a handler for it. That reaches a program behind a
+   * wrapper script, and spares the wrapper and any helpers, which it would kill. If none has one,
+   * it goes to the command, which may be waiting for it in another way.
+   */
+  void signal(Signal signal) {
+    if (!rootLives()) {
+      return;
+    }
+    List<Integer> ready = members();
+    ready.removeIf(pid -> !Processes.hasHandler(pid, signal));
+    (ready.isEmpty() ? List.of(root.pid()) : ready).forEach(signal::sendTo);
+  }
+
+  void charge(Child.Remains remains) {
+    cpuMicros += remains.cpuMicros();
+    peakKib = Math.max(peakKib, remains.peakMemoryKib());
+  }
+
+  private boolean rootLives() {
+    return root.exit().isOpen();
+  }
+
+  private List<Integer> members() {
+    // The root first: a process that is orphaned meanwhile is then seen twice rather than never.
+    List<Integer> pids = Processes.withDescendants(rootLives() ? List.of(root.pid()) : List.of());
+    List<Integer> orphans = Processes.withDescendants(supervisor.orphansOf(mark));
+    orphans.removeAll(pids);
+    pids.addAll(orphans);
+    return pids;
+  }
+
+  private void kill() {
+    killing = true;
+    if (rootLives()) {
+      // The whole group in one stroke, which no forking can outrun.
+      Signal.KILL.sendTo(-root.pid());
+    }
+    members().forEach(Signal.KILL::sendTo);
+  }
+
+  private void onTimeout(Duration limit) {
+    if (rootLives() && !stopping) {
+      outcome = Outcome.OUTCOME_TIMEOUT;
+      output.note("timed out after " + Durations.format(limit) + ".");
+      stop();
+    }
+  }
+
+  private void sampleIn(long delayMs, int limitMib) {
+    sampler =
+        loop.schedule(
+            delayMs,
+            () -> {
+              sample(limitMib);
+              long longestMs = limitMib > 0 ? LIMITED_SAMPLE_MS : LONGEST_SAMPLE_MS;
+              sampleIn(Math.min(2 * delayMs, longestMs), limitMib);
+            });
+  }
+
+  private void sample(int limitMib) {
+    List<Integer> pids = members();
+    long residentKib = 0;
+    for (int pid : pids) {
+      Processes.Memory memory = Processes.memory(pid);
+      residentKib += memory.nowKib();
+      peakKib = Math.max(peakKib, memory.peakKib());
+    }
+    peakKib = Math.max(peakKib, residentKib);
+    // The cheap figure counts shared pages many times, so it only says when to look closer.
+    if (limitMib > 0 && residentKib >> 10 >= limitMib && !killing) {
+      long usedMib = pids.stream().mapToLong(Processes::ownMemoryKib).sum() >> 10;
+      if (usedMib > limitMib) {
+        onOutOfMemory(usedMib, limitMib);
+      }
+    }
+  }
+
+  private void onOutOfMemory(long usedMib, int limitMib) {
+    if (!stopping) {
+      outcome = Outcome.OUTCOME_OUT_OF_MEMORY;
+    }
+    stopping = true;
+    listener.onDying();
+    kill();
+    output.note(
+        "killed for using %d MiB of memory, over its limit of %d MiB. Raise --memory."
+            .formatted(usedMib, limitMib));
+  }
+
+  /** Returns whether there may be more to read at once. */
+  private boolean readOutput() {
+    int count = pipe.isOpen() ? pipe.read(supervisor.chunk) : 0;
+    if (count > 0) {
+      output.write(supervisor.chunk, count);
+    } else if (count == 0) {
+      pipe.close();
+    }
+    return count > 0;
+  }
+
+  private void onRootExit() {
+    Child.Remains remains = Child.reap(root.pid()).orElse(null);
+    if (remains == null) {
+      return;
+    }
+    root.exit().close();
+    exitCode = remains.exitCode();
+    charge(remains);
+    listener.onDying();
+    timers.add(loop.schedule(LINGER_MS, this::stop));
+    sweep(1);
+  }
+
+  /** Orphans cannot be watched, since new ones appear unannounced, so they are looked for. */
+  private void sweep(long nextInMs) {
+    if (supervisor.orphansOf(mark).isEmpty()) {
+      end();
+      return;
+    }
+    if (killing) {
+      kill();
+    }
+    loop.schedule(nextInMs, () -> sweep(Math.min(2 * nextInMs, LONGEST_SWEEP_MS)));
+  }
+
+  private void end() {
+    gone = true;
+    supervisor.forget(mark);
+    timers.forEach(EventLoop.Timer::cancel);
+    if (sampler != null) {
+      sampler.cancel();
+    }
+    int chunks = 0;
+    while (chunks < DRAIN_CHUNKS && readOutput()) {
+      chunks++;
+    }
+    pipe.close();
+    listener.onGone(new Result(outcome, exitCode, cpuMicros / 1_000, (int) Math.ceilDiv(peakKib, 1024)));
+  }
+}

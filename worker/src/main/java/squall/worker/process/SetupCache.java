@@ -1,0 +1,152 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.api.Files;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.worker.linux.Command;
+
+/**
+ * Runs each setup script once, and keeps its folder for the jobs that share it. Folders that no job
+ * uses are removed, the least recently used first, while the cache is too large. Lives on the event
+ * loop.
+ */
+final class SetupCache {
+  private static final ProcessTree.Bounds BOUNDS = new ProcessTree.Bounds(Duration.ofHours(1), 0);
+  private static final int MOST_FOLDERS = 64;
+
+  /** A job that needs a setup folder. */
+  interface User {
+    void onSetUp(Path folder);
+
+    void onSetupFailed(String output);
+  }
+
+  private final RunnerSettings settings;
+  private final Supervisor supervisor;
+  private final Workspace workspace;
+  private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
+
+  SetupCache(RunnerSettings settings, Supervisor supervisor, Workspace workspace) {
+    this.settings = settings;
+    this.supervisor = supervisor;
+    this.workspace = workspace;
+  }
+
+  /**
+   * Makes a job a user of its setup until it leaves. If the folder is not ready yet, the job is told
+   * when it is.
+   */
+  Setup join(Lease lease, Files files, User user) {
+    Setup setup = byKey.get(lease.getSetupKey());
+    if (setup == null) {
+      Setup fresh = new Setup(lease.getSetupKey(), lease.getSpec());
+      byKey.put(fresh.key, fresh);
+      fresh.start(lease.getSpec(), files);
+      setup = fresh;
+    }
+    setup.users.add(user);
+    return setup;
+  }
+
+  private void evict() {
+    long bytes = byKey.values().stream().mapToLong(setup -> setup.bytes).sum();
+    // The newest stays even if it alone is too large, or every job would run its script again.
+    for (Setup setup : List.copyOf(byKey.values()).subList(0, Math.max(0, byKey.size() - 1))) {
+      boolean full = bytes > settings.cacheBytes() || byKey.size() > MOST_FOLDERS;
+      if (full && setup.ready && setup.users.isEmpty()) {
+        bytes -= setup.bytes;
+        setup.discard();
+      }
+    }
+  }
+
+  /** One run of a setup script, and its folder. */
+  final class Setup {
+    private final String key;
+    private final Path folder = workspace.newPath("setup");
+    private final Output output;
+    private final List<User> users = new ArrayList<>();
+    private @Nullable ProcessTree script;
+    private boolean ready;
+    private long bytes;
+
+    private Setup(String key, JobSpec spec) {
+      this.key = key;
+      output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
+    }
+
+    /** The folder, if the script has succeeded. */
+    @Nullable Path readyFolder() {
+      return ready ? folder : null;
+    }
+
+    String tail() {
+      return output.tail();
+    }
+
+    void leave(User user) {
+      users.remove(user);
+      if (users.isEmpty() && script != null) {
+        byKey.remove(key, this);
+        script.stop();
+      }
+      evict();
+    }
+
+    private void start(JobSpec spec, Files files) {
+      Map<String, String> variables = Environments.shared(settings, spec);
+      variables.put("SQUALL_SETUP_DIR", folder.toString());
+      Command command = new Command(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
+      try {
+        ShippedFiles.layOut(files, folder, settings.user());
+        script = supervisor.start(settings.user().impersonate(command), BOUNDS, output, this::onEnd);
+      } catch (IOException | IllegalArgumentException e) {
+        output.note("the setup script could not be started: " + e);
+        supervisor.loop.execute(this::fail);
+      }
+    }
+
+    private void onEnd(ProcessTree.Result result) {
+      script = null;
+      // A script that we stopped is not complete, whatever its exit code.
+      if (result.succeeded() && byKey.containsValue(this)) {
+        measure();
+      } else {
+        output.note("the setup script exited with code " + result.exitCode() + ".");
+        fail();
+      }
+    }
+
+    private void measure() {
+      Output size = Output.withoutSecrets();
+      supervisor.runChore(
+          Command.chore("du -sk -- \"$1\" 2>/dev/null | cut -f1", folder.toString()),
+          size,
+          () -> {
+            String kib = size.tail().strip();
+            bytes = kib.matches("\\d{1,15}") ? Long.parseLong(kib) << 10 : 0;
+            ready = true;
+            List.copyOf(users).forEach(user -> user.onSetUp(folder));
+            evict();
+          });
+    }
+
+    private void fail() {
+      discard();
+      List.copyOf(users).forEach(user -> user.onSetupFailed(output.tail()));
+    }
+
+    private void discard() {
+      byKey.remove(key, this);
+      supervisor.remove(folder, () -> {});
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import squall.api.File;
+import squall.api.Files;
+import squall.api.Lease;
+import squall.worker.linux.EventLoop;
+
+/** Fetches the files of a submission once, and keeps the latest few. Lives on the event loop. */
+public final class ShippedFiles {
+  private static final long CACHE_BYTES = 8 << 20;
+  private static final long RETRY_MS = 500;
+
+  /** Where files come from. It answers on any thread, with nothing if it could not get them. */
+  public interface Source {
+    void fetch(String jobId, Consumer<Optional<Files>> answer);
+  }
+
+  private record Waiter(String jobId, Consumer<Files> onReady) {}
+
+  private final EventLoop loop;
+  private final Source source;
+
+  /** By digest, the least recently used first. */
+  private final Map<String, Files> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<String, List<Waiter>> waiting = new HashMap<>();
+  private long cachedBytes;
+
+  ShippedFiles(EventLoop loop, Source source) {
+    this.loop = loop;
+    this.source = source;
+  }
+
+  /** Hands over a job's files, now or later. Running the result withdraws the request. */
+  Runnable get(Lease lease, Consumer<Files> onReady) {
+    String digest = lease.getSpec().getFilesDigest();
+    Files known = digest.isEmpty() ? Files.getDefaultInstance() : cache.get(digest);
+    if (known != null) {
+      onReady.accept(known);
+      return () -> {};
+    }
+    Waiter waiter = new Waiter(lease.getJobId(), onReady);
+    boolean first = !waiting.containsKey(digest);
+    List<Waiter> waiters = waiting.computeIfAbsent(digest, _ -> new ArrayList<>());
+    waiters.add(waiter);
+    if (first) {
+      fetch(digest, waiters);
+    }
+    return () -> waiters.remove(waiter);
+  }
+
+  /** Makes a folder that holds the files. */
+  static void layOut(Files files, Path folder, JobUser user) throws IOException {
+    java.nio.file.Files.createDirectory(folder);
+    for (File file : files.getFilesList()) {
+      write(file, folder);
+    }
+    if (user instanceof JobUser.Other) {
+      try (Stream<Path> paths = java.nio.file.Files.walk(folder)) {
+        for (Path path : paths.toList().reversed()) {
+          user.give(path);
+        }
+      }
+    }
+  }
+
+  private static void write(File file, Path folder) throws IOException {
+    Path path = folder.resolve(file.getPath()).normalize();
+    if (!path.startsWith(folder)) {
+      throw new IOException("the shipped file " + file.getPath() + " lies outside its folder");
+    }
+    java.nio.file.Files.createDirectories(path.getParent());
+    try (OutputStream out = java.nio.file.Files.newOutputStream(path, StandardOpenOption.CREATE_NEW)) {
+      file.getData().writeTo(out);
+    }
+    if (file.getExecutable()) {
+      path.toFile().setExecutable(true, false);
+    }
+  }
+
+  private void fetch(String digest, List<Waiter> waiters) {
+    if (waiters.isEmpty()) {
+      waiting.remove(digest);
+      return;
+    }
+    source.fetch(
+        waiters.getLast().jobId(), files -> loop.execute(() -> onFetched(digest, waiters, files)));
+  }
+
+  private void onFetched(String digest, List<Waiter> waiters, Optional<Files> files) {
+    if (files.isEmpty()) {
+      loop.schedule(RETRY_MS, () -> fetch(digest, waiters));
+      return;
+    }
+    waiting.remove(digest);
+    cache.put(digest, files.get());
+    cachedBytes += weight(files.get());
+    for (var oldest = cache.values().iterator(); cachedBytes > CACHE_BYTES; oldest.remove()) {
+      cachedBytes -= weight(oldest.next());
+    }
+    List.copyOf(waiters).forEach(waiter -> waiter.onReady().accept(files.get()));
+  }
+
+  private static long weight(Files files) {
+    return files.getSerializedSize() + 1_024L;
+  }
+}

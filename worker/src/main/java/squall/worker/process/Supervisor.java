@@ -1,0 +1,91 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import squall.worker.linux.Child;
+import squall.worker.linux.Command;
+import squall.worker.linux.Descriptor;
+import squall.worker.linux.EventLoop;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Spawner;
+
+/** Starts process trees, and says which of them each orphan belongs to. Lives on the event loop. */
+final class Supervisor {
+  final EventLoop loop;
+  final Duration grace;
+
+  /** Scratch space for reading pipes. */
+  final byte[] chunk = new byte[Descriptor.CHUNK_BYTES];
+
+  private final Marks marks;
+  private final Descriptor nothing;
+  private final Map<Long, ProcessTree> trees = new HashMap<>();
+
+  Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
+    this.loop = loop;
+    this.marks = marks;
+    this.grace = grace;
+    nothing = Descriptor.open(Path.of("/dev/null"));
+  }
+
+  /** Starts a command, whose output and errors share one pipe. */
+  ProcessTree start(Command command, ProcessTree.Bounds bounds, Output output, ProcessTree.Listener listener)
+      throws IOException {
+    long mark = marks.next();
+    Descriptor.Pipe pipe = Descriptor.Pipe.open();
+    try (Descriptor writer = pipe.writer()) {
+      writer.allowAnyUser();
+      pipe.reader().neverBlock();
+      Child root = Spawner.spawn(command, mark, nothing, writer);
+      ProcessTree tree = new ProcessTree(this, mark, root, pipe.reader(), output, listener);
+      trees.put(mark, tree);
+      tree.enforce(bounds);
+      return tree;
+    } catch (IOException e) {
+      pipe.reader().close();
+      throw e;
+    }
+  }
+
+  /** Runs a script of the worker's own, and then a task, whether or not it worked. */
+  void runChore(Command chore, Output output, Runnable then) {
+    try {
+      start(chore, ProcessTree.Bounds.NONE, output, _ -> then.run());
+    } catch (IOException _) {
+      loop.execute(then);
+    }
+  }
+
+  /** Removes a folder in another process, since a large one would hold up every job. */
+  void remove(Path folder, Runnable then) {
+    runChore(Command.chore(Workspace.REMOVE, folder.toString()), Output.withoutSecrets(), then);
+  }
+
+  /** Reaps the orphans that have ended, and returns the living ones that bear a mark. */
+  List<Integer> orphansOf(long mark) {
+    List<Integer> living = new ArrayList<>();
+    boolean reaped = false;
+    for (int pid : Processes.orphans()) {
+      long found = Processes.mark(pid);
+      ProcessTree tree = trees.get(found);
+      Child.Remains remains = Child.reap(pid).orElse(null);
+      if (remains != null && tree != null) {
+        tree.charge(remains);
+      } else if (remains == null && found == mark) {
+        living.add(pid);
+      }
+      reaped |= remains != null && found == mark;
+    }
+    // One that has just ended may have left us its own children since the list was read.
+    return reaped ? orphansOf(mark) : living;
+  }
+
+  void forget(long mark) {
+    trees.remove(mark);
+  }
+}
