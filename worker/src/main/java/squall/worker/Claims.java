@@ -39,7 +39,12 @@ final class Claims {
   private boolean handingBack;
 
   Claims(
-      Settings settings, Scheduler scheduler, Runner runner, Witness witness, Observer observer, Runnable onChange) {
+      Settings settings,
+      Scheduler scheduler,
+      Runner runner,
+      Witness witness,
+      Observer observer,
+      Runnable onChange) {
     this.worker = settings.name();
     this.scheduler = scheduler;
     this.runner = runner;

@@ -42,7 +42,7 @@ final class Connection {
   private final Scheduler scheduler;
   private final Link link;
   private final Owner owner;
- private final Observer observer;
+  private final Observer observer;
   private final Alarm silence;
   private final Alarm farewell;
   private final Alarm reopening;
@@ -59,7 +59,7 @@ final class Connection {
   private boolean moving;
 
   Connection(Scheduler scheduler, Link link, Owner owner, Observer observer) {
- this.observer = observer;
+    this.observer = observer;
     this.scheduler = scheduler;
     this.link = link;
     this.owner = owner;
@@ -135,7 +135,7 @@ final class Connection {
   /** The server has confirmed a renewal. */
   void onServedWell() {
     if (session != null && !session.servedWell) {
- session.servedWell = true;
+      session.servedWell = true;
       observer.onNote("Connected to " + link.serverName(server) + ".");
     }
     failures = 0;
@@ -206,7 +206,7 @@ final class Connection {
   private final class Session implements Link.Listener {
     private final Link.Stream stream;
     private boolean heard;
- private boolean servedWell;
+    private boolean servedWell;
 
     Session(int server) {
       stream = link.open(server, this);

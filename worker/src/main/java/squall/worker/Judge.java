@@ -46,7 +46,7 @@ final class Judge {
 
   private final Scheduler scheduler;
   private final Witness witness;
-private final Observer observer;
+  private final Observer observer;
   private final IntSupplier busySlots;
   private final BiConsumer<Claim, Report> report;
   private final Runnable onChange;
@@ -64,12 +64,14 @@ private final Observer observer;
 
   Judge(
       Scheduler scheduler,
-      Witness witness, Observer observer,
+      Witness witness,
+      Observer observer,
       IntSupplier busySlots,
       BiConsumer<Claim, Report> report,
       Runnable onChange) {
     this.scheduler = scheduler;
-    this.witness = witness; this.observer = observer;
+    this.witness = witness;
+    this.observer = observer;
     this.busySlots = busySlots;
     this.report = report;
     this.onChange = onChange;

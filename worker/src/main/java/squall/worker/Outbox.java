@@ -27,7 +27,7 @@ final class Outbox {
   private record Sent(Claim claim, Report report, long atMs) {}
 
   private final Scheduler scheduler;
-private final Observer observer;
+  private final Observer observer;
   private final Runnable onReady;
   private final BiConsumer<Claim, Outcome> onClosed;
   private final ArrayDeque<Claim> results = new ArrayDeque<>(2);
@@ -42,9 +42,13 @@ private final Observer observer;
    * @param onReady told when there may be something to send
    * @param onClosed told when a lease is over, and what to tell its job if that still runs
    */
-  Outbox(Scheduler scheduler, Observer observer, Runnable onReady, BiConsumer<Claim, Outcome> onClosed) {
+  Outbox(
+      Scheduler scheduler,
+      Observer observer,
+      Runnable onReady,
+      BiConsumer<Claim, Outcome> onClosed) {
     this.scheduler = scheduler;
-this.observer = observer;
+    this.observer = observer;
     this.onReady = onReady;
     this.onClosed = onClosed;
   }

@@ -24,6 +24,7 @@ import squall.api.LeasesGrpc;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.client.Channels;
+import squall.client.ServerUrl;
 import squall.worker.Link;
 import squall.worker.Witness;
 
@@ -35,29 +36,43 @@ public final class GrpcLink implements Link, Witness {
   private static final long QUESTION_MS = 3_000;
   private static final long FILES_MS = 30_000;
 
-  private final Channels channels;
+  /** Lends a link the channel for each of its streams. */
+  public interface Lender {
+    ManagedChannel open(ServerUrl server);
+
+    void done(ManagedChannel channel);
+  }
+
+  private final List<ServerUrl> servers;
+  private final Lender lender;
   private final Executor scheduler;
   private volatile @Nullable ManagedChannel newest;
 
   /** Listeners and answers run on {@code scheduler}. */
   public GrpcLink(Channels channels, Executor scheduler) {
-    this.channels = channels;
+    this(channels.settings().servers(), new Own(channels), scheduler);
+  }
+
+  /** A link whose channels are another's to make, and perhaps to share. */
+  public GrpcLink(List<ServerUrl> servers, Lender lender, Executor scheduler) {
+    this.servers = servers;
+    this.lender = lender;
     this.scheduler = scheduler;
   }
 
   @Override
   public int serverCount() {
-    return channels.settings().servers().size();
+    return servers.size();
   }
 
   @Override
   public String serverName(int server) {
-    return channels.settings().servers().get(server).toString();
+    return servers.get(server).toString();
   }
 
   @Override
   public Stream open(int server, Listener listener) {
-    ManagedChannel channel = channels.open(channels.settings().servers().get(server));
+    ManagedChannel channel = lender.open(servers.get(server));
     newest = channel;
     ClientCall<WorkerMessage, ServerMessage> call =
         channel.newCall(LeasesGrpc.getWorkMethod(), CallOptions.DEFAULT);
@@ -84,7 +99,8 @@ public final class GrpcLink implements Link, Witness {
 
       @Override
       public void close() {
-        channel.shutdownNow();
+        call.cancel("The worker has moved on.", null);
+        lender.done(channel);
       }
     };
   }
@@ -114,7 +130,11 @@ public final class GrpcLink implements Link, Witness {
 
   /** Fetches the files shipped with a job, or nothing if that fails. Any thread may call this. */
   public void files(String jobId, Consumer<Optional<Files>> answer) {
-    ask(JobsGrpc.getGetFilesMethod(), JobRequest.newBuilder().setId(jobId).build(), FILES_MS, answer);
+    ask(
+        JobsGrpc.getGetFilesMethod(),
+        JobRequest.newBuilder().setId(jobId).build(),
+        FILES_MS,
+        answer);
   }
 
   private <Q, R> void ask(
@@ -145,5 +165,17 @@ public final class GrpcLink implements Link, Witness {
     call.request(1);
     call.sendMessage(request);
     call.halfClose();
+  }
+
+  private record Own(Channels channels) implements Lender {
+    @Override
+    public ManagedChannel open(ServerUrl server) {
+      return channels.open(server);
+    }
+
+    @Override
+    public void done(ManagedChannel channel) {
+      channel.shutdownNow();
+    }
   }
 }

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /** A program to start, with all that it inherits. */
 public record Command(List<String> arguments, Map<String, String> environment, Path folder) {
-  public static final String DEFAULT_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+  public static final String DEFAULT_PATH =
+      "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
   /** A script of the worker's own, with the system's tools on its path. */
   public static Command chore(String script, String... parameters) {

@@ -47,7 +47,8 @@ public final class FolderEvents implements AutoCloseable {
   public Runnable watch(Path file, Consumer<Event> listener) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long folder = arena.allocateFrom(String.valueOf(file.getParent())).address();
-      int id = Libc.INOTIFY_ADD_WATCH.checked(inotify.number(), folder, IN_CLOSE_WRITE | IN_MOVED_TO);
+      int id =
+          Libc.INOTIFY_ADD_WATCH.checked(inotify.number(), folder, IN_CLOSE_WRITE | IN_MOVED_TO);
       watches.put(id, new Watch(String.valueOf(file.getFileName()), listener));
       return () -> {
         watches.remove(id);

@@ -53,8 +53,8 @@ public final class Processes {
   }
 
   /**
-   * Its part of the memory that only killing it can free: cached files are left out, and pages
-   * that it shares are divided among the sharers. This is slow for a large process.
+   * Its part of the memory that only killing it can free: cached files are left out, and pages that
+   * it shares are divided among the sharers. This is slow for a large process.
    */
   public static long ownMemoryKib(int pid) {
     String shares = read("/proc/" + pid + "/smaps_rollup");

@@ -43,7 +43,8 @@ public final class Spawner {
         Libc.POSIX_SPAWN_FILE_ACTIONS_ADDDUP2.call(actions, output.number(), 1);
         Libc.POSIX_SPAWN_FILE_ACTIONS_ADDDUP2.call(actions, output.number(), 2);
         Libc.POSIX_SPAWN_FILE_ACTIONS_ADDCLOSEFROM_NP.call(actions, 3);
-        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDCHDIR_NP.call(actions, text(arena, command.folder().toString()));
+        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDCHDIR_NP.call(
+            actions, text(arena, command.folder().toString()));
         return watch(spawnMarked(arena, program, command, actions, mark));
       } finally {
         Libc.POSIX_SPAWN_FILE_ACTIONS_DESTROY.call(actions);
@@ -65,8 +66,8 @@ public final class Spawner {
     }
   }
 
-  private static int spawnProgramOrScript(Arena arena, String program, Command command, long actions)
-      throws IOException {
+  private static int spawnProgramOrScript(
+      Arena arena, String program, Command command, long actions) throws IOException {
     List<String> variables = new ArrayList<>();
     command.environment().forEach((name, value) -> variables.add(name + "=" + value));
     long environment = texts(arena, variables);
@@ -75,14 +76,24 @@ public final class Spawner {
     List<String> arguments = new ArrayList<>(command.arguments());
     int error =
         Libc.POSIX_SPAWN.call(
-            pid.address(), text(arena, program), actions, attributes, texts(arena, arguments), environment);
+            pid.address(),
+            text(arena, program),
+            actions,
+            attributes,
+            texts(arena, arguments),
+            environment);
     if (error == ENOEXEC) {
       // Like a shell, take a file with no "#!" line for a shell script.
       arguments.set(0, program);
       arguments.addFirst("sh");
       error =
           Libc.POSIX_SPAWN.call(
-              pid.address(), text(arena, "/bin/sh"), actions, attributes, texts(arena, arguments), environment);
+              pid.address(),
+              text(arena, "/bin/sh"),
+              actions,
+              attributes,
+              texts(arena, arguments),
+              environment);
     }
     if (error != 0) {
       throw new IOException(Libc.describe(error));

@@ -34,7 +34,8 @@ final class AwsNotices implements NoticeSource {
     return switch (Metadata.text(notice, "action")) {
       case "stop", "terminate" ->
           Optional.of(
-              NoticeSource.until(Metadata.text(notice, "time"), DateTimeFormatter.ISO_OFFSET_DATE_TIME, WARNING));
+              NoticeSource.until(
+                  Metadata.text(notice, "time"), DateTimeFormatter.ISO_OFFSET_DATE_TIME, WARNING));
       case "hibernate" -> Optional.of(Duration.ZERO);
       default -> throw new IOException("its notice names no known action");
     };
@@ -44,7 +45,8 @@ final class AwsNotices implements NoticeSource {
     if (token.isEmpty()) {
       token = newToken();
     }
-    Map<String, String> headers = token.isEmpty() ? Map.of() : Map.of("X-aws-ec2-metadata-token", token);
+    Map<String, String> headers =
+        token.isEmpty() ? Map.of() : Map.of("X-aws-ec2-metadata-token", token);
     return metadata.call("GET", "/latest/meta-data/spot/instance-action", headers, TIMEOUT);
   }
 

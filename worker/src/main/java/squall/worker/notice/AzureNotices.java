@@ -35,7 +35,9 @@ final class AzureNotices implements NoticeSource {
   @Override
   public Optional<Duration> ask() throws IOException {
     Struct document =
-        metadata.call("GET", "/metadata/scheduledevents?api-version=2020-07-01", HEADERS, timeout).json();
+        metadata
+            .call("GET", "/metadata/scheduledevents?api-version=2020-07-01", HEADERS, timeout)
+            .json();
     timeout = Duration.ofSeconds(5);
     List<Struct> events =
         list(document, "Events").stream()
@@ -46,19 +48,26 @@ final class AzureNotices implements NoticeSource {
       String path = "/metadata/instance/compute/name?api-version=2021-02-01&format=text";
       machine = metadata.call("GET", path, HEADERS, timeout).ok().body();
     }
-    return events.stream().filter(this::namesUs).map(AzureNotices::timeLeft).min(Comparator.naturalOrder());
+    return events.stream()
+        .filter(this::namesUs)
+        .map(AzureNotices::timeLeft)
+        .min(Comparator.naturalOrder());
   }
 
   private boolean namesUs(Struct event) {
-    return list(event, "Resources").stream().anyMatch(name -> name.getStringValue().equalsIgnoreCase(machine));
+    return list(event, "Resources").stream()
+        .anyMatch(name -> name.getStringValue().equalsIgnoreCase(machine));
   }
 
   private static Duration timeLeft(Struct event) {
     Duration longest = WARNINGS.getOrDefault(Metadata.text(event, "EventType"), Duration.ZERO);
-    return NoticeSource.until(Metadata.text(event, "NotBefore"), DateTimeFormatter.RFC_1123_DATE_TIME, longest);
+    return NoticeSource.until(
+        Metadata.text(event, "NotBefore"), DateTimeFormatter.RFC_1123_DATE_TIME, longest);
   }
 
   private static List<Value> list(Struct object, String field) {
-    return object.containsFields(field) ? object.getFieldsOrThrow(field).getListValue().getValuesList() : List.of();
+    return object.containsFields(field)
+        ? object.getFieldsOrThrow(field).getListValue().getValuesList()
+        : List.of();
   }
 }

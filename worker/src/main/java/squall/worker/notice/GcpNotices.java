@@ -26,7 +26,8 @@ final class GcpNotices implements NoticeSource {
   public Optional<Duration> ask() throws IOException {
     String since = etag;
     etag = "";
-    String wait = "?wait_for_change=true&timeout_sec=60&last_etag=" + URLEncoder.encode(since, UTF_8);
+    String wait =
+        "?wait_for_change=true&timeout_sec=60&last_etag=" + URLEncoder.encode(since, UTF_8);
     Metadata.Reply reply =
         since.isEmpty()
             ? metadata.call("GET", PATH, HEADERS, Duration.ofSeconds(2))

@@ -41,7 +41,11 @@ final class CheckpointFile {
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
   CheckpointFile(
-      Path path, Supervisor supervisor, FolderEvents events, Output output, Consumer<ByteString> onSave)
+      Path path,
+      Supervisor supervisor,
+      FolderEvents events,
+      Output output,
+      Consumer<ByteString> onSave)
       throws IOException {
     this.path = path;
     this.supervisor = supervisor;

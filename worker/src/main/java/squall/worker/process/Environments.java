@@ -3,9 +3,9 @@ package squall.worker.process;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import squall.api.Columns;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.worker.linux.Command;
@@ -59,11 +59,7 @@ public final class Environments {
     if (lease.hasIndex()) {
       variables.put("SQUALL_INDEX", Integer.toUnsignedString(lease.getIndex()));
     }
-    lease.getParamsMap().forEach((column, value) -> variables.put(parameterName(column), value));
+    lease.getParamsMap().forEach((column, value) -> variables.put(Columns.variable(column), value));
     return variables;
-  }
-
-  private static String parameterName(String column) {
-    return "SQUALL_PARAM_" + column.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9_]", "_");
   }
 }

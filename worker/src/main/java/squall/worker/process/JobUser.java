@@ -39,8 +39,10 @@ public sealed interface JobUser {
       throw new IOException("This machine has no user called " + name + ".");
     }
     Command setpriv = Command.chore("");
-    Path program = new Command(List.of("setpriv"), setpriv.environment(), setpriv.folder()).program();
-    return new Other(entry[0], Integer.parseInt(entry[2]), Integer.parseInt(entry[3]), entry[5], program);
+    Path program =
+        new Command(List.of("setpriv"), setpriv.environment(), setpriv.folder()).program();
+    return new Other(
+        entry[0], Integer.parseInt(entry[2]), Integer.parseInt(entry[3]), entry[5], program);
   }
 
   /** The worker's own account. */

@@ -69,11 +69,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (signal.isEmpty() || running == null) {
       return false;
     }
-    machine.loop().execute(
-        () -> {
-          interrupt(Outcome.OUTCOME_RELEASED);
-          running.signal(signal.get());
-        });
+    machine
+        .loop()
+        .execute(
+            () -> {
+              interrupt(Outcome.OUTCOME_RELEASED);
+              running.signal(signal.get());
+            });
     return true;
   }
 
@@ -165,12 +167,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       try {
         folder.create(lease, files, output, settings.user());
         checkpoint =
-            new CheckpointFile(folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
+            new CheckpointFile(
+                folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
       } catch (IOException | IllegalArgumentException e) {
         failToStart("its folder could not be made: " + e);
         return;
       }
-      var bounds = new ProcessTree.Bounds(Duration.ofMillis(spec.getTimeoutMs()), spec.getMemoryMib());
+      var bounds =
+          new ProcessTree.Bounds(Duration.ofMillis(spec.getTimeoutMs()), spec.getMemoryMib());
       try {
         tree = machine.supervisor().start(command(lease.getCommandList()), bounds, output, this);
       } catch (IOException | IllegalArgumentException e) {
@@ -181,7 +185,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private Command command(List<String> arguments) throws IOException {
       Path cwd = folder.work().resolve(spec.getCwd());
       if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
-        throw new IOException("the machine " + settings.worker() + " has no folder " + spec.getCwd());
+        throw new IOException(
+            "the machine " + settings.worker() + " has no folder " + spec.getCwd());
       }
       return settings.user().impersonate(new Command(arguments, variables, cwd));
     }
@@ -234,11 +239,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       variables.put("SQUALL_EXIT_CODE", String.valueOf(verdict.exitCode()));
       Output said = new Output(secrets);
       try {
-        machine.supervisor().start(
-            command(List.of("/bin/sh", "-c", spec.getFinallyScript())),
-            new ProcessTree.Bounds(settings.finallyTime(), 0),
-            said,
-            result -> onFinallyGone(result, said, verdict));
+        machine
+            .supervisor()
+            .start(
+                command(List.of("/bin/sh", "-c", spec.getFinallyScript())),
+                new ProcessTree.Bounds(settings.finallyTime(), 0),
+                said,
+                result -> onFinallyGone(result, said, verdict));
       } catch (IOException | IllegalArgumentException e) {
         output.note("the finally script could not be started: " + e.getMessage() + ".");
         tidy(verdict);
@@ -256,7 +263,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     private String outcomeWord(ProcessTree.Result verdict) {
-      Outcome outcome = interruption != Outcome.OUTCOME_UNSPECIFIED ? interruption : verdict.outcome();
+      Outcome outcome =
+          interruption != Outcome.OUTCOME_UNSPECIFIED ? interruption : verdict.outcome();
       if (outcome == Outcome.OUTCOME_UNSPECIFIED) {
         outcome = verdict.exitCode() == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED;
       }
@@ -267,7 +275,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       Struct data = ResultFile.read(folder.result(), secrets, output, machine.supervisor().chunk);
       Ending ending =
           new Ending(
-              verdict.outcome(), verdict.exitCode(), output.tail(), data, verdict.cpuMs(), verdict.peakMemoryMib());
+              verdict.outcome(),
+              verdict.exitCode(),
+              output.tail(),
+              data,
+              verdict.cpuMs(),
+              verdict.peakMemoryMib());
       if (folder.removeIfBare()) {
         end(ending);
       } else {

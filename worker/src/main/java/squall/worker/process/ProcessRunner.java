@@ -27,12 +27,17 @@ public final class ProcessRunner implements Runner {
    * @param onCrash told if the runner's thread dies
    */
   public ProcessRunner(
-      RunnerSettings settings, ShippedFiles.Source files, Executor scheduler, Consumer<Throwable> onCrash)
+      RunnerSettings settings,
+      ShippedFiles.Source files,
+      Executor scheduler,
+      Consumer<Throwable> onCrash)
       throws IOException, InterruptedException {
     this.scheduler = scheduler;
     Self.adoptOrphans();
-    Marks marks = new Marks(new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
-    Workspace workspace = new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
+    Marks marks =
+        new Marks(new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
+    Workspace workspace =
+        new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
     Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
     machine =

@@ -77,7 +77,12 @@ final class ProcessTree {
   private boolean gone;
 
   ProcessTree(
-      Supervisor supervisor, long mark, Child root, Descriptor pipe, Output output, Listener listener) {
+      Supervisor supervisor,
+      long mark,
+      Child root,
+      Descriptor pipe,
+      Output output,
+      Listener listener) {
     this.supervisor = supervisor;
     this.loop = supervisor.loop;
     this.mark = mark;
@@ -249,6 +254,7 @@ final class ProcessTree {
       chunks++;
     }
     pipe.close();
-    listener.onGone(new Result(outcome, exitCode, cpuMicros / 1_000, (int) Math.ceilDiv(peakKib, 1024)));
+    listener.onGone(
+        new Result(outcome, exitCode, cpuMicros / 1_000, (int) Math.ceilDiv(peakKib, 1024)));
   }
 }

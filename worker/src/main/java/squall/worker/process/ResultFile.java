@@ -18,10 +18,13 @@ final class ResultFile {
       return Struct.getDefaultInstance();
     }
     try {
-      ByteString text = JobFile.read(path, Limits.RESULT_DATA_BYTES, chunk).orElse(ByteString.EMPTY);
+      ByteString text =
+          JobFile.read(path, Limits.RESULT_DATA_BYTES, chunk).orElse(ByteString.EMPTY);
       requireSmall(text.size());
       Struct data =
-          text.isEmpty() ? Struct.getDefaultInstance() : Json.parseObject(text.toByteArray(), secrets::mask);
+          text.isEmpty()
+              ? Struct.getDefaultInstance()
+              : Json.parseObject(text.toByteArray(), secrets::mask);
       requireSmall(data.getSerializedSize());
       return data;
     } catch (IOException e) {

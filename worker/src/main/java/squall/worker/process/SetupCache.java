@@ -41,8 +41,8 @@ final class SetupCache {
   }
 
   /**
-   * Makes a job a user of its setup until it leaves. If the folder is not ready yet, the job is told
-   * when it is.
+   * Makes a job a user of its setup until it leaves. If the folder is not ready yet, the job is
+   * told when it is.
    */
   Setup join(Lease lease, Files files, User user) {
     Setup setup = byKey.get(lease.getSetupKey());
@@ -104,10 +104,12 @@ final class SetupCache {
     private void start(JobSpec spec, Files files) {
       Map<String, String> variables = Environments.shared(settings, spec);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
-      Command command = new Command(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
+      Command command =
+          new Command(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
       try {
         ShippedFiles.layOut(files, folder, settings.user());
-        script = supervisor.start(settings.user().impersonate(command), BOUNDS, output, this::onEnd);
+        script =
+            supervisor.start(settings.user().impersonate(command), BOUNDS, output, this::onEnd);
       } catch (IOException | IllegalArgumentException e) {
         output.note("the setup script could not be started: " + e);
         supervisor.loop.execute(this::fail);

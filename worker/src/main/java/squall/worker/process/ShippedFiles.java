@@ -82,7 +82,8 @@ public final class ShippedFiles {
       throw new IOException("the shipped file " + file.getPath() + " lies outside its folder");
     }
     java.nio.file.Files.createDirectories(path.getParent());
-    try (OutputStream out = java.nio.file.Files.newOutputStream(path, StandardOpenOption.CREATE_NEW)) {
+    try (OutputStream out =
+        java.nio.file.Files.newOutputStream(path, StandardOpenOption.CREATE_NEW)) {
       file.getData().writeTo(out);
     }
     if (file.getExecutable()) {

@@ -34,7 +34,8 @@ final class Supervisor {
   }
 
   /** Starts a command, whose output and errors share one pipe. */
-  ProcessTree start(Command command, ProcessTree.Bounds bounds, Output output, ProcessTree.Listener listener)
+  ProcessTree start(
+      Command command, ProcessTree.Bounds bounds, Output output, ProcessTree.Listener listener)
       throws IOException {
     long mark = marks.next();
     Descriptor.Pipe pipe = Descriptor.Pipe.open();

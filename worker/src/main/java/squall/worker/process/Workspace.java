@@ -25,7 +25,8 @@ final class Workspace {
   private static final long CLEAR_UP_MS = 10_000;
 
   /** Removes the folder $1, even if a job made parts of it read-only. */
-  static final String REMOVE = "rm -rf -- \"$1\" || { chmod -R u+rwx -- \"$1\"; rm -rf -- \"$1\"; }";
+  static final String REMOVE =
+      "rm -rf -- \"$1\" || { chmod -R u+rwx -- \"$1\"; rm -rf -- \"$1\"; }";
 
   /** Killed processes that nobody has reaped stay listed, so it stops when the list is steady. */
   private static final String WATCHDOG =
@@ -48,7 +49,8 @@ final class Workspace {
   private long made;
 
   /** Clears up after dead workers in {@code parent}, and makes a folder there. */
-  Workspace(Path parent, Marks marks, boolean sharedWithJobUser) throws IOException, InterruptedException {
+  Workspace(Path parent, Marks marks, boolean sharedWithJobUser)
+      throws IOException, InterruptedException {
     Path real = Files.createDirectories(parent).toRealPath();
     clearUpAfterDeadWorkers(real);
     // It gets its name only once locked, or a worker starting beside us would take it for dead.
@@ -77,7 +79,8 @@ final class Workspace {
     lock.close();
   }
 
-  private static void clearUpAfterDeadWorkers(Path parent) throws IOException, InterruptedException {
+  private static void clearUpAfterDeadWorkers(Path parent)
+      throws IOException, InterruptedException {
     try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, Workspace::isWorkspace)) {
       for (Path folder : folders) {
         try (Descriptor lock = Descriptor.open(folder)) {
@@ -104,7 +107,8 @@ final class Workspace {
       Descriptor.Pipe leash = Descriptor.Pipe.open();
       try (Descriptor input = leash.reader();
           Descriptor nowhere = Descriptor.open(Path.of("/dev/null"))) {
-        return new Watchdog(Spawner.spawn(command, Spawner.UNMARKED, input, nowhere), leash.writer());
+        return new Watchdog(
+            Spawner.spawn(command, Spawner.UNMARKED, input, nowhere), leash.writer());
       }
     }
 
