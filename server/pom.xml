@@ -10,4 +10,16 @@
     <dependency><groupId>squall</groupId><artifactId>squall-replication</artifactId></dependency>
     <dependency><groupId>com.linecorp.armeria</groupId><artifactId>armeria-grpc</artifactId></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths><importPath>${project.basedir}/../api/src/main/protobuf</importPath></importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

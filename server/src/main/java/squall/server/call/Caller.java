@@ -1,0 +1,13 @@
+package squall.server.call;
+
+import io.grpc.Context;
+import squall.api.Token;
+
+/** Who is calling. Whoever hosts the services checks the token and its role, and sets this. */
+public final class Caller {
+  /** The caller's token, without its secret. */
+  public static final Context.Key<Token> TOKEN =
+      Context.keyWithDefault("token", Token.getDefaultInstance());
+
+  private Caller() {}
+}

@@ -1,0 +1,87 @@
+package squall.server.call;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Loop;
+
+/** Joins gRPC's calls to work that runs on a loop and ends in a future. */
+public final class Calls {
+  private static final Logger log = LoggerFactory.getLogger(Calls.class);
+
+  private Calls() {}
+
+  /**
+   * Answers a call. {@code prepare} runs now, on the transport's thread, and is the place for
+   * validation and encoding. What it returns runs on the loop. Either may throw a {@link Refusal}.
+   */
+  public static <T> void answer(
+      Loop loop, StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
+    if (caller instanceof ServerCallStreamObserver<T> call) {
+      call.setOnCancelHandler(() -> {}); // Otherwise answering a caller that has left throws.
+    }
+    CompletableFuture<T> reply =
+        CompletableFuture.supplyAsync(prepare, Runnable::run).thenComposeAsync(Supplier::get, loop);
+    whenDone(
+        reply,
+        value -> {
+          caller.onNext(value);
+          caller.onCompleted();
+        },
+        failure -> caller.onError(toStatus(failure)));
+  }
+
+  /** Runs one of two callbacks. The second is given the cause itself, unwrapped. */
+  public static <T> void whenDone(
+      CompletableFuture<T> future, Consumer<T> onValue, Consumer<Throwable> onFailure) {
+    var _ =
+        future
+            .handle(
+                (value, failure) -> {
+                  if (failure == null) {
+                    onValue.accept(value);
+                  } else {
+                    onFailure.accept(cause(failure));
+                  }
+                  return true;
+                })
+            .exceptionally(
+                bug -> {
+                  log.error("A callback failed", bug);
+                  return false;
+                });
+  }
+
+  /** The values of all the futures, in order, or a failure of one of them. */
+  public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Completes on the loop after a delay. Call it on that loop. */
+  public static CompletableFuture<Boolean> after(Loop loop, long delayMs) {
+    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+    loop.schedule(delayMs, () -> elapsed.complete(true));
+    return elapsed;
+  }
+
+  public static Throwable cause(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  private static Throwable toStatus(Throwable failure) {
+    if (failure instanceof Refusal refusal) {
+      return refusal.toStatus();
+    }
+    log.error("A call failed", failure);
+    return Status.INTERNAL.withDescription("The server's log has the cause.").asRuntimeException();
+  }
+}

@@ -1,0 +1,136 @@
+package squall.server.dispatch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import squall.api.Hello;
+import squall.api.Lease;
+import squall.core.proto.Shape;
+import squall.server.board.ShapeGroup;
+
+/** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
+public final class Pull {
+  private static final long UNLIMITED = 1L << 50;
+
+  /** Who gets the leases. */
+  public interface Taker {
+    /** Called also after the pull was closed, for grants that were on their way. */
+    void take(List<Lease> leases);
+
+    /** No grant is on its way any more, and nothing that waits fits. */
+    void settled();
+  }
+
+  final Hello machine;
+  final Taker taker;
+
+  /** A single call, which knows only its free room and gets jobs strictly by age. */
+  final boolean oneOff;
+
+  /** Free room, less what is being granted. An offer that is withdrawn can make it negative. */
+  long slots;
+
+  private long memoryMib;
+  private long suspects;
+  private Set<String> failedSetups = Set.of();
+
+  int grantsInFlight;
+  long openUntilMs;
+
+  /** The wide jobs for which it keeps its slots as they come free. */
+  @Nullable ShapeGroup reservedFor;
+
+  /** Where it is parked, or -1. */
+  int shelf = -1;
+
+  private Pull(Hello machine, Taker taker, boolean oneOff) {
+    this.machine = machine;
+    this.taker = taker;
+    this.oneOff = oneOff;
+    memoryMib = machine.getMemoryMib() == 0 ? UNLIMITED : 0;
+  }
+
+  /** A pull that lasts as long as its worker's stream. It starts with no room. */
+  public static Pull standing(Hello machine, Taker taker) {
+    return new Pull(machine, taker, false);
+  }
+
+  public static Pull oneOff(Hello room, Taker taker) {
+    Pull pull = new Pull(room, taker, true);
+    pull.addRoom(room.getSlots(), room.getMemoryMib(), UNLIMITED);
+    return pull;
+  }
+
+  public void addRoom(long moreSlots, long moreMemoryMib, long moreSuspects) {
+    slots += moreSlots;
+    memoryMib += machine.getMemoryMib() == 0 ? 0 : moreMemoryMib;
+    suspects += moreSuspects;
+  }
+
+  public void avoidSetups(Set<String> setupKeys) {
+    failedSetups = setupKeys;
+  }
+
+  public long freeSlots() {
+    return slots;
+  }
+
+  public long freeMemoryMib() {
+    return memoryMib;
+  }
+
+  public boolean awaitsGrants() {
+    return grantsInFlight > 0;
+  }
+
+  /** Takes room for jobs, or with a negative number gives it back. */
+  void occupy(Shape shape, long jobs) {
+    addRoom(-jobs * shape.getSlots(), -jobs * shape.getMemoryMib(), shape.getSuspect() ? -jobs : 0);
+  }
+
+  /** How many jobs of a shape that it {@link #suits} would fit now. */
+  long roomFor(Shape shape) {
+    long jobs = Math.min(slots, machine.getSlots()) / shape.getSlots();
+    if (shape.getMemoryMib() > 0) {
+      jobs = Math.min(jobs, memoryMib / shape.getMemoryMib());
+    }
+    return Math.max(0, shape.getSuspect() ? Math.min(jobs, suspects) : jobs);
+  }
+
+  boolean suits(Shape shape) {
+    return lack(shape) == null;
+  }
+
+  /** Why the machine could not run such a job even if it were empty, or null if it could. */
+  public @Nullable Lack lack(Shape shape) {
+    if (shape.getSlots() > machine.getSlots()) {
+      return Lack.SLOTS;
+    }
+    if (machine.getMemoryMib() != 0
+        && Integer.compareUnsigned(shape.getMemoryMib(), machine.getMemoryMib()) > 0) {
+      return Lack.MEMORY;
+    }
+    if (shape.getRequireCount() > 0 && !hasLabels(shape.getRequireMap())) {
+      return Lack.LABELS;
+    }
+    if (shape.getSecretsCount() > 0
+        && !machine.getSecretsList().containsAll(shape.getSecretsList())) {
+      return Lack.SECRETS;
+    }
+    return failedSetups.contains(shape.getSetupKey()) ? Lack.SETUP : null;
+  }
+
+  private boolean hasLabels(Map<String, String> required) {
+    return machine.getLabelsMap().entrySet().containsAll(required.entrySet());
+  }
+
+  /** What a machine may lack. */
+  public enum Lack {
+    SLOTS,
+    MEMORY,
+    LABELS,
+    SECRETS,
+    SETUP
+  }
+}

@@ -1,0 +1,135 @@
+package squall.server.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import squall.api.Done;
+import squall.api.Drain;
+import squall.api.Limits;
+import squall.api.Order;
+import squall.core.Codecs;
+import squall.server.FrontParts;
+import squall.server.call.Refusal;
+import squall.server.lease.Session;
+import squall.server.lease.Sessions;
+
+/**
+ * Keeps the operator's drains in the cluster's settings, and passes them to this server's workers.
+ */
+final class Drains {
+  private static final String PREFIX = "drain/";
+  private static final int MAX_DRAINS = 10_000;
+
+  /** For a server that missed the word of a change. */
+  private static final int REVIEW_MS = 1_000;
+
+  private final FrontParts parts;
+  private final Sessions sessions;
+  private final Survey<Done, Done> reviews;
+  private Map<String, Drain> inForce = Map.of();
+
+  Drains(FrontParts parts, Sessions sessions) {
+    this.parts = parts;
+    this.sessions = sessions;
+    reviews =
+        new Survey<>(
+            parts,
+            "drains",
+            Done.parser(),
+            Done.parser(),
+            done -> {
+              review();
+              return completedFuture(done);
+            });
+    sessions.onJoin(this::apply);
+    parts.loop().execute(this::keepReviewing);
+  }
+
+  List<Drain> list() {
+    return inForce.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  static void check(Drain drain) {
+    boolean byLabel = !drain.getLabel().isEmpty();
+    if (byLabel == !drain.getMachine().isEmpty() || (byLabel && !drain.getLabel().contains("="))) {
+      throw Refusal.Kind.INVALID.because("Name one machine, or one label such as zone=a.");
+    }
+    if (drain.getSerializedSize() > 3 * Limits.NAME_BYTES) {
+      throw Refusal.Kind.TOO_LARGE.because("No machine or label has so long a name.");
+    }
+  }
+
+  /** Completes once no server within reach would give those machines a job. */
+  CompletableFuture<?> add(Drain drain) {
+    if (inForce.size() >= MAX_DRAINS) {
+      throw Refusal.Kind.TOO_LARGE.because(
+          "There are " + MAX_DRAINS + " drains, the limit. Lift some, or drain by label.");
+    }
+    return change(drain, drain.toByteString());
+  }
+
+  CompletableFuture<?> lift(Drain drain) {
+    return change(drain, null);
+  }
+
+  private CompletableFuture<?> change(Drain drain, @Nullable ByteString value) {
+    String key =
+        drain.getLabel().isEmpty() ? byName(drain.getMachine()) : byLabel(drain.getLabel());
+    return Settings.change(parts, key, value)
+        .thenCompose(_ -> reviews.ask(Done.getDefaultInstance()));
+  }
+
+  private void keepReviewing() {
+    review();
+    parts.loop().schedule(REVIEW_MS, this::keepReviewing);
+  }
+
+  private void review() {
+    Map<String, Drain> now = new HashMap<>();
+    parts
+        .cluster()
+        .settings()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(PREFIX)) {
+                now.put(key, Codecs.parse(Drain.parser(), value));
+              }
+            });
+    if (!now.equals(inForce)) {
+      inForce = now;
+      sessions.all().forEach(this::apply);
+    }
+  }
+
+  private void apply(Session session) {
+    Order order = stronger(Order.ORDER_RESUME, byName(session.hello().getWorker()));
+    for (var label : session.hello().getLabelsMap().entrySet()) {
+      order = stronger(order, byLabel(label.getKey() + "=" + label.getValue()));
+    }
+    session.order(order);
+  }
+
+  private Order stronger(Order order, String key) {
+    Drain drain = inForce.get(key);
+    if (drain == null || order == Order.ORDER_LEAVE) {
+      return order;
+    }
+    return drain.getNow() ? Order.ORDER_LEAVE : Order.ORDER_DRAIN;
+  }
+
+  private static String byName(String machine) {
+    return PREFIX + "machine/" + machine;
+  }
+
+  private static String byLabel(String label) {
+    return PREFIX + "label/" + label;
+  }
+}

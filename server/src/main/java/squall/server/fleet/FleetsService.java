@@ -1,0 +1,137 @@
+package squall.server.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import squall.api.Done;
+import squall.api.FitReply;
+import squall.api.Fleet;
+import squall.api.FleetRequest;
+import squall.api.FleetsGrpc;
+import squall.api.JobSpec;
+import squall.api.ListQueuesReply;
+import squall.api.ListQueuesRequest;
+import squall.api.Queue;
+import squall.api.Sample;
+import squall.api.SetFleetRequest;
+import squall.api.SetQueueRequest;
+import squall.api.Timeline;
+import squall.api.TimelineRequest;
+import squall.api.Token;
+import squall.core.Shapes;
+import squall.server.FrontParts;
+import squall.server.call.Caller;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.lease.Sessions;
+
+/** The machines, and how queues share them. */
+public final class FleetsService extends FleetsGrpc.FleetsImplBase {
+  private final FrontParts parts;
+  private final Machines machines;
+  private final QueueSettings queues;
+  private final Survey<FleetRequest, Fleet> headcounts;
+  private final Drains drains;
+  private final Consolidator consolidator;
+  private final Historian historian;
+
+  public FleetsService(
+      FrontParts parts, Sessions sessions, Machines machines, QueueSettings queues) {
+    this.parts = parts;
+    this.machines = machines;
+    this.queues = queues;
+    Recent<FleetRequest, Fleet> headcount =
+        new Recent<>(
+            parts.loop(),
+            sessions,
+            request -> Headcount.of(parts.cluster().self(), sessions.alive(), request));
+    headcounts = new Survey<>(parts, "fleet", FleetRequest.parser(), Fleet.parser(), headcount);
+    drains = new Drains(parts, sessions);
+    consolidator = new Consolidator(parts, sessions);
+    historian = new Historian(parts, sessions);
+  }
+
+  /** The whole cluster as of a few seconds ago. Any thread may ask. */
+  public Sample latestSample() {
+    return historian.latest();
+  }
+
+  @Override
+  public void getFleet(FleetRequest request, StreamObserver<Fleet> caller) {
+    Calls.answer(parts.loop(), caller, () -> () -> fleet(request));
+  }
+
+  @Override
+  public void setFleet(SetFleetRequest request, StreamObserver<Done> caller) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          Token token = Caller.TOKEN.get();
+          if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
+            throw Refusal.Kind.FORBIDDEN.because("A limited token cannot steer the whole fleet.");
+          }
+          if (request.hasDrain()) {
+            Drains.check(request.getDrain());
+          }
+          if (request.hasUndrain()) {
+            Drains.check(request.getUndrain());
+          }
+          return () -> change(request, token);
+        });
+  }
+
+  @Override
+  public void fit(JobSpec job, StreamObserver<FitReply> caller) {
+    Calls.answer(parts.loop(), caller, () -> () -> machines.fit(Shapes.of(job)));
+  }
+
+  @Override
+  public void listQueues(ListQueuesRequest request, StreamObserver<ListQueuesReply> caller) {
+    Calls.answer(parts.loop(), caller, () -> () -> queues.list(request));
+  }
+
+  @Override
+  public void setQueue(SetQueueRequest request, StreamObserver<Queue> caller) {
+    Calls.answer(parts.loop(), caller, () -> queues.set(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void getTimeline(TimelineRequest request, StreamObserver<Timeline> caller) {
+    Calls.answer(
+        parts.loop(), caller, () -> () -> completedFuture(historian.after(request.getAfterMs())));
+  }
+
+  private CompletableFuture<Fleet> fleet(FleetRequest request) {
+    return headcounts
+        .ask(request)
+        .thenCombine(
+            parts.hints().refresh(),
+            (results, _) ->
+                Headcount.merge(results.answers().values(), request)
+                    .addAllSilentServers(results.silent())
+                    .setWantedSlots(Historian.wantedSlots(parts.board()))
+                    .addAllDrains(drains.list())
+                    .setBraked(parts.board().braked())
+                    .setConsolidate(consolidator.isOn())
+                    .build());
+  }
+
+  private CompletableFuture<Done> change(SetFleetRequest request, Token token) {
+    CompletableFuture<?> done = completedFuture(true);
+    if (request.hasUndrain()) {
+      done = done.thenCompose(_ -> drains.lift(request.getUndrain()));
+    }
+    if (request.hasDrain()) {
+      done = done.thenCompose(_ -> drains.add(request.getDrain()));
+    }
+    if (request.hasConsolidate()) {
+      done = done.thenCompose(_ -> consolidator.turn(request.getConsolidate()));
+    }
+    if (request.hasBraked()) {
+      done = done.thenCompose(_ -> queues.brake(request.getBraked(), token));
+    }
+    return done.thenApply(_ -> Done.getDefaultInstance());
+  }
+}

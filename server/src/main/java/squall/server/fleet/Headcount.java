@@ -1,0 +1,121 @@
+package squall.server.fleet;
+
+import static java.util.Comparator.comparing;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import squall.api.Fleet;
+import squall.api.FleetCounts;
+import squall.api.FleetRequest;
+import squall.api.Hello;
+import squall.api.Machine;
+import squall.server.lease.Session;
+
+/** Counts one server's machines, and adds up the counts of all. */
+final class Headcount {
+  private static final int MAX_LABELS = 100;
+  private static final int MAX_MACHINES = 10_000;
+
+  private static final Comparator<Machine> NEEDS_ATTENTION_FIRST =
+      comparing((Machine machine) -> machine.getStatus().getQuarantine().isEmpty())
+          .thenComparing(machine -> machine.getStatus().getFailedSetupsCount() == 0)
+          .thenComparing(machine -> !machine.getDraining())
+          .thenComparing(machine -> machine.getHello().getWorker());
+
+  private Headcount() {}
+
+  static Fleet of(String server, Stream<Session> alive, FleetRequest request) {
+    List<Session> chosen = alive.filter(s -> matches(s.hello(), request.getLabelsMap())).toList();
+    Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
+    for (Session session : chosen) {
+      for (var label : session.hello().getLabelsMap().entrySet()) {
+        String name = label.getKey() + "=" + label.getValue();
+        add(byLabel.computeIfAbsent(name, _ -> FleetCounts.newBuilder()), counts(session));
+      }
+    }
+    Stream<Machine> machines =
+        request.getMachines() == 0 ? Stream.of() : chosen.stream().map(s -> machine(server, s));
+    return fleet(total(chosen.stream()), byLabel, machines, request).build();
+  }
+
+  static Fleet.Builder merge(Collection<Fleet> parts, FleetRequest request) {
+    Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
+    for (Fleet part : parts) {
+      part.getByLabelMap()
+          .forEach(
+              (label, counts) ->
+                  add(byLabel.computeIfAbsent(label, _ -> FleetCounts.newBuilder()), counts));
+    }
+    Stream<Machine> machines = parts.stream().flatMap(part -> part.getMachinesList().stream());
+    return fleet(sum(parts.stream().map(Fleet::getTotal)), byLabel, machines, request);
+  }
+
+  static FleetCounts total(Stream<Session> sessions) {
+    return sum(sessions.map(Headcount::counts));
+  }
+
+  static FleetCounts sum(Stream<FleetCounts> parts) {
+    FleetCounts.Builder total = FleetCounts.newBuilder();
+    parts.forEach(part -> add(total, part));
+    return total.build();
+  }
+
+  private static Fleet.Builder fleet(
+      FleetCounts total,
+      Map<String, FleetCounts.Builder> byLabel,
+      Stream<Machine> machines,
+      FleetRequest request) {
+    Fleet.Builder fleet = Fleet.newBuilder().setTotal(total);
+    byLabel.entrySet().stream()
+        .sorted(comparing(label -> -label.getValue().getMachines()))
+        .limit(MAX_LABELS)
+        .forEach(label -> fleet.putByLabel(label.getKey(), label.getValue().build()));
+    long listed = Math.min(MAX_MACHINES, Integer.toUnsignedLong(request.getMachines()));
+    machines.sorted(NEEDS_ATTENTION_FIRST).limit(listed).forEach(fleet::addMachines);
+    return fleet;
+  }
+
+  private static boolean matches(Hello hello, Map<String, String> wanted) {
+    return wanted.entrySet().stream()
+        .allMatch(
+            label ->
+                label.getValue().equals(hello.getLabelsMap().get(label.getKey()))
+                    || (label.getKey().equals("name")
+                        && label.getValue().equals(hello.getWorker())));
+  }
+
+  private static Machine machine(String server, Session session) {
+    return Machine.newBuilder()
+        .setHello(session.hello())
+        .setStatus(session.status())
+        .setServer(server)
+        .setDraining(session.isDraining())
+        .setSafeToStop(session.isSafeToStop())
+        .build();
+  }
+
+  private static FleetCounts counts(Session session) {
+    int busySlots = session.status().getBusySlots();
+    return FleetCounts.newBuilder()
+        .setMachines(1)
+        .setIdleMachines(busySlots == 0 ? 1 : 0)
+        .setSlots(session.hello().getSlots())
+        .setBusySlots(busySlots)
+        .setQuarantined(session.status().getQuarantine().isEmpty() ? 0 : 1)
+        .setDraining(session.isDraining() ? 1 : 0)
+        .build();
+  }
+
+  private static void add(FleetCounts.Builder sum, FleetCounts more) {
+    sum.setMachines(sum.getMachines() + more.getMachines())
+        .setIdleMachines(sum.getIdleMachines() + more.getIdleMachines())
+        .setSlots(sum.getSlots() + more.getSlots())
+        .setBusySlots(sum.getBusySlots() + more.getBusySlots())
+        .setQuarantined(sum.getQuarantined() + more.getQuarantined())
+        .setDraining(sum.getDraining() + more.getDraining());
+  }
+}

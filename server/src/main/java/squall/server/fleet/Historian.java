@@ -1,0 +1,159 @@
+package squall.server.fleet;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.api.Done;
+import squall.api.FleetCounts;
+import squall.api.Sample;
+import squall.api.Timeline;
+import squall.core.proto.Totals;
+import squall.server.FrontParts;
+import squall.server.board.Board;
+import squall.server.board.QueueView;
+import squall.server.lease.Sessions;
+import squall.server.proto.Census;
+
+/** Samples the whole cluster every few seconds, and remembers the last hours. It stores nothing. */
+final class Historian {
+  private static final int SAMPLE_MS = 2_000;
+  private static final int KEPT_SAMPLES = 12 * 3_600_000 / SAMPLE_MS;
+  private static final int SAMPLES_IN_REPLY = 1_000;
+
+  private final FrontParts parts;
+  private final Survey<Done, Census> censuses;
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final Map<String, Long> joinsBefore = new HashMap<>();
+  private @Nullable Totals totalsBefore;
+  private int silentBefore;
+  private volatile Sample latest = Sample.getDefaultInstance();
+
+  Historian(FrontParts parts, Sessions sessions) {
+    this.parts = parts;
+    Recent<Done, Census> census =
+        new Recent<>(
+            parts.loop(),
+            sessions,
+            _ ->
+                Census.newBuilder()
+                    .setCounts(Headcount.total(sessions.alive()))
+                    .setJoins(sessions.joins())
+                    .build());
+    censuses = new Survey<>(parts, "census", Done.parser(), Census.parser(), census);
+    parts.loop().execute(this::sampleLater);
+  }
+
+  /** Any thread may ask. */
+  Sample latest() {
+    return latest;
+  }
+
+  /** A long stretch is thinned, with the events of each run of samples added up. */
+  Timeline after(long afterMs) {
+    List<Sample> wanted = samples.stream().filter(sample -> sample.getAtMs() > afterMs).toList();
+    int stride = Math.max(1, Math.ceilDiv(wanted.size(), SAMPLES_IN_REPLY));
+    Timeline.Builder timeline = Timeline.newBuilder();
+    for (int from = 0; from < wanted.size(); from += stride) {
+      wanted.subList(from, Math.min(from + stride, wanted.size())).stream()
+          .reduce(Historian::join)
+          .ifPresent(timeline::addSamples);
+    }
+    return timeline.build();
+  }
+
+  /** Slots that running jobs hold, and that queued jobs would take if there were machines. */
+  static long wantedSlots(Board board) {
+    long wanted = 0;
+    for (QueueView queue : board.queues()) {
+      int cap = queue.policy().getMaxRunning();
+      boolean stopped = board.braked() || queue.policy().getHeld();
+      long room = stopped ? 0 : cap == 0 ? Long.MAX_VALUE : Math.max(0, cap - queue.running());
+      wanted += queue.runningSlots();
+      for (var line : queue.lines()) {
+        long startable = line.lanes().stream().mapToLong(lane -> lane.hint().getStartable()).sum();
+        long jobs = Math.min(room, startable);
+        room -= jobs;
+        wanted += jobs * line.key().getShape().getSlots();
+      }
+    }
+    return wanted;
+  }
+
+  private void sampleLater() {
+    parts
+        .loop()
+        .schedule(
+            SAMPLE_MS,
+            () -> {
+              sampleLater();
+              var _ = censuses.ask(Done.getDefaultInstance()).thenAccept(this::record);
+            });
+  }
+
+  private void record(Survey.Results<Census> results) {
+    Board board = parts.board();
+    FleetCounts fleet = Headcount.sum(results.answers().values().stream().map(Census::getCounts));
+    Totals totals =
+        Totals.newBuilder()
+            .setSubmitted(sum(Totals::getSubmitted))
+            .setEnded(sum(Totals::getEnded))
+            .setRequeued(sum(Totals::getRequeued))
+            .build();
+    Totals before = totalsBefore == null ? totals : totalsBefore;
+    totalsBefore = board.hasHeardAll() ? totals : null;
+    long running = board.queues().stream().mapToLong(QueueView::running).sum();
+    int joins = newJoins(results.answers());
+    // Machines that a silent server had are about to turn up at the others.
+    int losses = Math.max(0, latest.getMachines() + joins - fleet.getMachines());
+    latest =
+        Sample.newBuilder()
+            .setAtMs(parts.loop().wallMs())
+            .setMachines(fleet.getMachines())
+            .setSlots(fleet.getSlots())
+            .setBusySlots(fleet.getBusySlots())
+            .setWantedSlots(wantedSlots(board))
+            .setQueued(board.unfinished() - running)
+            .setRunning(running)
+            .setJoins(joins)
+            .setLosses(results.silent().size() > silentBefore ? 0 : losses)
+            .setRequeues((int) (totals.getRequeued() - before.getRequeued()))
+            .setSubmitted((int) (totals.getSubmitted() - before.getSubmitted()))
+            .setEnded((int) (totals.getEnded() - before.getEnded()))
+            .build();
+    silentBefore = results.silent().size();
+    samples.addLast(latest);
+    if (samples.size() > KEPT_SAMPLES) {
+      samples.removeFirst();
+    }
+  }
+
+  private int newJoins(Map<String, Census> byServer) {
+    long joins = 0;
+    for (var server : byServer.entrySet()) {
+      long now = server.getValue().getJoins();
+      Long before = joinsBefore.put(server.getKey(), now);
+      joins += before == null ? 0 : now >= before ? now - before : now;
+    }
+    return (int) joins;
+  }
+
+  private long sum(ToLongFunction<Totals> field) {
+    return IntStream.range(0, parts.partitions().count())
+        .mapToLong(partition -> field.applyAsLong(parts.board().totals(partition)))
+        .sum();
+  }
+
+  private static Sample join(Sample earlier, Sample later) {
+    return later.toBuilder()
+        .setJoins(earlier.getJoins() + later.getJoins())
+        .setLosses(earlier.getLosses() + later.getLosses())
+        .setRequeues(earlier.getRequeues() + later.getRequeues())
+        .setSubmitted(earlier.getSubmitted() + later.getSubmitted())
+        .setEnded(earlier.getEnded() + later.getEnded())
+        .build();
+  }
+}

@@ -1,0 +1,15 @@
+package squall.server.fleet;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import squall.api.FitReply;
+import squall.core.proto.Shape;
+
+/** Questions about connected machines, asked of every server. Call it on the front's loop. */
+public interface Machines {
+  /** How many could run a job of this shape if they were empty, and if none, what they lack. */
+  CompletableFuture<FitReply> fit(Shape shape);
+
+  /** The end of a running job's output; empty if its worker cannot be asked. */
+  CompletableFuture<Optional<String>> tail(String worker, String jobId);
+}

@@ -1,0 +1,130 @@
+package squall.server.fleet;
+
+import static java.util.Comparator.comparingLong;
+import static squall.server.call.Refusal.Kind.FORBIDDEN;
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.Action;
+import squall.api.Limits;
+import squall.api.ListQueuesReply;
+import squall.api.ListQueuesRequest;
+import squall.api.Queue;
+import squall.api.Selector;
+import squall.api.SetQueueRequest;
+import squall.api.Token;
+import squall.core.proto.Order;
+import squall.core.proto.SetPolicy;
+import squall.server.FrontParts;
+import squall.server.board.Board;
+import squall.server.board.QueueView;
+import squall.server.call.Refusal;
+import squall.server.chores.Courier;
+
+/** Shows and changes how queues share the fleet. */
+public final class QueueSettings {
+  private static final int MAX_WEIGHT = 1_000_000;
+  private static final int MAX_CAP = 100_000_000;
+
+  private final FrontParts parts;
+  private final Courier courier;
+
+  public QueueSettings(FrontParts parts, Courier courier) {
+    this.parts = parts;
+    this.courier = courier;
+  }
+
+  CompletableFuture<ListQueuesReply> list(ListQueuesRequest request) {
+    long limit = request.getLimit() == 0 ? 100 : Integer.toUnsignedLong(request.getLimit());
+    return currentBoard()
+        .thenApply(
+            board -> {
+              ListQueuesReply.Builder reply = ListQueuesReply.newBuilder();
+              board.queues().stream()
+                  .filter(q -> request.getName().isEmpty() || request.getName().equals(q.name()))
+                  .sorted(
+                      comparingLong(QueueView::runningSlots)
+                          .thenComparingLong(QueueView::unfinished)
+                          .reversed()
+                          .thenComparing(QueueView::name))
+                  .limit(Math.min(limit, Limits.ITEMS_IN_CALL))
+                  .forEach(queue -> reply.addQueues(describe(queue)));
+              return reply.build();
+            });
+  }
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  Supplier<CompletableFuture<Queue>> set(SetQueueRequest request, Token token) {
+    String name = request.getName();
+    if (name.isEmpty() || request.getNameBytes().size() > Limits.NAME_BYTES) {
+      throw INVALID.because("A queue's name has from 1 to " + Limits.NAME_BYTES + " bytes.");
+    }
+    if (request.hasWeight() && (request.getWeight() < 1 || request.getWeight() > MAX_WEIGHT)) {
+      throw INVALID.because("A queue's weight is from 1 to " + MAX_WEIGHT + ".");
+    }
+    if (request.getMaxRunning() < 0 || request.getMaxRunning() > MAX_CAP) {
+      throw INVALID.because("A queue's cap is at most " + MAX_CAP + ", or 0 for none.");
+    }
+    if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
+      throw FORBIDDEN.because("A limited token cannot change how queues share the fleet.");
+    }
+    String detail =
+        (request.hasWeight() ? "weight " + request.getWeight() + " " : "")
+            + (request.hasMaxRunning() ? "max-running " + request.getMaxRunning() : "");
+    Action.Builder audit =
+        Action.newBuilder()
+            .setWhat("set queue")
+            .setSelector(Selector.newBuilder().setQueue(name))
+            .setDetail(detail.strip());
+    Order.Builder order =
+        Order.newBuilder().setSetPolicy(SetPolicy.newBuilder().setSettings(request));
+    return () ->
+        announce(order.setAudit(audit), token)
+            .thenCompose(_ -> currentBoard())
+            .thenApply(
+                board -> {
+                  QueueView queue = board.queue(name);
+                  return queue == null
+                      ? Queue.newBuilder().setName(name).setWeight(1).build()
+                      : describe(queue);
+                });
+  }
+
+  CompletableFuture<?> brake(boolean on, Token token) {
+    Action.Builder audit = Action.newBuilder().setWhat("brake").setDetail(on ? "on" : "off");
+    return announce(Order.newBuilder().setSetBraked(on).setAudit(audit), token);
+  }
+
+  private CompletableFuture<?> announce(Order.Builder order, Token token) {
+    return parts
+        .partitions()
+        .orderOnce(Board.POLICY_HOME, order.setBy(token.getName()).build())
+        .thenCompose(reply -> courier.delivered(Board.POLICY_HOME, reply.getNotice()));
+  }
+
+  private CompletableFuture<Board> currentBoard() {
+    return parts
+        .hints()
+        .refresh()
+        .thenApply(
+            complete -> {
+              if (!complete) {
+                throw Refusal.Kind.UNAVAILABLE.because("A partition did not answer. Try again.");
+              }
+              return parts.board();
+            });
+  }
+
+  private static Queue describe(QueueView queue) {
+    return Queue.newBuilder()
+        .setName(queue.name())
+        .setWeight(queue.weight())
+        .setMaxRunning(queue.policy().getMaxRunning())
+        .setHeld(queue.policy().getHeld())
+        .setQueued(queue.unfinished() - queue.running())
+        .setRunning(queue.running())
+        .setRunningSlots(queue.runningSlots())
+        .build();
+  }
+}

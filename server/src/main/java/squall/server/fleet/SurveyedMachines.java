@@ -1,0 +1,129 @@
+package squall.server.fleet;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import squall.api.FitReply;
+import squall.api.SetupFailure;
+import squall.api.Tail;
+import squall.core.proto.Shape;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.dispatch.Pull;
+import squall.server.lease.Session;
+import squall.server.lease.Sessions;
+import squall.server.lease.Tails;
+import squall.server.proto.FitCount;
+import squall.server.proto.TailRequest;
+
+/** Answers questions about machines by asking every server about its own. */
+public final class SurveyedMachines implements Machines {
+  private static final String SETUP_FAILED = "failed its setup script: ";
+
+  private final Sessions sessions;
+  private final Survey<Shape, FitCount> fits;
+  private final Survey<TailRequest, Tail> tails;
+
+  public SurveyedMachines(FrontParts parts, Sessions sessions) {
+    this.sessions = sessions;
+    Recent<Shape, FitCount> recentFits = new Recent<>(parts.loop(), sessions, this::countFits);
+    fits = new Survey<>(parts, "fit", Shape.parser(), FitCount.parser(), recentFits);
+    tails = new Survey<>(parts, "tail", TailRequest.parser(), Tail.parser(), this::askWorkers);
+  }
+
+  @Override
+  public CompletableFuture<FitReply> fit(Shape shape) {
+    return fits.ask(shape).thenApply(results -> merge(results.answers().values()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> tail(String worker, String jobId) {
+    return tails
+        .ask(TailRequest.newBuilder().setWorker(worker).setJobId(jobId).build())
+        .thenApply(results -> present(results.answers().values()).map(Tail::getOutput));
+  }
+
+  /** Names need not be unique, so every worker of that name is asked. */
+  private CompletableFuture<Tail> askWorkers(TailRequest request) {
+    List<CompletableFuture<Tail>> answers =
+        sessions
+            .alive()
+            .filter(session -> session.hello().getWorker().equals(request.getWorker()))
+            .map(session -> sessions.tails().ask(session, request.getJobId()))
+            .toList();
+    return Calls.all(answers).thenApply(heard -> present(heard).orElse(Tails.ABSENT));
+  }
+
+  private static Optional<Tail> present(Collection<Tail> answers) {
+    return answers.stream().filter(tail -> !tail.getAbsent()).findFirst();
+  }
+
+  private FitCount countFits(Shape shape) {
+    FitCount.Builder count = FitCount.newBuilder();
+    Map<String, Integer> lacks = new TreeMap<>();
+    for (Session session : sessions.alive().toList()) {
+      String lack = lack(session, shape);
+      count.setMachines(count.getMachines() + 1);
+      if (lack == null) {
+        count.setFitting(count.getFitting() + 1);
+      } else {
+        addLack(lacks, lack, 1);
+      }
+    }
+    return count.putAllLacks(lacks).build();
+  }
+
+  private static FitReply merge(Collection<FitCount> counts) {
+    Map<String, Integer> lacks = new TreeMap<>();
+    counts.forEach(count -> count.getLacksMap().forEach((lack, n) -> addLack(lacks, lack, n)));
+    int fitting = counts.stream().mapToInt(FitCount::getFitting).sum();
+    int machines = counts.stream().mapToInt(FitCount::getMachines).sum();
+    String lack =
+        lacks.entrySet().stream()
+            .map(entry -> "%d of %d %s".formatted(entry.getValue(), machines, entry.getKey()))
+            .collect(joining("; "));
+    return FitReply.newBuilder()
+        .setFitting(fitting)
+        .setMachines(machines)
+        .setLack(fitting > 0 ? "" : machines == 0 ? "no machine is connected" : lack)
+        .build();
+  }
+
+  /** One setup script's output stands for all. */
+  private static void addLack(Map<String, Integer> lacks, String lack, int machines) {
+    String key =
+        lack.startsWith(SETUP_FAILED)
+            ? lacks.keySet().stream().filter(k -> k.startsWith(SETUP_FAILED)).findAny().orElse(lack)
+            : lack;
+    lacks.merge(key, machines, Integer::sum);
+  }
+
+  private static @Nullable String lack(Session session, Shape shape) {
+    Pull.Lack lack = session.pull().lack(shape);
+    if (lack == null) {
+      boolean quarantined = !session.status().getQuarantine().isEmpty();
+      return quarantined ? "are quarantined" : session.isDraining() ? "are draining" : null;
+    }
+    return switch (lack) {
+      case SLOTS -> "have fewer than " + shape.getSlots() + " slots";
+      case MEMORY -> "have less than " + shape.getMemoryMib() + " MiB of memory";
+      case LABELS ->
+          new TreeMap<>(shape.getRequireMap())
+              .entrySet().stream()
+                  .map(Object::toString)
+                  .collect(joining(", ", "lack a label of ", ""));
+      case SECRETS -> "lack a secret of " + String.join(", ", shape.getSecretsList());
+      case SETUP ->
+          session.status().getFailedSetupsList().stream()
+              .filter(failure -> failure.getSetupKey().equals(shape.getSetupKey()))
+              .map(SetupFailure::getOutput)
+              .collect(joining("", SETUP_FAILED, ""));
+    };
+  }
+}

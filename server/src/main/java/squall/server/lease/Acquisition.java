@@ -1,0 +1,91 @@
+package squall.server.lease;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import squall.api.Hello;
+import squall.api.Lease;
+import squall.api.LeaseReply;
+import squall.platform.Loop;
+import squall.server.FrontParts;
+import squall.server.call.Refusal;
+import squall.server.dispatch.Dispatcher;
+import squall.server.dispatch.Pull;
+
+/** One Acquire call. It is answered as soon as it has any leases and no more are on their way. */
+final class Acquisition implements Pull.Taker {
+  private final FrontParts parts;
+  private final Dispatcher dispatcher;
+  private final Reports reports;
+  private final Pull pull;
+  private final LeaseReply.Builder leases = LeaseReply.newBuilder();
+  private final CompletableFuture<LeaseReply> reply = new CompletableFuture<>();
+  private Loop.@Nullable Timer timer;
+  private boolean waitIsOver;
+
+  Acquisition(FrontParts parts, Dispatcher dispatcher, Reports reports, Hello room) {
+    this.parts = parts;
+    this.dispatcher = dispatcher;
+    this.reports = reports;
+    pull = Pull.oneOff(room, this);
+  }
+
+  /** Refreshes the board first, as this call must see every submission answered before it. */
+  CompletableFuture<LeaseReply> start(long waitMs) {
+    waitIsOver = waitMs == 0;
+    if (!waitIsOver) {
+      timer = parts.loop().schedule(waitMs, this::stopWaiting);
+    }
+    var _ = parts.hints().refresh().thenRun(this::look);
+    return reply;
+  }
+
+  /** The caller has gone. */
+  void abandon() {
+    if (!reply.isDone()) {
+      leases.getLeasesList().forEach(reports::handBack);
+      leases.clear();
+      finish();
+    }
+  }
+
+  @Override
+  public void take(List<Lease> granted) {
+    if (reply.isDone()) {
+      granted.forEach(reports::handBack);
+    } else {
+      leases.addAllLeases(granted);
+    }
+  }
+
+  @Override
+  public void settled() {
+    if (leases.getLeasesCount() == 0 && waitIsOver && parts.board().anyStalled()) {
+      reply.completeExceptionally(
+          Refusal.Kind.UNAVAILABLE.because(
+              "No job was leased, but a partition that may have some did not answer. Ask again."));
+    }
+    if (leases.getLeasesCount() > 0 || waitIsOver) {
+      finish();
+    }
+  }
+
+  private void stopWaiting() {
+    waitIsOver = true;
+    var _ = parts.hints().refresh().thenRun(this::look);
+  }
+
+  private void look() {
+    if (!reply.isDone()) {
+      dispatcher.open(pull, Long.MAX_VALUE);
+    }
+  }
+
+  private void finish() {
+    dispatcher.close(pull);
+    if (timer != null) {
+      timer.cancel();
+    }
+    reply.complete(leases.build());
+  }
+}

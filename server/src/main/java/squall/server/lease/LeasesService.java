@@ -1,0 +1,118 @@
+package squall.server.lease;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.CheckpointRequest;
+import squall.api.CompleteRequest;
+import squall.api.Done;
+import squall.api.LeaseReply;
+import squall.api.LeaseRequest;
+import squall.api.LeasesGrpc;
+import squall.api.ReleaseRequest;
+import squall.api.RenewReply;
+import squall.api.RenewRequest;
+import squall.api.RenewalAnswer;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.core.proto.Ruling;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.route.Reply;
+
+/** What workers call: single calls for any language, and the stream onto the same code. */
+public final class LeasesService extends LeasesGrpc.LeasesImplBase {
+  /** A longer wait is cut short, as nothing else shows that its caller still lives. */
+  private static final long MAX_WAIT_MS = 300_000;
+
+  private final FrontParts parts;
+  private final Sessions sessions;
+
+  public LeasesService(FrontParts parts, Sessions sessions) {
+    this.parts = parts;
+    this.sessions = sessions;
+  }
+
+  @Override
+  public void acquire(LeaseRequest request, StreamObserver<LeaseReply> caller) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          var call =
+              new Acquisition(parts, sessions.dispatcher, sessions.reports, Hellos.of(request));
+          if (caller instanceof ServerCallStreamObserver<LeaseReply> cancellable) {
+            cancellable.setOnCancelHandler(() -> parts.loop().execute(call::abandon));
+          }
+          long waitMs = Math.min(MAX_WAIT_MS, Integer.toUnsignedLong(request.getWaitMs()));
+          return () -> call.start(waitMs);
+        });
+  }
+
+  @Override
+  public void renew(RenewRequest request, StreamObserver<RenewReply> caller) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          Renewer.Renewal renewal = sessions.renewer.prepare(request.getLeasesList());
+          return () -> {
+            CompletableFuture<RenewalAnswer> answer = new CompletableFuture<>();
+            renewal.send(false, joined -> answer.complete(joined.build()));
+            return answer.thenApply(LeasesService::certain);
+          };
+        });
+  }
+
+  @Override
+  public void saveCheckpoint(CheckpointRequest request, StreamObserver<Done> caller) {
+    report(caller, request.getId(), request.getEpoch(), () -> sessions.reports.checkpoint(request));
+  }
+
+  @Override
+  public void complete(CompleteRequest request, StreamObserver<Done> caller) {
+    report(caller, request.getId(), request.getEpoch(), () -> sessions.reports.complete(request));
+  }
+
+  @Override
+  public void release(ReleaseRequest request, StreamObserver<Done> caller) {
+    report(caller, request.getId(), request.getEpoch(), () -> sessions.reports.release(request));
+  }
+
+  @Override
+  public StreamObserver<WorkerMessage> work(StreamObserver<ServerMessage> worker) {
+    return new WorkStream(sessions, worker);
+  }
+
+  private void report(
+      StreamObserver<Done> caller, String id, int epoch, Supplier<Reports.Checked> check) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          Reports.Checked report = check.get();
+          return () -> {
+            CompletableFuture<Ruling> ruling = new CompletableFuture<>();
+            sessions.reports.send(report, Reply.completing(ruling));
+            return ruling.thenApply(value -> accepted(value, id, epoch));
+          };
+        });
+  }
+
+  private static Done accepted(Ruling ruling, String id, int epoch) {
+    if (ruling != Ruling.RULING_ACCEPTED) {
+      throw Reports.refusal(ruling, id, epoch);
+    }
+    return Done.getDefaultInstance();
+  }
+
+  private static RenewReply certain(RenewalAnswer answer) {
+    if (answer.getUnconfirmed()) {
+      throw Refusal.Kind.UNAVAILABLE.because(
+          "A partition did not answer, so some leases may not be renewed. Keep them, and repeat.");
+    }
+    return RenewReply.newBuilder().addAllLost(answer.getLostList()).build();
+  }
+}

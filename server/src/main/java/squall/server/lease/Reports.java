@@ -1,0 +1,168 @@
+package squall.server.lease;
+
+import static squall.server.call.Refusal.Kind.CONFLICT;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.call.Refusal.Kind.TOO_LARGE;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Function;
+import squall.api.CheckpointRequest;
+import squall.api.CompleteRequest;
+import squall.api.Lease;
+import squall.api.Limits;
+import squall.api.Outcome;
+import squall.api.ReleaseRequest;
+import squall.core.Entry;
+import squall.core.JobId;
+import squall.core.proto.Finish;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+import squall.core.proto.Verdict;
+import squall.server.call.Refusal;
+import squall.server.route.Command;
+import squall.server.route.Partitions;
+import squall.server.route.Reply;
+
+/**
+ * Checks what workers report and turns it into commands, for single calls and streams alike. The
+ * checks may run on any thread, and throw a {@link Refusal}.
+ */
+final class Reports {
+  private final Partitions partitions;
+
+  /** A report that is ready to be sent, from the front's loop. */
+  record Checked(int partition, Function<Reply<Ruling>, Command> command) {}
+
+  Reports(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  void send(Checked report, Reply<Ruling> reply) {
+    partitions.send(report.partition, report.command.apply(reply));
+  }
+
+  Checked checkpoint(CheckpointRequest request) {
+    JobId job = job(request.getId());
+    ByteString data = request.getData();
+    requireSize("checkpoint", data.size(), Limits.CHECKPOINT_BYTES);
+    if (request.getSequence() <= 0) {
+      throw INVALID.because("A checkpoint's sequence starts at 1, and stays below 2^63.");
+    }
+    Save save =
+        Save.newBuilder()
+            .setBatch(job.batch())
+            .setIndex(job.index())
+            .setEpoch(request.getEpoch())
+            .setSequence(request.getSequence())
+            .setSize(data.size())
+            .setCrc32C(Entry.checksum(data))
+            .build();
+    return new Checked(
+        job.partition(partitions.count()), reply -> new Command.SaveCheckpoint(save, data, reply));
+  }
+
+  Checked complete(CompleteRequest request) {
+    ByteString output = request.getOutputBytes();
+    requireSize("output", output.size(), Limits.OUTPUT_BYTES);
+    Verdict.Builder verdict =
+        Verdict.newBuilder()
+            .setExitCode(request.getExitCode())
+            .setOutput(output)
+            .setOutcome(outcomeOf(request))
+            .setCpuMs(request.getCpuMs())
+            .setPeakMemoryMib(request.getPeakMemoryMib());
+    if (request.hasData()) {
+      requireSize("result data", request.getData().getSerializedSize(), Limits.RESULT_DATA_BYTES);
+      verdict.setData(request.getData().toByteString());
+    }
+    return finish(request.getId(), request.getEpoch(), verdict);
+  }
+
+  Checked release(ReleaseRequest request) {
+    requireSize("detail", request.getDetailBytes().size(), Limits.OUTPUT_BYTES);
+    Outcome outcome =
+        switch (request.getOutcome()) {
+          case OUTCOME_UNSPECIFIED -> Outcome.OUTCOME_RELEASED;
+          case OUTCOME_RELEASED, OUTCOME_SETUP_FAILED, OUTCOME_MACHINE_IN_DOUBT ->
+              request.getOutcome();
+          default -> throw INVALID.because("A release cannot have " + request.getOutcome() + ".");
+        };
+    return finish(
+        request.getId(),
+        request.getEpoch(),
+        Verdict.newBuilder()
+            .setOutcome(outcome)
+            .setOutput(request.getDetailBytes())
+            .setCpuMs(request.getCpuMs())
+            .setPeakMemoryMib(request.getPeakMemoryMib()));
+  }
+
+  /**
+   * Hands back a lease whose worker went away while it was being granted. If that fails, it lapses.
+   */
+  void handBack(Lease lease) {
+    ReleaseRequest request =
+        ReleaseRequest.newBuilder()
+            .setId(lease.getJobId())
+            .setEpoch(lease.getEpoch())
+            .setDetail("The worker left before the lease reached it.")
+            .build();
+    send(release(request), Reply.ignored());
+  }
+
+  /** The error for a ruling that is not an acceptance. */
+  static Refusal refusal(Ruling ruling, String id, int epoch) {
+    return switch (ruling) {
+      case RULING_NO_SUCH_JOB -> Refusal.noSuchJob(id);
+      case RULING_CANCELLED -> CONFLICT.because("Job " + id + " was cancelled. Stop running it.");
+      case RULING_OLD_SEQUENCE ->
+          CONFLICT.because("Job " + id + " already has a checkpoint with a higher sequence.");
+      default ->
+          CONFLICT.because(
+              "Epoch %s of job %s is stale: that lease has ended. Stop running it."
+                  .formatted(Integer.toUnsignedString(epoch), id));
+    };
+  }
+
+  private static Outcome outcomeOf(CompleteRequest request) {
+    return switch (request.getOutcome()) {
+      case OUTCOME_UNSPECIFIED, OUTCOME_SUCCEEDED ->
+          request.getExitCode() == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED;
+      case OUTCOME_FAILED,
+          OUTCOME_TIMEOUT,
+          OUTCOME_OUT_OF_MEMORY,
+          OUTCOME_CHECKPOINT_TOO_LARGE,
+          OUTCOME_LAUNCH_FAILED,
+          OUTCOME_KILLS_MACHINES ->
+          request.getOutcome();
+      default -> throw INVALID.because("A result cannot have " + request.getOutcome() + ".");
+    };
+  }
+
+  private Checked finish(String id, int epoch, Verdict.Builder verdict) {
+    JobId job = job(id);
+    Finish finish =
+        Finish.newBuilder()
+            .setBatch(job.batch())
+            .setIndex(job.index())
+            .setEpoch(epoch)
+            .setVerdict(verdict)
+            .build();
+    return new Checked(
+        job.partition(partitions.count()), reply -> new Command.FinishAttempt(finish, reply));
+  }
+
+  private JobId job(String id) {
+    JobId job = JobId.parse(id, partitions.count());
+    if (job == null) {
+      throw Refusal.noSuchJob(id);
+    }
+    return job;
+  }
+
+  static void requireSize(String what, int size, int limit) {
+    if (size > limit) {
+      throw TOO_LARGE.because("The %s has %d bytes; the limit is %d.".formatted(what, size, limit));
+    }
+  }
+}

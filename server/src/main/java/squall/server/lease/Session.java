@@ -1,0 +1,269 @@
+package squall.server.lease;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Hello;
+import squall.api.Lease;
+import squall.api.Offer;
+import squall.api.Order;
+import squall.api.Rejection;
+import squall.api.ServerMessage;
+import squall.api.SetupFailure;
+import squall.api.Tail;
+import squall.api.WorkerMessage;
+import squall.api.WorkerStatus;
+import squall.core.proto.Ruling;
+import squall.server.call.Refusal;
+import squall.server.dispatch.Pull;
+import squall.server.route.Reply;
+
+/**
+ * One worker's stream at this server. It holds the worker's pull and what it last said of itself,
+ * but no leases: those live in the partitions, and outlast it. The front's loop owns it.
+ */
+public final class Session implements Pull.Taker {
+  private static final int TRY_AGAIN_MS = 200;
+
+  /** Keeps a message under the limit for a reply, to which one entry's leases may add half. */
+  private static final int MAX_LEASE_BYTES = 4 << 20;
+
+  private final Sessions sessions;
+  private final Hello hello;
+  private final StreamObserver<ServerMessage> worker;
+  private final Pull pull;
+
+  long id;
+  long heardMs;
+  private long renewedMs;
+  private int renewEveryMs;
+  private WorkerStatus status = WorkerStatus.getDefaultInstance();
+
+  /** The last offer that was not closed. */
+  private Offer offer = Offer.getDefaultInstance();
+
+  private boolean offering;
+  private boolean owesQuiet;
+  private Order standingOrder = Order.ORDER_RESUME;
+  private boolean closed;
+  private ServerMessage.@Nullable Builder unsent;
+  private long unsentLeaseBytes;
+
+  Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
+    this.sessions = sessions;
+    this.hello = hello;
+    this.worker = worker;
+    pull = Pull.standing(hello, this);
+  }
+
+  void hear(WorkerMessage message, Renewer.@Nullable Renewal renewal) {
+    if (closed) {
+      return;
+    }
+    heardMs = sessions.loop.nowMs();
+    if (renewal != null || message.hasHello()) {
+      renewedMs = heardMs;
+      tellPace();
+    }
+    if (renewal != null) {
+      long renewalId = message.getRenewal().getId();
+      renewal.send(true, answer -> out().addRenewals(answer.setId(renewalId)));
+    }
+    if (message.hasStatus()) {
+      hear(message.getStatus());
+    }
+    if (message.hasOffer()) {
+      hear(message.getOffer());
+    }
+    message.getTailsList().forEach(sessions.tails::answer);
+    if (renewal != null || message.hasStatus() || message.hasOffer()) {
+      updatePull();
+    }
+  }
+
+  private void hear(WorkerStatus now) {
+    if (now.getFailedSetupsCount() + status.getFailedSetupsCount() > 0) {
+      pull.avoidSetups(
+          now.getFailedSetupsList().stream()
+              .map(SetupFailure::getSetupKey)
+              .filter(key -> !key.isEmpty())
+              .collect(toUnmodifiableSet()));
+    }
+    status = now;
+  }
+
+  private void hear(Offer now) {
+    offering = !now.getClosed();
+    owesQuiet = now.getClosed();
+    if (offering) {
+      pull.addRoom(
+          now.getSlots() - offer.getSlots(),
+          now.getMemoryMib() - offer.getMemoryMib(),
+          now.getSuspects() - offer.getSuspects());
+      offer = now;
+    }
+  }
+
+  private void tellPace() {
+    int pace = sessions.renewEveryMs();
+    if (pace != renewEveryMs) {
+      renewEveryMs = pace;
+      out().setRenewEveryMs(pace);
+    }
+  }
+
+  /** The pull lapses when a renewal is missed, or a dead machine would go on being given jobs. */
+  private void updatePull() {
+    if (!offering || closed || standingOrder != Order.ORDER_RESUME) {
+      sessions.dispatcher.close(pull);
+      settled();
+    } else if (pull.freeSlots() > 0 || pull.awaitsGrants()) {
+      sessions.dispatcher.open(pull, lapsesAtMs());
+    }
+  }
+
+  private long lapsesAtMs() {
+    return renewedMs + renewEveryMs + Math.max(1_000, renewEveryMs * 2L / 5);
+  }
+
+  @Override
+  public void take(List<Lease> leases) {
+    if (closed) {
+      leases.forEach(sessions.reports::handBack);
+      return;
+    }
+    out().addAllLeases(leases);
+    for (Lease lease : leases) {
+      unsentLeaseBytes += lease.getSerializedSize();
+    }
+    if (unsentLeaseBytes > MAX_LEASE_BYTES) {
+      flush();
+    }
+  }
+
+  @Override
+  public void settled() {
+    if (owesQuiet && !pull.awaitsGrants()) {
+      owesQuiet = false;
+      out().setQuiet(true);
+    }
+  }
+
+  /** Gives an order unless it already stands. An order to leave or to move is final. */
+  public void order(Order order) {
+    boolean isFinal = standingOrder == Order.ORDER_LEAVE || standingOrder == Order.ORDER_MOVE;
+    if (order != standingOrder && (!isFinal || order == Order.ORDER_MOVE)) {
+      standingOrder = order;
+      out().setOrder(order);
+      updatePull();
+    }
+  }
+
+  void askTail(Tail question) {
+    out().addTails(question);
+  }
+
+  void close(@Nullable Refusal cause) {
+    if (closed) {
+      return;
+    }
+    flush();
+    closed = true;
+    updatePull();
+    sessions.remove(this);
+    if (cause == null) {
+      worker.onCompleted();
+    } else {
+      worker.onError(cause.toStatus());
+    }
+  }
+
+  /** The next message, which leaves once the loop has done what else is waiting. */
+  private ServerMessage.Builder out() {
+    if (unsent == null) {
+      unsent = ServerMessage.newBuilder();
+      sessions.loop.execute(this::flush);
+    }
+    return unsent;
+  }
+
+  private void flush() {
+    if (unsent != null && !closed) {
+      worker.onNext(unsent.build());
+    }
+    unsent = null;
+    unsentLeaseBytes = 0;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public Hello hello() {
+    return hello;
+  }
+
+  public WorkerStatus status() {
+    return status;
+  }
+
+  public Pull pull() {
+    return pull;
+  }
+
+  /** It has not missed a renewal. */
+  public boolean isAlive(long nowMs) {
+    return nowMs <= lapsesAtMs();
+  }
+
+  /** It was told to take no more jobs, or has said that it will not. */
+  public boolean isDraining() {
+    return status.getLeaving()
+        || standingOrder == Order.ORDER_DRAIN
+        || standingOrder == Order.ORDER_LEAVE;
+  }
+
+  public boolean isDismissed() {
+    return standingOrder == Order.ORDER_LEAVE;
+  }
+
+  public boolean isSafeToStop() {
+    return isDraining() && !offering && !pull.awaitsGrants() && status.getEmptied();
+  }
+
+  /** Tells the worker what became of one report. */
+  final class Receipt implements Reply<Ruling> {
+    private final long reportId;
+
+    Receipt(long reportId) {
+      this.reportId = reportId;
+    }
+
+    @Override
+    public void answered(Ruling ruling) {
+      switch (ruling) {
+        case RULING_ACCEPTED -> out().addAccepted(reportId);
+        case RULING_CANCELLED -> reject(Rejection.Kind.KIND_CANCELLED);
+        case RULING_OLD_SEQUENCE -> reject(Rejection.Kind.KIND_OLD_SEQUENCE);
+        default -> reject(Rejection.Kind.KIND_STALE);
+      }
+    }
+
+    @Override
+    public void failed(Refusal refusal) {
+      switch (refusal.kind()) {
+        case NOT_FOUND -> reject(Rejection.Kind.KIND_STALE);
+        case OVERLOADED, UNAVAILABLE ->
+            reject(Rejection.Kind.KIND_TRY_AGAIN)
+                .setRetryAfterMs(Math.max(TRY_AGAIN_MS, refusal.retryAfterMs()));
+        default -> reject(Rejection.Kind.KIND_INVALID).setMessage(refusal.getMessage());
+      }
+    }
+
+    private Rejection.Builder reject(Rejection.Kind kind) {
+      return out().addRejectedBuilder().setId(reportId).setKind(kind);
+    }
+  }
+}

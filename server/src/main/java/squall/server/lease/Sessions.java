@@ -1,0 +1,130 @@
+package squall.server.lease;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.api.Order;
+import squall.platform.Loop;
+import squall.server.FrontParts;
+import squall.server.call.Refusal;
+import squall.server.dispatch.Dispatcher;
+
+/**
+ * The workers connected to this server, and what their sessions share. The front's loop owns it.
+ */
+public final class Sessions {
+  private static final int RENEWALS_IN_LEASE = 6;
+
+  /** A small fleet renews this often, which is how soon a job hears that it was cancelled. */
+  private static final int BRISK_RENEWAL_MS = 1_000;
+
+  private static final int SMALL_FLEET_SLOTS = 2_000;
+  private static final int SWEEP_MS = 1_000;
+
+  final Loop loop;
+  final Dispatcher dispatcher;
+  final Reports reports;
+  final Renewer renewer;
+  final Tails tails;
+
+  /** Messages that have been read and wait for the loop. Any thread may change it. */
+  final AtomicLong inboxBytes = new AtomicLong();
+
+  final long inboxLimitBytes;
+
+  private final int leaseMs;
+  private final Map<Long, Session> open = new LinkedHashMap<>();
+  private Consumer<Session> onJoin = _ -> {};
+  private volatile int count;
+  private long lastId;
+  private long slots;
+  private long joins;
+  private boolean stopping;
+
+  public Sessions(FrontParts parts) {
+    loop = parts.loop();
+    leaseMs = parts.config().leaseMs();
+    inboxLimitBytes = parts.config().bufferBytes() / 8;
+    dispatcher = new Dispatcher(parts, open::size);
+    reports = new Reports(parts.partitions());
+    renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
+    tails = new Tails(loop);
+    loop.execute(this::sweep);
+  }
+
+  /** Is shown each session before it can be given any job. */
+  public void onJoin(Consumer<Session> listener) {
+    onJoin = listener;
+  }
+
+  void add(Session session) {
+    session.id = ++lastId;
+    session.heardMs = loop.nowMs();
+    open.put(session.id, session);
+    count = open.size();
+    slots += session.hello().getSlots();
+    joins += session.hello().getReconnect() ? 0 : 1;
+    onJoin.accept(session);
+    if (stopping) {
+      session.order(Order.ORDER_MOVE);
+    }
+  }
+
+  void remove(Session session) {
+    open.remove(session.id);
+    count = open.size();
+    slots -= session.hello().getSlots();
+  }
+
+  int renewEveryMs() {
+    int usual = leaseMs / RENEWALS_IN_LEASE;
+    return slots <= SMALL_FLEET_SLOTS ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
+  }
+
+  /** Sends every worker to another server, now and from now on. */
+  public void moveAll() {
+    stopping = true;
+    open.values().forEach(session -> session.order(Order.ORDER_MOVE));
+  }
+
+  /** Those that have not missed a renewal. */
+  public Stream<Session> alive() {
+    long now = loop.nowMs();
+    return open.values().stream().filter(session -> session.isAlive(now));
+  }
+
+  public Stream<Session> all() {
+    return open.values().stream();
+  }
+
+  public @Nullable Session find(long id) {
+    return open.get(id);
+  }
+
+  public Tails tails() {
+    return tails;
+  }
+
+  /** Any thread may ask. */
+  public int count() {
+    return count;
+  }
+
+  /** New machines, since this server started. */
+  public long joins() {
+    return joins;
+  }
+
+  private void sweep() {
+    long silentSinceMs = loop.nowMs() - leaseMs;
+    List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();
+    for (Session session : silent) {
+      session.close(Refusal.Kind.UNAVAILABLE.because("Nothing was heard for a whole lease."));
+    }
+    loop.schedule(SWEEP_MS, this::sweep);
+  }
+}

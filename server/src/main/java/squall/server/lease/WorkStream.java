@@ -1,0 +1,133 @@
+package squall.server.lease;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Report;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.server.call.Refusal;
+
+/**
+ * The transport's end of one worker's stream. It checks and encodes each message on the transport's
+ * thread, which there are many of, and passes the result to its session on the front's loop.
+ */
+final class WorkStream implements StreamObserver<WorkerMessage> {
+  private final Sessions sessions;
+  private final StreamObserver<ServerMessage> worker;
+  private @Nullable Session session;
+  private boolean refused;
+
+  WorkStream(Sessions sessions, StreamObserver<ServerMessage> worker) {
+    this.sessions = sessions;
+    this.worker = worker;
+    if (worker instanceof ServerCallStreamObserver<ServerMessage> call) {
+      call.setOnCancelHandler(this::onCompleted);
+      call.disableAutoRequest();
+    }
+    readOn();
+  }
+
+  @Override
+  public void onNext(WorkerMessage message) {
+    if (refused) {
+      return;
+    }
+    try {
+      pass(message, session == null ? greet(message) : session);
+    } catch (Refusal refusal) {
+      refused = true;
+      Session open = session;
+      if (open == null) {
+        worker.onError(refusal.toStatus());
+      } else {
+        sessions.loop.execute(() -> open.close(refusal));
+      }
+    }
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    onCompleted();
+  }
+
+  @Override
+  public void onCompleted() {
+    Session open = session;
+    if (open != null) {
+      sessions.loop.execute(() -> open.close(null));
+    } else if (!refused) {
+      refused = true;
+      worker.onCompleted();
+    }
+  }
+
+  private Session greet(WorkerMessage first) {
+    if (!first.hasHello()) {
+      throw Refusal.Kind.INVALID.because("The first message of a Work stream must have a hello.");
+    }
+    Session created = new Session(sessions, Hellos.checked(first.getHello()), worker);
+    session = created;
+    sessions.loop.execute(() -> sessions.add(created));
+    return created;
+  }
+
+  /** When the loop falls behind, the next message is not read until this one is handled. */
+  private void pass(WorkerMessage message, Session to) {
+    Renewer.Renewal renewal =
+        message.hasRenewal()
+            ? sessions.renewer.prepare(message.getRenewal().getLeasesList())
+            : null;
+    List<Runnable> reports = new ArrayList<>(message.getReportsCount());
+    message.getReportsList().forEach(report -> reports.add(check(report, to)));
+    long weight = weigh(message);
+    boolean keepingUp = sessions.inboxBytes.addAndGet(weight) < sessions.inboxLimitBytes;
+    sessions.loop.execute(
+        () -> {
+          sessions.inboxBytes.addAndGet(-weight);
+          reports.forEach(Runnable::run);
+          to.hear(message, renewal);
+          if (!keepingUp) {
+            readOn();
+          }
+        });
+    if (keepingUp) {
+      readOn();
+    }
+  }
+
+  /** Returns what the loop is to do with a report. */
+  private Runnable check(Report report, Session to) {
+    Session.Receipt receipt = to.new Receipt(report.getId());
+    Reports reports = sessions.reports;
+    try {
+      Reports.Checked checked =
+          switch (report.getKindCase()) {
+            case CHECKPOINT -> reports.checkpoint(report.getCheckpoint());
+            case COMPLETE -> reports.complete(report.getComplete());
+            case RELEASE -> reports.release(report.getRelease());
+            case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
+          };
+      return () -> reports.send(checked, receipt);
+    } catch (Refusal refusal) {
+      return () -> receipt.failed(refusal);
+    }
+  }
+
+  private static long weigh(WorkerMessage message) {
+    long bytes = 256L * (1 + message.getReportsCount() + message.getRenewal().getLeasesCount());
+    for (Report report : message.getReportsList()) {
+      bytes +=
+          report.getCheckpoint().getData().size() + report.getComplete().getOutputBytes().size();
+    }
+    return bytes;
+  }
+
+  private void readOn() {
+    if (worker instanceof ServerCallStreamObserver<ServerMessage> call) {
+      call.request(1);
+    }
+  }
+}

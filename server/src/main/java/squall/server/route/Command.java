@@ -1,0 +1,99 @@
+package squall.server.route;
+
+import com.google.protobuf.ByteString;
+import squall.api.LeaseReply;
+import squall.core.JobId;
+import squall.core.proto.Finish;
+import squall.core.proto.Grant;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+
+/** One thing for a partition to do, and who waits for its answer. */
+public sealed interface Command {
+  Reply<?> reply();
+
+  /** About what it adds to an entry, or to the memory of the calls that wait. */
+  int bytes();
+
+  Traffic traffic();
+
+  /** Whether it may be sent again when it is not known to have taken effect. */
+  default boolean repeatable() {
+    return true;
+  }
+
+  /** Extends one lease. */
+  record Renew(JobId job, int epoch, Reply<Ruling> reply) implements Command {
+    @Override
+    public int bytes() {
+      return 16;
+    }
+
+    @Override
+    public Traffic traffic() {
+      return Traffic.RENEWALS;
+    }
+  }
+
+  /** Saves a checkpoint. */
+  record SaveCheckpoint(Save save, ByteString data, Reply<Ruling> reply) implements Command {
+    private static final int LARGE_BYTES = 16 << 10;
+
+    @Override
+    public int bytes() {
+      return 64 + data.size();
+    }
+
+    @Override
+    public Traffic traffic() {
+      return data.size() > LARGE_BYTES ? Traffic.LARGE_CHECKPOINTS : Traffic.CHECKPOINTS;
+    }
+  }
+
+  /** Ends an attempt, with a result or by handing the job back. */
+  record FinishAttempt(Finish finish, Reply<Ruling> reply) implements Command {
+    @Override
+    public int bytes() {
+      return 64 + finish.getSerializedSize();
+    }
+
+    @Override
+    public Traffic traffic() {
+      return Traffic.RESULTS;
+    }
+  }
+
+  /** Leases jobs of one lane. */
+  record GrantJobs(Grant grant, Reply<LeaseReply> reply) implements Command {
+    @Override
+    public int bytes() {
+      return 64 + grant.getSerializedSize();
+    }
+
+    @Override
+    public Traffic traffic() {
+      return Traffic.GRANTS;
+    }
+
+    /** A second grant would lease more jobs, and strand those of the first. */
+    @Override
+    public boolean repeatable() {
+      return false;
+    }
+  }
+
+  /** Anything else. */
+  record Ask(Order order, boolean repeatable, Reply<OrderReply> reply) implements Command {
+    @Override
+    public int bytes() {
+      return 256 + order.getSerializedSize();
+    }
+
+    @Override
+    public Traffic traffic() {
+      return order.hasSubmit() || order.hasStage() ? Traffic.SUBMISSIONS : Traffic.ACTIONS;
+    }
+  }
+}

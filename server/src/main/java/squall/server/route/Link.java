@@ -1,0 +1,221 @@
+package squall.server.route;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.core.Codecs;
+import squall.core.proto.Commands;
+import squall.core.proto.Replies;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Cluster;
+import squall.server.FrontConfig;
+import squall.server.call.Refusal;
+
+/**
+ * Gathers one server's commands for one partition into log entries. A lone command leaves at once;
+ * the busier the link, the longer commands wait for company. The front's loop owns it.
+ */
+final class Link {
+  private static final int MAX_IN_FLIGHT = 2;
+  private static final int ENTRY_TIMEOUT_MS = 3_000;
+
+  /** Long enough to outlast an election. A command that has waited this long is not sent. */
+  private static final int COMMAND_TIMEOUT_MS = 4_000;
+
+  /** An entry this late means that grants are better sent elsewhere. */
+  private static final int STALLED_MS = 400;
+
+  /** Submissions that wait this long count as full pressure. */
+  private static final int CONGESTED_MS = 1_000;
+
+  private static final int RETRY_PAUSE_MS = 20;
+  private static final int LINGER_MS_PER_COMMAND = 2;
+
+  /** With this much waiting, an entry is worth sending at once. */
+  private static final int WORTHWHILE_BYTES = 48 << 10;
+
+  private final int partition;
+  private final Cluster cluster;
+  private final Loop loop;
+  private final FrontConfig config;
+  private final HintListener hints;
+  private final List<Line> lines;
+  private final List<Shipment> inFlight = new ArrayList<>();
+
+  private long lastSentMs;
+  private int lastCount;
+  private long pausedUntilMs;
+  private long sendAtMs = Long.MAX_VALUE;
+  private Loop.@Nullable Timer sendTimer;
+
+  /** The waiting commands of one kind. */
+  private static final class Line {
+    final Traffic traffic;
+    final long limitBytes;
+    final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    long bytes;
+
+    Line(Traffic traffic, long limitBytes) {
+      this.traffic = traffic;
+      this.limitBytes = limitBytes;
+    }
+
+    Waiting take() {
+      Waiting first = waiting.removeFirst();
+      bytes -= first.bytes;
+      return first;
+    }
+  }
+
+  Link(int partition, Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
+    this.partition = partition;
+    this.cluster = cluster;
+    this.loop = loop;
+    this.config = config;
+    this.hints = hints;
+    long percent = config.bufferBytes() / cluster.partitions() / 100;
+    lines =
+        Arrays.stream(Traffic.values()).map(t -> new Line(t, percent * t.memoryPercent)).toList();
+  }
+
+  void send(Command command) {
+    Line line = line(command.traffic());
+    if (line.bytes > line.limitBytes) {
+      String cause =
+          "Partition %d has too many %s waiting.".formatted(partition, line.traffic.label);
+      command.reply().failed(Refusal.overloaded(cause, 1_000, loop.random()));
+      return;
+    }
+    Waiting waiting = new Waiting(command, loop.nowMs());
+    line.waiting.addLast(waiting);
+    line.bytes += waiting.bytes;
+    plan(line, waiting.arrivedMs);
+  }
+
+  /** From 0 when submissions flow freely, to 1 when no more should be taken. */
+  double submitPressure() {
+    Line line = line(Traffic.SUBMISSIONS);
+    Waiting first = line.waiting.peekFirst();
+    if (first == null) {
+      return 0;
+    }
+    // While the partition has no leader, waiting says nothing about the load.
+    double delay = stalled() ? 0 : (double) (loop.nowMs() - first.arrivedMs) / CONGESTED_MS;
+    return Math.min(1, Math.max(delay, (double) line.bytes / line.limitBytes));
+  }
+
+  /** Called a few times a second. */
+  void review() {
+    long now = loop.nowMs();
+    for (Line line : lines) {
+      while (!line.waiting.isEmpty() && isOverdue(line.waiting.getFirst(), now)) {
+        line.take().giveUp("it has no leader, or is too far behind");
+      }
+    }
+    if (stalled()) {
+      hints.stalled(partition);
+      Line grants = line(Traffic.GRANTS);
+      while (!grants.waiting.isEmpty()) {
+        grants.take().giveUp("it is slow");
+      }
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The lines were made from Traffic.values().
+  private Line line(Traffic traffic) {
+    return lines.get(traffic.ordinal());
+  }
+
+  private boolean stalled() {
+    return !inFlight.isEmpty() && loop.nowMs() - inFlight.getFirst().sentMs > STALLED_MS;
+  }
+
+  private static boolean isOverdue(Waiting waiting, long now) {
+    return now - waiting.arrivedMs > COMMAND_TIMEOUT_MS;
+  }
+
+  /** Makes sure that an entry leaves no later than this line wants one to. */
+  private void plan(Line line, long now) {
+    if (line.waiting.isEmpty() || inFlight.size() >= MAX_IN_FLIGHT) {
+      return;
+    }
+    long linger = Math.min(line.traffic.lingerMs, (lastCount - 1L) * LINGER_MS_PER_COMMAND);
+    long atMs = Math.max(line.bytes >= WORTHWHILE_BYTES ? 0 : lastSentMs + linger, pausedUntilMs);
+    if (Math.max(atMs, now) < sendAtMs) {
+      if (sendTimer != null) {
+        sendTimer.cancel();
+      }
+      sendAtMs = Math.max(atMs, now);
+      sendTimer = loop.schedule(sendAtMs - now, this::ship);
+    }
+  }
+
+  private void planAll() {
+    long now = loop.nowMs();
+    lines.forEach(line -> plan(line, now));
+  }
+
+  private void ship() {
+    sendTimer = null;
+    sendAtMs = Long.MAX_VALUE;
+    Shipment shipment = new Shipment(loop.nowMs());
+    for (Line line : lines) {
+      long leaveBytes = line.bytes - line.traffic.entryBytes;
+      while (!line.waiting.isEmpty() && line.bytes > leaveBytes) {
+        shipment.contents.add(line.take());
+      }
+    }
+    if (shipment.contents.isEmpty()) {
+      return;
+    }
+    lastSentMs = shipment.sentMs;
+    lastCount = shipment.contents.size();
+    inFlight.add(shipment);
+    Commands.Builder commands =
+        Commands.newBuilder()
+            .setWallMs(loop.wallMs())
+            .setLeaseMs(config.leaseMs())
+            .setHintsSince(hints.version(partition));
+    cluster.propose(
+        partition,
+        shipment.encode(commands),
+        ENTRY_TIMEOUT_MS,
+        loop,
+        answer -> arrived(shipment, answer));
+    planAll();
+  }
+
+  private void arrived(Shipment shipment, Answer answer) {
+    inFlight.remove(shipment);
+    switch (answer) {
+      case Answer.Value(var bytes) -> {
+        Replies replies = Codecs.parse(Replies.parser(), bytes);
+        hints.heard(partition, replies.getHints());
+        shipment.deliver(replies);
+      }
+      case Answer.Refused(String reason) -> retry(shipment, false, reason);
+      case Answer.Unknown(String reason) -> retry(shipment, true, reason);
+    }
+    planAll();
+  }
+
+  private void retry(Shipment shipment, boolean maybeApplied, String reason) {
+    long now = loop.nowMs();
+    pausedUntilMs = now + RETRY_PAUSE_MS;
+    hints.stalled(partition);
+    for (Waiting waiting : shipment.contents.reversed()) {
+      waiting.maybeApplied |= maybeApplied;
+      Command command = waiting.command;
+      if (isOverdue(waiting, now) || (waiting.maybeApplied && !command.repeatable())) {
+        waiting.giveUp(reason);
+      } else {
+        Line line = line(command.traffic());
+        line.waiting.addFirst(waiting);
+        line.bytes += waiting.bytes;
+      }
+    }
+  }
+}

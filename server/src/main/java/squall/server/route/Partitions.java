@@ -1,0 +1,113 @@
+package squall.server.route;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import squall.core.Codecs;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Cluster;
+import squall.server.FrontConfig;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+
+/**
+ * How a front reaches the partitions, wherever they are led. The front's loop owns it, and its
+ * futures complete there. They fail only with a {@link Refusal}, after at most a few seconds.
+ */
+public final class Partitions {
+  private static final int QUERY_TIMEOUT_MS = 4_000;
+  private static final int REVIEW_MS = 100;
+
+  /** A query is small, but its answer need not be. */
+  private static final int MAX_QUERIES = 50_000;
+
+  private final Cluster cluster;
+  private final Loop loop;
+  private final List<Link> links;
+  private int queries;
+
+  public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
+    this.cluster = cluster;
+    this.loop = loop;
+    links =
+        IntStream.range(0, cluster.partitions())
+            .mapToObj(partition -> new Link(partition, cluster, loop, config, hints))
+            .toList();
+    loop.execute(this::review);
+  }
+
+  /** Any thread may ask. */
+  public int count() {
+    return links.size();
+  }
+
+  public void send(int partition, Command command) {
+    links.get(partition).send(command);
+  }
+
+  /** Sends an order that is harmless to repeat, again if its leader changes meanwhile. */
+  public CompletableFuture<OrderReply> order(int partition, Order order) {
+    return order(partition, order, true);
+  }
+
+  /** Sends an order that must not be applied twice. */
+  public CompletableFuture<OrderReply> orderOnce(int partition, Order order) {
+    return order(partition, order, false);
+  }
+
+  private CompletableFuture<OrderReply> order(int partition, Order order, boolean repeatable) {
+    CompletableFuture<OrderReply> reply = new CompletableFuture<>();
+    send(partition, new Command.Ask(order, repeatable, Reply.completing(reply)));
+    return reply;
+  }
+
+  /** From 0 when submissions to a partition flow freely, to 1 when no more should be taken. */
+  public double submitPressure(int partition) {
+    return links.get(partition).submitPressure();
+  }
+
+  public CompletableFuture<QueryReply> query(int partition, Query query) {
+    if (queries >= MAX_QUERIES) {
+      return CompletableFuture.failedFuture(
+          Refusal.overloaded("This server has too many reads waiting.", 500, loop.random()));
+    }
+    queries++;
+    CompletableFuture<QueryReply> reply = new CompletableFuture<>();
+    cluster.query(
+        partition,
+        query.toByteString(),
+        QUERY_TIMEOUT_MS,
+        loop,
+        answer -> {
+          queries--;
+          switch (answer) {
+            case Answer.Value(var bytes) ->
+                reply.complete(Codecs.parse(QueryReply.parser(), bytes));
+            case Answer.Refused(String why) -> reply.completeExceptionally(silent(partition, why));
+            case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
+          }
+        });
+    return reply;
+  }
+
+  /** The same query of every partition, with the answers in their order. */
+  public CompletableFuture<List<QueryReply>> queryAll(Query query) {
+    return Calls.all(IntStream.range(0, count()).mapToObj(p -> query(p, query)).toList());
+  }
+
+  private static Refusal silent(int partition, String reason) {
+    return Refusal.Kind.UNAVAILABLE.because(
+        "Partition %d did not answer (%s). Try again; `squall cluster status` may say why."
+            .formatted(partition, reason));
+  }
+
+  private void review() {
+    links.forEach(Link::review);
+    loop.schedule(REVIEW_MS, this::review);
+  }
+}

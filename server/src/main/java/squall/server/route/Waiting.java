@@ -1,0 +1,44 @@
+package squall.server.route;
+
+import squall.core.proto.Ruling;
+import squall.server.call.Refusal;
+
+/** A command between its arrival and its answer. */
+final class Waiting {
+  final Command command;
+  final int bytes;
+  final long arrivedMs;
+
+  /** It was in an entry whose fate is unknown. */
+  boolean maybeApplied;
+
+  Waiting(Command command, long arrivedMs) {
+    this.command = command;
+    this.bytes = command.bytes();
+    this.arrivedMs = arrivedMs;
+  }
+
+  /**
+   * A rejection says "not saved", which cannot be said of a repeat whose first try may have been.
+   */
+  void rule(Reply<Ruling> reply, Ruling ruling) {
+    if (maybeApplied && ruling != Ruling.RULING_ACCEPTED) {
+      giveUp("its leader changed");
+    } else {
+      reply.answered(ruling);
+    }
+  }
+
+  void giveUp(String reason) {
+    String outcome = maybeApplied ? "may or may not have been saved" : "was not saved";
+    command
+        .reply()
+        .failed(
+            Refusal.Kind.UNAVAILABLE.because(
+                "A partition did not answer ("
+                    + reason
+                    + "). This call "
+                    + outcome
+                    + "; repeat it."));
+  }
+}
