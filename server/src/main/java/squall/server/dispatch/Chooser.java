@@ -1,6 +1,6 @@
 package squall.server.dispatch;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class Chooser {
   private final Loop loop;
   private final IntSupplier machines;
   private final IntSupplier servers;
-  private final Map<ShapeGroup, Integer> reservations = new IdentityHashMap<>();
+  private final Map<ShapeGroup, Integer> reservations = new HashMap<>();
 
   Chooser(Board board, Loop loop, IntSupplier machines, IntSupplier servers) {
     this.board = board;

@@ -1,0 +1,111 @@
+package squall.core;
+
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Verb;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnBatch;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.Notice;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.Watch;
+
+/**
+ * Cancels, holds, releases, reprioritises and deletes: one job, one batch, or a slice of a queue.
+ */
+final class Actions {
+  private static final int BATCHES_IN_SLICE = 1_000;
+
+  private final State state;
+  private final Submissions submissions;
+
+  Actions(State state, Submissions submissions) {
+    this.state = state;
+    this.submissions = submissions;
+  }
+
+  OrderReply.Builder onBatch(ActOnBatch order) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    Act act = order.getAct();
+    Batch batch = state.batches.find(order.getBatch());
+    if (batch == null || (order.hasIndex() && !batch.all().contains(order.getIndex()))) {
+      return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
+    }
+    if (!batch.spec().getQueue().startsWith(order.getQueuePrefix())) {
+      return reply.setRuling(Ruling.RULING_FORBIDDEN);
+    }
+    if (act.getVerb() == Verb.VERB_DELETE && !batch.hasEnded()) {
+      return reply.setRuling(Ruling.RULING_UNFINISHED);
+    }
+    if (order.hasIndex()) {
+      return reply.setChanged(
+          apply(act, batch, RoaringBitmap.bitmapOf(order.getIndex()), select(act)));
+    }
+    if (BatchIds.isSpread(batch.id)) {
+      reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(batch.id).setAct(act)));
+    }
+    return reply.setChanged(apply(act, batch, batch.all(), select(act)));
+  }
+
+  /** Does here what a sweep's home has committed. */
+  long onPart(long sweep, Act act) {
+    Batch batch = state.batches.find(sweep);
+    return batch == null ? 0 : apply(act, batch, batch.all(), select(act));
+  }
+
+  OrderReply.Builder onQueue(ActOnQueue order) {
+    Act act = order.getAct();
+    boolean deleting = act.getVerb() == Verb.VERB_DELETE;
+    Selection selection = select(act);
+    Batches.Slice slice =
+        state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, !deleting);
+    long changed = 0;
+    for (long id : slice.ids().toLongArray()) {
+      Batch batch = deleting && BatchIds.isSweep(id) ? null : state.batches.find(id);
+      changed += batch == null ? 0 : apply(act, batch, batch.all(), selection);
+    }
+    return OrderReply.newBuilder().setChanged(changed).setNextBatch(slice.next());
+  }
+
+  private Selection select(Act act) {
+    return state.selection(act.getFilter());
+  }
+
+  private long apply(Act act, Batch batch, RoaringBitmap among, Selection selection) {
+    Ledger ledger = state.ledger;
+    long changed =
+        switch (act.getVerb()) {
+          case VERB_CANCEL -> ledger.cancel(batch, selection.pick(batch, among), act.getReason());
+          case VERB_HOLD, VERB_RELEASE ->
+              ledger.reclassify(
+                  batch,
+                  selection.pick(batch, among),
+                  kind ->
+                      new Pool.Kind(
+                          kind.priority(), act.getVerb() == Verb.VERB_HOLD, kind.suspect()));
+          case VERB_PRIORITIZE ->
+              ledger.reclassify(
+                  batch,
+                  selection.pick(batch, among),
+                  kind -> new Pool.Kind(act.getPriority(), kind.held(), kind.suspect()));
+          case VERB_DELETE -> delete(batch);
+          case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
+        };
+    if (act.getUnblock()) {
+      ledger.unblock(batch);
+      state.watches.change(batch.id, Watch.Builder::clearAfter);
+    }
+    if (act.getUnwatch()) {
+      state.watches.change(batch.id, Watch.Builder::clearMaxFailures);
+    }
+    return changed;
+  }
+
+  private int delete(Batch batch) {
+    if (!batch.hasEnded()) {
+      return 0;
+    }
+    submissions.delete(batch);
+    return batch.total;
+  }
+}

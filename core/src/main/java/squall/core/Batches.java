@@ -1,0 +1,184 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.BatchProgress;
+
+/**
+ * A partition's batches. Those with started jobs or unsaved changes are in memory, and the rest are
+ * read from the store when wanted. Which are in memory differs between replicas and decides
+ * nothing.
+ */
+final class Batches {
+  private static final int RECENT = 256;
+  private static final byte[] OPEN = {0};
+  private static final byte[] ENDED = {1};
+
+  /** Deleting a range is cheap to ask for, but a store slows down under many of them. */
+  private static final int KEYS_DELETED_ONE_BY_ONE = 256;
+
+  private final Store store;
+  private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
+  private final List<Batch> dirty = new ArrayList<>();
+
+  Batches(Store store) {
+    this.store = store;
+  }
+
+  @Nullable Started started(long batch, int index) {
+    Batch found = active.get(batch);
+    return found == null ? null : found.started.get(index);
+  }
+
+  /** Do not keep a batch that is not {@link #changed} while finding others: it may be read anew. */
+  @Nullable Batch find(long id) {
+    Batch batch = active.get(id);
+    batch = batch != null ? batch : recent.getAndMoveToLast(id);
+    return batch != null ? batch : load(id);
+  }
+
+  /** Keeps a batch in memory until a save finds it with no started jobs. */
+  Batch pin(long id) {
+    Batch batch = Objects.requireNonNull(find(id), "A started job's batch is missing");
+    pin(batch);
+    return batch;
+  }
+
+  void changed(Batch batch) {
+    if (!batch.dirty) {
+      batch.dirty = true;
+      dirty.add(batch);
+      pin(batch);
+    }
+  }
+
+  Batch create(long id, BatchHeader header, BatchProgress progress) {
+    Batch batch = new Batch(id, header, progress);
+    store.put(Keys.header(id), header.toByteArray());
+    store.put(inQueue(batch), batch.hasEnded() ? ENDED : OPEN);
+    changed(batch);
+    return batch;
+  }
+
+  void allEnded(Batch batch) {
+    store.put(inQueue(batch), ENDED);
+  }
+
+  void delete(Batch batch) {
+    batch.dirty = false;
+    active.remove(batch.id);
+    recent.remove(batch.id);
+    store.delete(Keys.header(batch.id));
+    store.delete(Keys.progress(batch.id));
+    store.delete(inQueue(batch));
+    for (byte[] prefix : Keys.prefixesOf(batch.id)) {
+      List<byte[]> keys = new ArrayList<>();
+      store.scan(
+          prefix,
+          Keys.after(prefix),
+          (key, _) -> keys.add(key) && keys.size() < KEYS_DELETED_ONE_BY_ONE);
+      if (keys.size() < KEYS_DELETED_ONE_BY_ONE) {
+        keys.forEach(store::delete);
+      } else {
+        store.deleteRange(prefix, Keys.after(prefix));
+      }
+    }
+  }
+
+  /** Some batches' IDs in order, and the ID to go on from, or 0 at the end. */
+  record Slice(LongList ids, long next) {}
+
+  /** A slice of a queue's batches, or with an empty name of all. */
+  Slice slice(String queue, long from, int limit, boolean openOnly) {
+    ByteString name = ByteString.copyFromUtf8(queue);
+    byte[] first = queue.isEmpty() ? Keys.header(from) : Keys.inQueue(name, from);
+    byte[] end = Keys.after(queue.isEmpty() ? Keys.BATCHES : Keys.queue(name));
+    LongList ids = new LongArrayList();
+    var scan =
+        new Object() {
+          long next;
+          int passedOver;
+        };
+    store.scan(
+        first,
+        end,
+        (key, value) -> {
+          if (ids.size() + scan.passedOver / 16 >= limit) {
+            scan.next = Keys.lastNumber(key);
+          } else if (openOnly && !queue.isEmpty() && value[0] == ENDED[0]) {
+            scan.passedOver++;
+          } else {
+            ids.add(Keys.lastNumber(key));
+          }
+          return scan.next == 0;
+        });
+    return new Slice(ids, scan.next);
+  }
+
+  /** Those that may have started jobs, in no particular order. */
+  Collection<Batch> active() {
+    return active.values();
+  }
+
+  /** In no particular order. */
+  void forEachStarted(Consumer<Started> visitor) {
+    active.values().forEach(batch -> batch.started.values().forEach(visitor));
+  }
+
+  int dirtyCount() {
+    return dirty.size();
+  }
+
+  void save() {
+    for (Batch batch : dirty) {
+      if (batch.dirty) {
+        batch.dirty = false;
+        store.put(Keys.progress(batch.id), batch.progress().toByteArray());
+        if (batch.started.isEmpty()) {
+          active.remove(batch.id);
+        }
+      }
+    }
+    dirty.clear();
+  }
+
+  private void pin(Batch batch) {
+    if (active.put(batch.id, batch) == null) {
+      recent.remove(batch.id);
+    }
+  }
+
+  private @Nullable Batch load(long id) {
+    byte[] header = store.get(Keys.header(id));
+    byte[] progress = header == null ? null : store.get(Keys.progress(id));
+    if (header == null || progress == null) {
+      return null;
+    }
+    Batch batch =
+        new Batch(
+            id,
+            Codecs.parse(BatchHeader.parser(), header),
+            Codecs.parse(BatchProgress.parser(), progress));
+    recent.put(id, batch);
+    if (recent.size() > RECENT) {
+      recent.removeFirst();
+    }
+    return batch;
+  }
+
+  private static byte[] inQueue(Batch batch) {
+    return Keys.inQueue(batch.spec().getQueueBytes(), batch.id);
+  }
+}

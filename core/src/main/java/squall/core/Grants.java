@@ -1,0 +1,60 @@
+package squall.core;
+
+import org.jspecify.annotations.Nullable;
+import squall.api.LeaseReply;
+import squall.core.proto.Grant;
+
+/** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
+final class Grants {
+  /** About the most that the leases of one entry may weigh. */
+  private static final long ENTRY_BYTES = 8 << 20;
+
+  /** Entries of a lane that one entry of the log may find empty and drop. */
+  private static final int SKIPS_IN_ENTRY = 2_000;
+
+  private final Batches batches;
+  private final Queues queues;
+  private final Ledger ledger;
+  private final JobViews views;
+  private long bytesLeft;
+  private int skipsLeft;
+
+  Grants(Batches batches, Queues queues, Ledger ledger, JobViews views) {
+    this.batches = batches;
+    this.queues = queues;
+    this.ledger = ledger;
+    this.views = views;
+  }
+
+  void beginEntry() {
+    bytesLeft = ENTRY_BYTES;
+    skipsLeft = SKIPS_IN_ENTRY;
+  }
+
+  /** Only a replica that is to answer describes the leases, which may take reads. */
+  void grant(Grant grant, LeaseReply.@Nullable Builder answer) {
+    Lane lane = queues.lane(grant.getLane());
+    QueueState queue = lane == null ? null : queues.find(lane.key.getQueue());
+    if (lane == null || queue == null || queues.isBraked()) {
+      return;
+    }
+    queues.changed(lane);
+    Pool.Kind kind = lane.poolKind();
+    int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room));
+    while (left > 0 && lane.waiting > 0 && bytesLeft > 0 && skipsLeft > 0) {
+      Batch batch = batches.find(lane.firstBatch());
+      Pool pool = batch == null ? null : batch.pool(kind);
+      if (batch == null || pool == null) {
+        lane.removeFirst();
+        skipsLeft--;
+        continue;
+      }
+      Started job = ledger.start(lane, batch, pool, grant.getWorker());
+      left--;
+      bytesLeft -= JobViews.leaseBytesAtMost(job);
+      if (answer != null) {
+        answer.addLeases(views.lease(job));
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package squall.core;
+
+import squall.api.Job;
+import squall.api.Limits;
+import squall.core.proto.QueryReply;
+
+/** The jobs of one reply, up to a number and about a size. There is always room for the first. */
+final class JobPage {
+  private static final int MAX_BYTES = 4 << 20;
+
+  private final QueryReply.Builder reply;
+  private final JobViews views;
+  private final boolean brief;
+  private int jobsLeft;
+  private long bytesLeft;
+
+  /** A limit of 0 means the most allowed. */
+  JobPage(QueryReply.Builder reply, JobViews views, int jobs, int bytes, boolean brief) {
+    this.reply = reply;
+    this.views = views;
+    this.brief = brief;
+    jobsLeft = jobs > 0 ? Math.min(jobs, Limits.ITEMS_IN_CALL) : Limits.ITEMS_IN_CALL;
+    bytesLeft = bytes > 0 ? Math.min(bytes, MAX_BYTES) : MAX_BYTES;
+  }
+
+  boolean isFull() {
+    return jobsLeft <= 0 || bytesLeft <= 0;
+  }
+
+  int room() {
+    return jobsLeft;
+  }
+
+  void add(Batch batch, int index) {
+    add(views.job(batch, index, brief));
+  }
+
+  void add(Job job) {
+    reply.addJobs(job);
+    jobsLeft--;
+    bytesLeft -= job.getSerializedSize();
+  }
+}

@@ -1,0 +1,193 @@
+package squall.core;
+
+import com.google.protobuf.Struct;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.Durations;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.Result;
+import squall.core.proto.Ended;
+import squall.core.proto.Verdict;
+
+/** Describes jobs as users and workers see them. It changes nothing. */
+final class JobViews {
+  private static final int ATTEMPT_BYTES = 1_400;
+
+  private final Now now;
+  private final Queues queues;
+  private final Rows rows;
+  private final Records records;
+  private final Checkpoints checkpoints;
+
+  JobViews(Now now, Queues queues, Rows rows, Records records, Checkpoints checkpoints) {
+    this.now = now;
+    this.queues = queues;
+    this.rows = rows;
+    this.records = records;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Known to every replica without reading anything. */
+  static long leaseBytesAtMost(Started job) {
+    return job.batch.leaseBytesAtMost()
+        + job.checkpointSize
+        + (long) ATTEMPT_BYTES * job.earlier.size();
+  }
+
+  Lease lease(Started job) {
+    Batch batch = job.batch;
+    Map<String, String> params = params(batch, job.index);
+    Lease.Builder lease =
+        Lease.newBuilder()
+            .setJobId(new JobId(batch.id, job.index).toString())
+            .setEpoch(job.epoch)
+            .setTtlMs(now.leaseMs)
+            .addAllCommand(command(batch, job.index, params))
+            .setSpec(settings(batch, job.priority, params))
+            .setSetupKey(batch.shape().getSetupKey())
+            .setLosses(job.losses)
+            .addAllAttempts(job.earlier);
+    if (batch.header.hasSweep()) {
+      lease.setIndex(job.index).putAllParams(params);
+    }
+    if (job.checkpointSequence != 0) {
+      lease.setCheckpoint(checkpoints.read(job));
+    }
+    return lease.build();
+  }
+
+  /** The batch must have that job. */
+  Job job(Batch batch, int index, boolean brief) {
+    Job.Builder job = Job.newBuilder().setId(new JobId(batch.id, index).toString());
+    if (batch.header.hasSweep()) {
+      job.setIndex(index);
+    }
+    Started started = batch.started.get(index);
+    Pool pool = started == null ? batch.poolOf(index) : null;
+    int priority;
+    if (started != null) {
+      describe(job, started);
+      priority = started.priority;
+    } else if (pool != null) {
+      job.setState(JobState.JOB_STATE_QUEUED).setHeld(pool.kind().held());
+      priority = pool.kind().priority();
+    } else {
+      Ended record = records.find(batch.id, index);
+      describe(job, batch, index, record);
+      priority = record == null ? batch.spec().getPriority() : record.getPriority();
+    }
+    if (brief) {
+      return job.clearAttempts().clearCheckpoint().build();
+    }
+    if (job.getState() == JobState.JOB_STATE_QUEUED && queues.isHeld(batch.spec().getQueue())) {
+      job.setHeld(true);
+    }
+    Map<String, String> params = params(batch, index);
+    return job.setSpec(
+            settings(batch, priority, params).toBuilder()
+                .addAllCommand(command(batch, index, params)))
+        .putAllParams(params)
+        .setSubmittedMs(batch.header.getSubmittedMs())
+        .setSubmittedBy(batch.header.getSubmittedBy())
+        .build();
+  }
+
+  Map<String, String> params(Batch batch, int index) {
+    return batch.header.hasSweep()
+        ? Parameters.of(batch.header.getSweep(), index, rows.of(batch, index))
+        : Map.of();
+  }
+
+  static Attempt.Builder withVerdict(Attempt.Builder attempt, Verdict verdict) {
+    return attempt
+        .setOutcome(verdict.getOutcome())
+        .setExitCode(verdict.getExitCode())
+        .setCpuMs(verdict.getCpuMs())
+        .setPeakMemoryMib(verdict.getPeakMemoryMib());
+  }
+
+  private static void describe(Job.Builder job, Started started) {
+    job.setEpoch(started.epoch).addAllAttempts(started.earlier);
+    if (started.isRunning()) {
+      job.setState(JobState.JOB_STATE_RUNNING).addAttempts(started.attempt());
+    } else {
+      job.setState(JobState.JOB_STATE_QUEUED).setHeld(started.held);
+    }
+    if (started.checkpointSequence != 0) {
+      job.setCheckpoint(started.checkpointInfo());
+    }
+  }
+
+  private static void describe(Job.Builder job, Batch batch, int index, @Nullable Ended record) {
+    String cancelReason = batch.cancelReason(index);
+    if (cancelReason != null) {
+      job.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(cancelReason);
+    } else {
+      boolean succeeded = batch.succeeded.contains(index);
+      job.setState(succeeded ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED)
+          .setFlaky(batch.flaky.contains(index))
+          .setResult(result(Objects.requireNonNull(record, "A result is missing")));
+    }
+    if (record == null) {
+      return;
+    }
+    job.setEpoch(record.getEpoch()).addAllAttempts(record.getEarlierList());
+    if (record.hasVerdict()) {
+      job.addAttempts(
+          withVerdict(Attempt.newBuilder(), record.getVerdict())
+              .setEpoch(record.getEpoch())
+              .setWorker(record.getWorker())
+              .setStartedMs(record.getStartedMs())
+              .setEndedMs(record.getStartedMs() + record.getTookMs()));
+    }
+    if (record.hasCheckpoint()) {
+      job.setCheckpoint(record.getCheckpoint());
+    }
+  }
+
+  private static Result.Builder result(Ended record) {
+    Verdict verdict = record.getVerdict();
+    Result.Builder result =
+        Result.newBuilder()
+            .setEpoch(record.getEpoch())
+            .setOutcome(verdict.getOutcome())
+            .setExitCode(verdict.getExitCode())
+            .setOutputBytes(verdict.getOutput());
+    return verdict.hasData()
+        ? result.setData(Codecs.parse(Struct.parser(), verdict.getData()))
+        : result;
+  }
+
+  private List<String> command(Batch batch, int index, Map<String, String> params) {
+    if (!batch.header.hasSweep()) {
+      return rows.of(batch, index);
+    }
+    return batch.spec().getCommandList().stream()
+        .map(argument -> Parameters.fillIn(argument, index, params))
+        .toList();
+  }
+
+  /** Its spec without the command. A sweep's timeouts were checked when it was submitted. */
+  private static JobSpec settings(Batch batch, int priority, Map<String, String> params) {
+    JobSpec settings = batch.settings();
+    if (priority != settings.getPriority()) {
+      settings = settings.toBuilder().setPriority(priority).build();
+    }
+    String column = settings.getTimeoutColumn();
+    String timeout = column.isEmpty() ? null : Parameters.lookUp(params, column);
+    if (timeout == null || timeout.isBlank()) {
+      return settings;
+    }
+    try {
+      return settings.toBuilder().setTimeoutMs(Durations.parse(timeout).toMillis()).build();
+    } catch (IllegalArgumentException notADuration) {
+      return settings; // Throwing here would halt every replica that ever describes this job.
+    }
+  }
+}

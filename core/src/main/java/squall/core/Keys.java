@@ -1,0 +1,141 @@
+package squall.core;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The keys of a partition's store. Each starts with its table's letter; numbers are big-endian. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated to fit.
+final class Keys {
+  static final byte[] IMAGE = {'I'};
+  static final byte[] BATCHES = {'H'};
+  static final byte[] SWEEPS = {'S'};
+  static final byte[] WATCHES = {'W'};
+  static final byte[] ACTIONS = {'A'};
+  static final byte[] JOURNAL = {'J'};
+  static final byte[] UNCLAIMED_ROWS = {'T'};
+
+  private Keys() {}
+
+  static byte[] startedChunk(int number) {
+    return table('I', 4).putInt(number).array();
+  }
+
+  static byte[] header(long batch) {
+    return numbered('H', batch);
+  }
+
+  static byte[] progress(long batch) {
+    return numbered('P', batch);
+  }
+
+  static byte[] commands(long batch, int page) {
+    return table('C', 12).putLong(batch).putInt(page).array();
+  }
+
+  /** The records of jobs that ended, in pieces that are named by their lowest index. */
+  static byte[] ended(long batch, long index) {
+    return table('E', 12).putLong(batch).putInt((int) index).array();
+  }
+
+  static byte[] checkpoint(long batch, int index) {
+    return table('X', 12).putLong(batch).putInt(index).array();
+  }
+
+  /** The start of the keys that a batch has in each table of many. */
+  static byte[][] prefixesOf(long batch) {
+    return new byte[][] {numbered('C', batch), numbered('E', batch), numbered('X', batch)};
+  }
+
+  /** Lists a batch under its queue. The value says whether all its jobs have ended. */
+  static byte[] inQueue(ByteString queue, long batch) {
+    return ByteBuffer.allocate(queue.size() + 11).put(queue(queue)).putLong(batch).array();
+  }
+
+  static byte[] queue(ByteString name) {
+    return table('Q', 2 + name.size())
+        .putShort((short) name.size())
+        .put(name.toByteArray())
+        .array();
+  }
+
+  /** Lists a sweep in its home, newest first. */
+  static byte[] sweep(long batch) {
+    return numbered('S', ~batch);
+  }
+
+  static byte[] watch(long batch) {
+    return numbered('W', batch);
+  }
+
+  static byte[] laneEntry(long lane, long position) {
+    return table('L', 16).putLong(lane).putLong(position).array();
+  }
+
+  /** A block of the journal, named by the position after its last job. */
+  static byte[] journal(long endPosition) {
+    return numbered('J', endPosition);
+  }
+
+  static byte[] notice(long sequence) {
+    return numbered('O', sequence);
+  }
+
+  static byte[] action(long position) {
+    return numbered('A', position);
+  }
+
+  static byte[] orderKey(ByteString hash) {
+    return named('K', hash);
+  }
+
+  static byte[] files(ByteString digest) {
+    return named('F', digest);
+  }
+
+  static byte[] filesUsers(ByteString digest) {
+    return named('U', digest);
+  }
+
+  /** The record of a set of rows, and the start of the keys of its pages. */
+  static byte[] rows(ByteString id) {
+    return named('R', id);
+  }
+
+  static byte[] rowsPage(ByteString id, int page) {
+    return ByteBuffer.allocate(id.size() + 5).put(rows(id)).putInt(page).array();
+  }
+
+  static byte[] unclaimedRows(ByteString id) {
+    return named('T', id);
+  }
+
+  /** The first key after all that start with a prefix. */
+  static byte[] after(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] next = Arrays.copyOf(prefix, length);
+    next[length - 1]++;
+    return next;
+  }
+
+  /** The number that a key ends with. */
+  static long lastNumber(byte[] key) {
+    return Longs.fromByteArray(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length));
+  }
+
+  private static byte[] numbered(char table, long number) {
+    return table(table, 8).putLong(number).array();
+  }
+
+  private static byte[] named(char table, ByteString name) {
+    return table(table, name.size()).put(name.toByteArray()).array();
+  }
+
+  private static ByteBuffer table(char table, int more) {
+    return ByteBuffer.allocate(1 + more).put((byte) table);
+  }
+}

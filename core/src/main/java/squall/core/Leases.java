@@ -1,0 +1,196 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.JobSpec;
+import squall.api.Outcome;
+import squall.core.proto.Ended;
+import squall.core.proto.Finish;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+import squall.core.proto.Verdict;
+
+/**
+ * What may be done with a lease. Every report passes one fence: the job is running, and the epoch
+ * is its current one. The lease clock decides only how soon a silent holder is replaced.
+ */
+final class Leases {
+  /** Leases expired by one tick, so that other commands get through a mass expiry. */
+  private static final int EXPIRIES_IN_TICK = 1_000;
+
+  private static final int DEFAULT_EXCUSES = 10;
+  private static final long FIRST_PAUSE_MS = 1_000;
+  private static final long LONGEST_PAUSE_MS = 60_000;
+
+  /** How much of its output an attempt keeps if it gave no result. */
+  private static final int DETAIL_BYTES = 1_024;
+
+  private final Now now;
+  private final Batches batches;
+  private final Ledger ledger;
+  private final Timers timers;
+  private final Checkpoints checkpoints;
+  private final Records records;
+
+  Leases(
+      Now now,
+      Batches batches,
+      Ledger ledger,
+      Timers timers,
+      Checkpoints checkpoints,
+      Records records) {
+    this.now = now;
+    this.batches = batches;
+    this.ledger = ledger;
+    this.timers = timers;
+    this.checkpoints = checkpoints;
+    this.records = records;
+  }
+
+  /** The fence. Returns the job if that is its lease, and otherwise null. */
+  private @Nullable Started holder(long batch, int index, int epoch) {
+    Started job = batches.started(batch, index);
+    return job != null && job.isRunning() && job.epoch == epoch ? job : null;
+  }
+
+  Ruling renew(long batch, int index, int epoch) {
+    Started job = holder(batch, index, epoch);
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    job.confirmed = true;
+    ledger.extendLease(job);
+    return Ruling.RULING_ACCEPTED;
+  }
+
+  Ruling save(Save save, int dataOffset) {
+    Started job = holder(save.getBatch(), save.getIndex(), save.getEpoch());
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    if (save.getSequence() < job.checkpointSequence) {
+      return Ruling.RULING_OLD_SEQUENCE;
+    }
+    if (save.getSequence() > job.checkpointSequence) {
+      checkpoints.accept(job, save, dataOffset);
+      job.progressed = true;
+      job.losses = 0;
+    }
+    return Ruling.RULING_ACCEPTED;
+  }
+
+  Ruling finish(Finish finish) {
+    Started job = holder(finish.getBatch(), finish.getIndex(), finish.getEpoch());
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    Verdict verdict = finish.getVerdict();
+    if (isRelease(verdict)) {
+      ledger.requeue(job, attempt(job, verdict), 0);
+    } else if (chargeRetry(job, verdict)) {
+      job.losses = 0;
+      ledger.requeue(job, attempt(job, verdict), pauseMs(job));
+    } else {
+      ledger.finish(job, verdict);
+      enforceFailureLimit(job.batch);
+    }
+    return Ruling.RULING_ACCEPTED;
+  }
+
+  /** Says more of a report that met a stale epoch. It only reads, and may read the disk. */
+  Ruling whyStale(long batchId, int index) {
+    Batch batch = batches.find(batchId);
+    if (batch == null || !batch.all().contains(index)) {
+      return Ruling.RULING_NO_SUCH_JOB;
+    }
+    return batch.cancelReason(index) == null ? Ruling.RULING_STALE : Ruling.RULING_CANCELLED;
+  }
+
+  /** Likewise, but the winner may repeat its result: our first answer may have been lost. */
+  Ruling whyStale(Finish finish) {
+    Ruling why = whyStale(finish.getBatch(), finish.getIndex());
+    if (why != Ruling.RULING_STALE || isRelease(finish.getVerdict())) {
+      return why;
+    }
+    Ended record = records.find(finish.getBatch(), finish.getIndex());
+    return record != null && record.getEpoch() == finish.getEpoch() ? Ruling.RULING_ACCEPTED : why;
+  }
+
+  /** Advances the lease clock, and returns whether it left deadlines that have passed. */
+  boolean tick(int elapsedMs) {
+    now.clockMs += elapsedMs;
+    for (int expired = 0; expired < EXPIRIES_IN_TICK; expired++) {
+      Started job = timers.nextDue();
+      if (job == null) {
+        return false;
+      }
+      if (job.isRunning()) {
+        expire(job);
+      } else {
+        ledger.resume(job);
+      }
+    }
+    return true;
+  }
+
+  /** A suspect is started only after a renewal, so without one it cannot have killed anything. */
+  private void expire(Started job) {
+    if (!job.progressed && (job.confirmed || !job.isSuspect())) {
+      job.losses++;
+    }
+    ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_LOST), 0);
+  }
+
+  private static boolean isRelease(Verdict verdict) {
+    return verdict.getOutcomeValue() >= Outcome.OUTCOME_RELEASED_VALUE;
+  }
+
+  /** Uses up a retry, if the attempt failed and the job has one. */
+  private static boolean chargeRetry(Started job, Verdict verdict) {
+    Outcome outcome = verdict.getOutcome();
+    if (outcome == Outcome.OUTCOME_SUCCEEDED || outcome == Outcome.OUTCOME_KILLS_MACHINES) {
+      return false;
+    }
+    JobSpec spec = job.batch.spec();
+    int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
+    boolean excusable =
+        outcome == Outcome.OUTCOME_FAILED && spec.getRetryOnList().contains(verdict.getExitCode());
+    if (excusable && job.excuses < excuses) {
+      job.excuses++;
+      return true;
+    }
+    if (job.failures < spec.getRetries()) {
+      job.failures++;
+      return true;
+    }
+    return false;
+  }
+
+  /** Doubles with each try, and differs between jobs so that they do not all return at once. */
+  private static long pauseMs(Started job) {
+    int doublings = Math.min(16, job.failures + job.excuses - 1);
+    long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << doublings);
+    return pauseMs - pauseMs * Math.floorMod(job.batch.id / 4_096 * 7 + job.index * 13L, 32) / 128;
+  }
+
+  /** A spread sweep's parts are added up elsewhere; one part may reach the limit by itself. */
+  private void enforceFailureLimit(Batch batch) {
+    int limit = batch.header.getSweep().getOptions().getMaxFailures();
+    if (limit > 0 && batch.failed.cardinalityExceeds(limit - 1L)) {
+      ledger.cancel(batch, batch.all(), "the sweep reached its limit of " + limit + " failures");
+    }
+  }
+
+  private static Attempt.Builder attempt(Started job, Verdict verdict) {
+    return JobViews.withVerdict(job.attempt(), verdict).setDetail(tail(verdict.getOutput()));
+  }
+
+  private static String tail(ByteString text) {
+    int from = Math.max(0, text.size() - DETAIL_BYTES);
+    while (from < text.size() && (text.byteAt(from) & 0xc0) == 0x80) {
+      from++; // The middle of a character.
+    }
+    return text.substring(from).toStringUtf8();
+  }
+}

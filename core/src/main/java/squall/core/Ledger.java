@@ -1,0 +1,305 @@
+package squall.core;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Attempt;
+import squall.api.Outcome;
+import squall.core.proto.Ended;
+import squall.core.proto.Phase;
+import squall.core.proto.Totals;
+import squall.core.proto.Verdict;
+
+/**
+ * Every move that a job can make, and the only code that makes one. Each keeps batches, lanes,
+ * queues and totals in step. Whether a move is allowed is for its callers to decide.
+ */
+final class Ledger {
+  private static final Verdict CANCELLED =
+      Verdict.newBuilder().setOutcome(Outcome.OUTCOME_CANCELLED).build();
+
+  private final Now now;
+  private final Batches batches;
+  private final Queues queues;
+  private final Timers timers;
+  private final Records records;
+  private final Journal journal;
+  private final Checkpoints checkpoints;
+
+  /** Jobs that are running or backing off. */
+  private int timed;
+
+  Ledger(
+      Now now,
+      Batches batches,
+      Queues queues,
+      Timers timers,
+      Records records,
+      Journal journal,
+      Checkpoints checkpoints) {
+    this.now = now;
+    this.batches = batches;
+    this.queues = queues;
+    this.timers = timers;
+    this.records = records;
+    this.journal = journal;
+    this.checkpoints = checkpoints;
+  }
+
+  boolean hasTimers() {
+    return timed > 0;
+  }
+
+  /** Puts back a job that was saved with the partition. */
+  void restore(Started job) {
+    job.batch.started.put(job.index, job);
+    timed += job.phase == Phase.PHASE_WAITING ? 0 : 1;
+    if (job.isRunning()) {
+      countRunning(job.batch, 1);
+    }
+  }
+
+  /** New jobs join the back of their lane. */
+  void admit(Batch batch, RoaringBitmap jobs) {
+    if (batch.total > 0) {
+      queues.change(batch.spec().getQueue()).unfinished += batch.total;
+      Totals.Builder totals = queues.changeTotals();
+      totals.setSubmitted(totals.getSubmitted() + batch.total);
+      addToPool(batch, new Pool.Kind(batch.spec().getPriority(), false, false), jobs, false);
+    }
+  }
+
+  void unblock(Batch batch) {
+    if (batch.blocked) {
+      batch.blocked = false;
+      batches.changed(batch);
+      for (Pool pool : batch.pools) {
+        joinLane(batch, pool.kind(), pool.jobs().getCardinality(), true, false);
+      }
+    }
+  }
+
+  /** Leases the first job of a pool, which is at the head of the lane. */
+  Started start(Lane lane, Batch batch, Pool pool, String worker) {
+    int index = pool.jobs().first();
+    pool.jobs().remove(index);
+    if (pool.jobs().isEmpty()) {
+      batch.pools.remove(pool);
+      lane.removeFirst();
+    }
+    lane.waiting--;
+    queues.dropIfEmpty(lane);
+    batches.changed(batch);
+    Started job = batch.started.computeIfAbsent(index, _ -> new Started(batch, index));
+    job.phase = Phase.PHASE_RUNNING;
+    job.epoch++;
+    job.priority = pool.kind().priority();
+    job.worker = worker;
+    job.startedWallMs = now.wallMs;
+    job.startedClockMs = now.clockMs;
+    job.confirmed = false;
+    job.progressed = false;
+    timed++;
+    extendLease(job);
+    Permits permits = countRunning(batch, 1).permits;
+    if (permits != null) {
+      permits.take();
+    }
+    updateRoom(batch);
+    return job;
+  }
+
+  /** The clock may be a tick behind the world, so a lease gets one more. */
+  void extendLease(Started job) {
+    timers.set(job, now.clockMs + now.leaseMs + Partition.TICK_MS);
+  }
+
+  /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
+  void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
+    job.remember(attempt.setEndedMs(now.wallMs).build());
+    halt(job);
+    if (pauseMs > 0) {
+      job.phase = Phase.PHASE_BACKING_OFF;
+      timed++;
+      timers.set(job, now.clockMs + pauseMs);
+    } else {
+      Totals.Builder totals = queues.changeTotals();
+      totals.setRequeued(totals.getRequeued() + 1);
+      resume(job);
+    }
+  }
+
+  /** Puts a job that is not running at the head of its lane. */
+  void resume(Started job) {
+    halt(job);
+    addToPool(job.batch, job.poolKind(), RoaringBitmap.bitmapOf(job.index), true);
+  }
+
+  /** Records a running job's one result. */
+  void finish(Started job, Verdict verdict) {
+    Batch batch = job.batch;
+    boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
+    (succeeded ? batch.succeeded : batch.failed).add(job.index);
+    if (succeeded && job.failures > 0) {
+      batch.flaky.add(job.index);
+    }
+    if (batch.usage != null) {
+      batch.usage.add(job.heldMs(now.clockMs), verdict);
+    }
+    retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
+    journal.add(batch.id, job.index);
+    countEnded(batch, 1);
+  }
+
+  /** Cancels those of the jobs that have not ended, and returns how many. */
+  int cancel(Batch batch, RoaringBitmap chosen, String reason) {
+    RoaringBitmap cancelled = new RoaringBitmap();
+    for (Pool pool : List.copyOf(batch.pools)) {
+      cancelled.or(takeFromPool(batch, pool, chosen));
+    }
+    for (Started job : batch.startedAmong(chosen)) {
+      cancelled.add(job.index);
+      retire(job, job.isRunning() ? CANCELLED : null, false);
+    }
+    int count = cancelled.getCardinality();
+    if (count > 0) {
+      batch.cancelledByReason.computeIfAbsent(reason, _ -> new RoaringBitmap()).or(cancelled);
+      journal.addAll(batch.id, cancelled);
+      countEnded(batch, count);
+    }
+    return count;
+  }
+
+  /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
+  int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Pool.Kind> change) {
+    int changed = 0;
+    for (Pool pool : List.copyOf(batch.pools)) {
+      Pool.Kind kind = change.apply(pool.kind());
+      if (!kind.equals(pool.kind())) {
+        RoaringBitmap moved = takeFromPool(batch, pool, chosen);
+        changed += moved.getCardinality();
+        addToPool(batch, kind, moved, false);
+      }
+    }
+    for (Started job : batch.startedAmong(chosen)) {
+      Pool.Kind kind = change.apply(job.poolKind());
+      changed += job.phase != Phase.PHASE_WAITING && !kind.equals(job.poolKind()) ? 1 : 0;
+      job.priority = kind.priority();
+      job.held = kind.held();
+    }
+    return changed;
+  }
+
+  /** Stops its timer, and if it is running, its lease. From here on its epoch is stale. */
+  private void halt(Started job) {
+    timed -= job.phase == Phase.PHASE_WAITING ? 0 : 1;
+    if (job.isRunning()) {
+      job.heldBeforeMs = job.heldMs(now.clockMs);
+      Permits permits = countRunning(job.batch, -1).permits;
+      if (permits != null) {
+        permits.giveBack();
+      }
+      updateRoom(job.batch);
+    }
+    job.phase = Phase.PHASE_WAITING;
+  }
+
+  /** Turns a started job into its record. Only a running one has a verdict. */
+  private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
+    Ended.Builder record =
+        Ended.newBuilder()
+            .setIndex(job.index)
+            .setEpoch(job.epoch)
+            .setPriority(job.priority)
+            .addAllEarlier(job.earlier);
+    if (verdict != null) {
+      record
+          .setVerdict(verdict)
+          .setWorker(job.worker)
+          .setStartedMs(job.startedWallMs)
+          .setTookMs(now.wallMs - job.startedWallMs);
+    }
+    if (keepCheckpoint && job.checkpointSequence != 0) {
+      checkpoints.moveToStore(job, now.index);
+      record.setCheckpoint(job.checkpointInfo());
+    } else {
+      checkpoints.drop(job);
+    }
+    records.add(job.batch.id, record.build());
+    halt(job);
+    job.batch.started.remove(job.index);
+  }
+
+  private void countEnded(Batch batch, int jobs) {
+    batch.ended += jobs;
+    batches.changed(batch);
+    if (batch.hasEnded()) {
+      batches.allEnded(batch);
+    }
+    QueueState queue = queues.change(batch.spec().getQueue());
+    queue.unfinished -= jobs;
+    queues.dropIfIdle(queue);
+    Totals.Builder totals = queues.changeTotals();
+    totals.setEnded(totals.getEnded() + jobs);
+  }
+
+  private QueueState countRunning(Batch batch, int jobs) {
+    batch.running += jobs;
+    QueueState queue = queues.change(batch.spec().getQueue());
+    queue.running += jobs;
+    queue.runningSlots += (long) jobs * Math.max(1, batch.spec().getSlots());
+    return queue;
+  }
+
+  private void updateRoom(Batch batch) {
+    if (batch.cap() != 0) {
+      batch.pools.forEach(pool -> joinLane(batch, pool.kind(), 0, false, false));
+    }
+  }
+
+  private void addToPool(Batch batch, Pool.Kind kind, RoaringBitmap jobs, boolean atHead) {
+    if (jobs.isEmpty()) {
+      return;
+    }
+    Pool pool = batch.pool(kind);
+    joinLane(batch, kind, jobs.getCardinality(), pool == null, atHead);
+    if (pool == null) {
+      batch.pools.add(new Pool(kind, jobs));
+    } else if (jobs.cardinalityExceeds(1)) {
+      pool.jobs().or(jobs);
+    } else {
+      pool.jobs().add(jobs.first());
+    }
+    batches.changed(batch);
+  }
+
+  private RoaringBitmap takeFromPool(Batch batch, Pool pool, RoaringBitmap chosen) {
+    RoaringBitmap taken = RoaringBitmap.and(pool.jobs(), chosen);
+    if (!taken.isEmpty()) {
+      pool.jobs().andNot(taken);
+      if (pool.jobs().isEmpty()) {
+        batch.pools.remove(pool);
+      }
+      joinLane(batch, pool.kind(), -taken.getCardinality(), false, false);
+      batches.changed(batch);
+    }
+    return taken;
+  }
+
+  /** Counts jobs into their lane, or out of it. A pool that is new there gets an entry. */
+  private void joinLane(Batch batch, Pool.Kind kind, int jobs, boolean isNew, boolean atHead) {
+    if (!batch.isStartable(kind)) {
+      return;
+    }
+    Lane lane = queues.change(batch.laneKey(kind));
+    lane.waiting += jobs;
+    lane.room = batch.cap() == 0 ? Integer.MAX_VALUE : Math.max(0, batch.cap() - batch.running);
+    if (isNew && atHead) {
+      lane.addFirst(batch);
+    } else if (isNew) {
+      lane.addLast(batch);
+    }
+    queues.dropIfEmpty(lane);
+  }
+}

@@ -1,0 +1,30 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+
+/** Which partition this is, and the moment that it has reached. All of it comes from the log. */
+final class Now {
+  final int partition;
+  final int partitions;
+
+  /** The entry that is being applied, or was last. */
+  long index;
+
+  /** The bytes of the entry that is being applied; empty between entries. */
+  ByteString entry = ByteString.EMPTY;
+
+  /** The lease clock, which moves only by ticks. */
+  long clockMs;
+
+  long wallMs;
+  int leaseMs;
+
+  Now(int partition, int partitions) {
+    this.partition = partition;
+    this.partitions = partitions;
+  }
+
+  boolean isHomeOf(long batch) {
+    return BatchIds.home(batch) == partition;
+  }
+}

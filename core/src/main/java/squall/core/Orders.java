@@ -1,0 +1,81 @@
+package squall.core;
+
+import squall.core.proto.Delivered;
+import squall.core.proto.Notice;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+
+/** Carries out every command that is not about a lease, at most once for each key. */
+final class Orders {
+  private final State state;
+  private final Submissions submissions;
+  private final Actions actions;
+
+  Orders(State state) {
+    this.state = state;
+    submissions = new Submissions(state);
+    actions = new Actions(state, submissions);
+  }
+
+  OrderReply obey(Order order) {
+    OrderReply earlier = state.keys.earlierReply(order);
+    if (earlier != null) {
+      return earlier;
+    }
+    OrderReply reply = carryOut(order).build();
+    if (reply.getRuling() == Ruling.RULING_ACCEPTED) {
+      state.keys.remember(order, reply);
+      if (order.hasAudit()) {
+        var action = order.getAudit().toBuilder().setAtMs(state.now.wallMs).setBy(order.getBy());
+        state.store.put(Keys.action(state.actions++), action.build().toByteArray());
+      }
+    }
+    return reply;
+  }
+
+  private OrderReply.Builder carryOut(Order order) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    switch (order.getKindCase()) {
+      case SUBMIT -> reply = submissions.submit(order);
+      case STAGE -> state.rows.stage(order.getStage());
+      case ACT_ON_BATCH -> reply = actions.onBatch(order.getActOnBatch());
+      case ACT_ON_QUEUE -> reply = actions.onQueue(order.getActOnQueue());
+      case SET_POLICY -> reply.setNotice(state.policies.set(order.getSetPolicy()));
+      case SET_BRAKED -> {
+        state.queues.changeTotals().setBraked(order.getSetBraked());
+        reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
+      }
+      case DELIVER ->
+          reply.setChanged(state.outbox.hear(order.getDeliver(), () -> heed(order.getDeliver())));
+      case DELIVERED -> delivered(order.getDelivered());
+      case LEND -> state.policies.lend(order.getLend());
+      case KIND_NOT_SET -> {}
+    }
+    return reply;
+  }
+
+  /** Returns the figure that the notice's sender adds up. */
+  private long heed(Notice notice) {
+    switch (notice.getKindCase()) {
+      case ACT -> {
+        return actions.onPart(notice.getSweep(), notice.getAct());
+      }
+      case POLICY -> {
+        return state.policies.adopt(notice.getPolicy());
+      }
+      case INSTALL -> submissions.install(notice.getSweep(), notice.getInstall());
+      case BRAKED -> state.queues.changeTotals().setBraked(notice.getBraked());
+      case PERMITS -> state.policies.receive(notice.getPermits());
+      case KIND_NOT_SET -> {}
+    }
+    return 0;
+  }
+
+  private void delivered(Delivered delivered) {
+    Notice notice = state.outbox.delivered(delivered.getSequence(), delivered.getChanged());
+    if (notice != null && notice.hasPolicy()) {
+      state.policies.delivered(notice.getPolicy(), delivered.getChanged());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+import squall.api.LeaseReply;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.Grant;
+import squall.core.proto.Order;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Renewals;
+import squall.core.proto.Replies;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+
+/**
+ * One shard of the queue, as a pure function of its log: the same entries give the same jobs on
+ * every replica, whenever each saves or restarts. It has no clock, thread or I/O of its own, and
+ * one thread at a time may call it.
+ */
+public final class Partition {
+  /** How often a leader is to advance the lease clock while {@link #hasTimers} holds. */
+  public static final int TICK_MS = 200;
+
+  private final State state;
+  private final Leases leases;
+  private final Grants grants;
+  private final Orders orders;
+  private final Queries queries;
+  private boolean overdue;
+
+  private Partition(State state) {
+    this.state = state;
+    leases =
+        new Leases(
+            state.now, state.batches, state.ledger, state.timers, state.checkpoints, state.records);
+    grants = new Grants(state.batches, state.queues, state.ledger, state.views);
+    orders = new Orders(state);
+    queries = new Queries(state);
+  }
+
+  /** Carries on from the last save in the store, which may be empty. */
+  public static Partition open(int number, int partitions, Store store) {
+    return new Partition(new State(number, partitions, store));
+  }
+
+  /** Applies one {@link Entry}. Without {@code answering} the replies are not to be used. */
+  public Replies.Builder apply(long index, ByteString bytes, boolean answering) {
+    Entry entry = Entry.decode(bytes);
+    Commands commands = entry.commands();
+    Now now = state.now;
+    now.index = index;
+    now.entry = bytes;
+    now.wallMs = commands.getWallMs();
+    now.leaseMs = commands.getLeaseMs();
+    Replies.Builder replies = Replies.newBuilder();
+    if (commands.hasTickMs()) {
+      overdue = leases.tick(commands.getTickMs());
+    }
+    renew(commands.getRenewals(), answering, replies);
+    report(commands, entry.dataOffset(), answering, replies);
+    for (Order order : commands.getOrdersList()) {
+      replies.addOrders(orders.obey(order));
+    }
+    grant(commands, answering, replies);
+    state.policies.sendPermits();
+    if (answering && commands.hasHintsSince()) {
+      replies.setHints(state.queues.hints(commands.getHintsSince()));
+    }
+    now.entry = ByteString.EMPTY;
+    return replies;
+  }
+
+  private void renew(Renewals renewals, boolean answering, Replies.Builder replies) {
+    for (int i = 0; i < renewals.getBatchesCount(); i++) {
+      long batch = renewals.getBatches(i);
+      int index = renewals.getIndexes(i);
+      if (leases.renew(batch, index, renewals.getEpochs(i)) == Ruling.RULING_STALE && answering) {
+        replies.addLost(i);
+        if (leases.whyStale(batch, index) == Ruling.RULING_CANCELLED) {
+          replies.addCancelled(i);
+        }
+      }
+    }
+  }
+
+  private void report(
+      Commands commands, int dataOffset, boolean answering, Replies.Builder replies) {
+    int offset = dataOffset;
+    for (Save save : commands.getSavesList()) {
+      Ruling ruling = leases.save(save, offset);
+      offset += save.getSize();
+      if (answering) {
+        boolean stale = ruling == Ruling.RULING_STALE;
+        replies.addSaves(stale ? leases.whyStale(save.getBatch(), save.getIndex()) : ruling);
+      }
+    }
+    for (Finish finish : commands.getFinishesList()) {
+      Ruling ruling = leases.finish(finish);
+      if (answering) {
+        replies.addFinishes(ruling == Ruling.RULING_STALE ? leases.whyStale(finish) : ruling);
+      }
+    }
+  }
+
+  private void grant(Commands commands, boolean answering, Replies.Builder replies) {
+    grants.beginEntry();
+    for (Grant grant : commands.getGrantsList()) {
+      LeaseReply.Builder answer = answering ? LeaseReply.newBuilder() : null;
+      grants.grant(grant, answer);
+      if (answer != null) {
+        replies.addGrants(answer);
+      }
+    }
+  }
+
+  public QueryReply.Builder query(Query query) {
+    return queries.answer(query);
+  }
+
+  /** Whether a server that has the hints of this version would learn anything from new ones. */
+  public boolean hintsChangedAfter(long version) {
+    return state.queues.changedAfter(version);
+  }
+
+  /** Whether any job is running or backing off. */
+  public boolean hasTimers() {
+    return state.ledger.hasTimers();
+  }
+
+  /** Whether the last tick left expired leases for the next. */
+  public boolean hasOverdue() {
+    return overdue;
+  }
+
+  public boolean wantsSave() {
+    return state.wantsSave();
+  }
+
+  /** Puts all that it needs into the store, and stops referring to entries up to the one given. */
+  public void save(long releaseThrough) {
+    state.save(releaseThrough);
+  }
+}

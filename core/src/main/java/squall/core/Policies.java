@@ -1,0 +1,117 @@
+package squall.core;
+
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import squall.api.SetQueueRequest;
+import squall.core.proto.LendPermits;
+import squall.core.proto.Notice;
+import squall.core.proto.PermitTransfer;
+import squall.core.proto.QueuePolicy;
+import squall.core.proto.SetPolicy;
+
+/** Queues' weights, holds and caps, and the brake. Partition 0 decides them and tells the rest. */
+final class Policies {
+  /** While the outbox is longer than this, permits gather, to leave together. */
+  private static final int SHORT_OUTBOX = 2;
+
+  private final Now now;
+  private final Queues queues;
+  private final Outbox outbox;
+  private final Set<String> capped = new TreeSet<>();
+
+  Policies(Now now, Queues queues, Outbox outbox) {
+    this.now = now;
+    this.queues = queues;
+    this.outbox = outbox;
+    for (QueueState queue : queues.all()) {
+      if (queue.permits != null) {
+        capped.add(queue.name);
+      }
+    }
+  }
+
+  /** Returns the notice that tells the others. */
+  long set(SetPolicy change) {
+    SetQueueRequest settings = change.getSettings();
+    QueuePolicy before = policyOf(settings.getName());
+    QueuePolicy.Builder policy = before.toBuilder().setName(settings.getName());
+    if (settings.hasWeight()) {
+      policy.setWeight(settings.getWeight());
+    }
+    if (change.hasHeld()) {
+      policy.setHeld(change.getHeld());
+    }
+    if (settings.hasMaxRunning() && settings.getMaxRunning() != before.getMaxRunning()) {
+      policy.setMaxRunning(settings.getMaxRunning()).setGeneration(outbox.nextSequence());
+    }
+    adopt(policy.build());
+    return outbox.post(Notice.newBuilder().setPolicy(policy));
+  }
+
+  /** Returns how many of the queue's jobs are running here. */
+  long adopt(QueuePolicy policy) {
+    QueueState queue = queues.change(policy.getName());
+    if (policy.getMaxRunning() == 0) {
+      queue.permits = null;
+      capped.remove(queue.name);
+    } else if (policy.getGeneration() != policyOf(queue.name).getGeneration()) {
+      queue.permits = Permits.underNewCap(now.partition, queue.running);
+      capped.add(queue.name);
+    }
+    boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();
+    queue.policy = plain ? null : policy;
+    queues.dropIfIdle(queue);
+    return queue.running;
+  }
+
+  /** Every partition has this policy, and they were running this many of the queue's jobs. */
+  void delivered(QueuePolicy policy, long runningElsewhere) {
+    if (isCurrent(policy.getName(), policy.getGeneration())) {
+      permits(policy.getName()).settle(policy.getMaxRunning(), runningElsewhere);
+    }
+  }
+
+  void lend(LendPermits loan) {
+    if (capped.contains(loan.getQueue()) && loan.getTo() != now.partition) {
+      int running = queues.change(loan.getQueue()).running;
+      permits(loan.getQueue()).lend(loan.getTo(), loan.getCount(), running);
+    }
+  }
+
+  void receive(PermitTransfer transfer) {
+    if (isCurrent(transfer.getQueue(), transfer.getGeneration())) {
+      permits(transfer.getQueue()).receive(transfer.getCount());
+    }
+  }
+
+  /** Posts the permits that have left since the last entry. */
+  void sendPermits() {
+    for (String name : capped) {
+      Permits permits = Objects.requireNonNull(Objects.requireNonNull(queues.find(name)).permits);
+      if (!permits.outgoing.isEmpty() && outbox.size() < SHORT_OUTBOX) {
+        PermitTransfer.Builder transfer =
+            PermitTransfer.newBuilder()
+                .setQueue(name)
+                .setGeneration(policyOf(name).getGeneration());
+        permits.outgoing.forEach(
+            (to, count) ->
+                outbox.post(Notice.newBuilder().setTo(to).setPermits(transfer.setCount(count))));
+        permits.outgoing.clear();
+      }
+    }
+  }
+
+  private boolean isCurrent(String queue, long generation) {
+    return capped.contains(queue) && policyOf(queue).getGeneration() == generation;
+  }
+
+  private Permits permits(String cappedQueue) {
+    return Objects.requireNonNull(queues.change(cappedQueue).permits);
+  }
+
+  private QueuePolicy policyOf(String name) {
+    QueueState queue = queues.find(name);
+    return queue == null || queue.policy == null ? QueuePolicy.getDefaultInstance() : queue.policy;
+  }
+}

@@ -1,0 +1,156 @@
+package squall.core;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.Hints;
+import squall.core.proto.Image;
+import squall.core.proto.LaneHint;
+import squall.core.proto.LaneKey;
+import squall.core.proto.QueueHint;
+import squall.core.proto.StoredLane;
+import squall.core.proto.StoredQueue;
+import squall.core.proto.Totals;
+
+/** A partition's active queues and lanes, its totals, and the hints that describe them. */
+final class Queues {
+  private final Store store;
+  private final Now now;
+  private final Map<String, QueueState> queues = new LinkedHashMap<>();
+  private final Long2ObjectMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<LaneKey, Lane> lanesByKey = new HashMap<>();
+  private final ChangeLog<String> queueChanges = new ChangeLog<>();
+  private final ChangeLog<Long> laneChanges = new ChangeLog<>();
+  private final Totals.Builder totals;
+  private long lastLane;
+  private long changedAt;
+
+  Queues(Store store, Now now, Image image) {
+    this.store = store;
+    this.now = now;
+    totals = image.getTotals().toBuilder();
+    lastLane = image.getLastLane();
+    changedAt = now.index;
+    queueChanges.startAt(now.index);
+    laneChanges.startAt(now.index);
+    for (StoredQueue stored : image.getQueuesList()) {
+      queues.put(stored.getName(), new QueueState(stored));
+    }
+    image.getLanesList().forEach(this::add);
+  }
+
+  void save(Image.Builder image) {
+    image.setTotals(totals).setLastLane(lastLane);
+    queues.values().forEach(queue -> image.addQueues(queue.encode()));
+    lanes.values().forEach(lane -> image.addLanes(lane.encode()));
+  }
+
+  Totals totals() {
+    return totals.build();
+  }
+
+  boolean isBraked() {
+    return totals.getBraked();
+  }
+
+  Totals.Builder changeTotals() {
+    changedAt = now.index;
+    return totals;
+  }
+
+  Iterable<QueueState> all() {
+    return queues.values();
+  }
+
+  @Nullable QueueState find(String name) {
+    return queues.get(name);
+  }
+
+  boolean isHeld(String name) {
+    QueueState queue = queues.get(name);
+    return queue != null && queue.isHeld();
+  }
+
+  /** The queue, made if need be, for a caller that is about to change it. */
+  QueueState change(String name) {
+    QueueState queue = queues.computeIfAbsent(name, QueueState::new);
+    if (queue.notedAt != now.index) {
+      queue.notedAt = now.index;
+      changedAt = now.index;
+      queueChanges.touch(name, now.index);
+    }
+    return queue;
+  }
+
+  void dropIfIdle(QueueState queue) {
+    if (queue.unfinished == 0 && queue.policy == null) {
+      queues.remove(queue.name);
+    }
+  }
+
+  @Nullable Lane lane(long id) {
+    return lanes.get(id);
+  }
+
+  /** The lane, made if need be, for a caller that is about to change it. */
+  Lane change(LaneKey key) {
+    Lane lane = lanesByKey.get(key);
+    if (lane == null) {
+      lane = add(StoredLane.newBuilder().setId(++lastLane).setKey(key).build());
+    }
+    changed(lane);
+    return lane;
+  }
+
+  void changed(Lane lane) {
+    changedAt = now.index;
+    laneChanges.touch(lane.id, now.index);
+  }
+
+  void dropIfEmpty(Lane lane) {
+    if (lane.waiting == 0) {
+      lane.discard();
+      lanes.remove(lane.id);
+      lanesByKey.remove(lane.key);
+    }
+  }
+
+  boolean changedAfter(long version) {
+    return changedAt > version || version > now.index;
+  }
+
+  Hints hints(long since) {
+    Hints.Builder hints =
+        Hints.newBuilder().setSince(since).setVersion(now.index).setTotals(totals);
+    boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
+    if (since == 0 || since > now.index || !known) {
+      queues.values().forEach(queue -> hints.addQueues(queue.hint()));
+      lanes.values().forEach(lane -> hints.addLanes(lane.hint()));
+      return hints.setFull(true).build();
+    }
+    queueChanges.forEachAfter(
+        since,
+        name -> {
+          QueueState queue = queues.get(name);
+          hints.addQueues(
+              queue == null ? QueueHint.newBuilder().setName(name).build() : queue.hint());
+        });
+    laneChanges.forEachAfter(
+        since,
+        id -> {
+          Lane lane = lane(id);
+          hints.addLanes(lane == null ? LaneHint.newBuilder().setId(id).build() : lane.hint());
+        });
+    return hints.build();
+  }
+
+  private Lane add(StoredLane stored) {
+    Lane lane = new Lane(store, stored);
+    lanes.put(lane.id, lane);
+    lanesByKey.put(lane.key, lane);
+    return lane;
+  }
+}

@@ -1,0 +1,136 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Limits;
+import squall.api.Row;
+import squall.core.proto.Page;
+import squall.core.proto.RowsRecord;
+import squall.core.proto.StagePages;
+import squall.core.proto.Staged;
+
+/**
+ * What is each job's own: a plain job's command, or a sweep's row. Both are written once, in pages.
+ * Rows are staged before their sweep exists, and a sweep shares them with its reruns.
+ */
+final class Rows {
+  private static final long KEEP_UNCLAIMED_MS = 24 * 3_600_000L;
+  private static final byte[] NOTHING = {};
+
+  private final Store store;
+  private final Now now;
+  private byte[] cachedKey = NOTHING;
+  private Page cachedPage = Page.getDefaultInstance();
+
+  Rows(Store store, Now now) {
+    this.store = store;
+    this.now = now;
+  }
+
+  void putCommands(long batch, List<ByteString> pages) {
+    for (int page = 0; page < pages.size(); page++) {
+      store.put(Keys.commands(batch, page), pages.get(page).toByteArray());
+    }
+  }
+
+  /** Empty for a sweep that has no rows. */
+  List<String> of(Batch batch, int index) {
+    if (!batch.header.hasSweep()) {
+      return row(Keys.commands(batch.id, index / Limits.ROWS_IN_PAGE), index);
+    }
+    ByteString id = batch.header.getSweep().getRowsId();
+    return id.isEmpty() ? List.of() : row(Keys.rowsPage(id, JobId.sweepPage(index)), index - 1);
+  }
+
+  private List<String> row(byte[] key, int position) {
+    if (!Arrays.equals(key, cachedKey)) {
+      byte[] page = store.get(key);
+      if (page == null) {
+        return List.of();
+      }
+      cachedKey = key;
+      cachedPage = Codecs.parse(Page.parser(), page);
+    }
+    int place = Math.floorMod(position, Limits.ROWS_IN_PAGE);
+    return place < cachedPage.getRowsCount()
+        ? Codecs.parse(Row.parser(), cachedPage.getRows(place)).getValuesList()
+        : List.of();
+  }
+
+  /** A page that is here already stays as it is, since a sweep may be reading it. */
+  void stage(StagePages staged) {
+    ByteString id = staged.getRowsId();
+    RowsRecord before = record(id);
+    RoaringBitmap pages = Codecs.bitmap(before.getPages());
+    if (pages.isEmpty()) {
+      dropAbandoned();
+    }
+    for (int i = 0; i < staged.getNumbersCount(); i++) {
+      if (pages.checkedAdd(staged.getNumbers(i))) {
+        store.put(Keys.rowsPage(id, staged.getNumbers(i)), staged.getPages(i).toByteArray());
+      }
+    }
+    write(
+        id,
+        before.toBuilder()
+            .setPages(Codecs.encode(pages))
+            .setStagedAtMs(now.clockMs)
+            .setLargestRowBytes(
+                Math.max(before.getLargestRowBytes(), staged.getLargestRowBytes())));
+  }
+
+  Staged staged(ByteString id) {
+    RowsRecord record = record(id);
+    return Staged.newBuilder()
+        .setPages(Codecs.bitmap(record.getPages()).getCardinality())
+        .setLargestRowBytes(record.getLargestRowBytes())
+        .build();
+  }
+
+  void claim(ByteString id) {
+    RowsRecord record = record(id);
+    write(id, record.toBuilder().setUsers(record.getUsers() + 1).clearStagedAtMs());
+  }
+
+  void release(ByteString id) {
+    RowsRecord record = record(id);
+    write(id, record.toBuilder().setUsers(record.getUsers() - 1));
+  }
+
+  private void dropAbandoned() {
+    List<ByteString> unclaimed = new ArrayList<>();
+    store.scan(
+        Keys.UNCLAIMED_ROWS,
+        Keys.after(Keys.UNCLAIMED_ROWS),
+        (key, _) -> unclaimed.add(ByteString.copyFrom(key).substring(1)) && unclaimed.size() < 100);
+    for (ByteString id : unclaimed) {
+      RowsRecord record = record(id);
+      if (now.clockMs - record.getStagedAtMs() > KEEP_UNCLAIMED_MS) {
+        write(id, record.toBuilder().clearStagedAtMs());
+      }
+    }
+  }
+
+  private RowsRecord record(ByteString id) {
+    byte[] stored = store.get(Keys.rows(id));
+    return Codecs.parse(RowsRecord.parser(), stored == null ? NOTHING : stored);
+  }
+
+  /** Rows go when no sweep uses them and none is about to. */
+  private void write(ByteString id, RowsRecord.Builder record) {
+    if (record.hasStagedAtMs()) {
+      store.put(Keys.unclaimedRows(id), NOTHING);
+    } else {
+      store.delete(Keys.unclaimedRows(id));
+    }
+    if (record.getUsers() > 0 || record.hasStagedAtMs()) {
+      store.put(Keys.rows(id), record.build().toByteArray());
+    } else {
+      store.deleteRange(Keys.rows(id), Keys.after(Keys.rows(id)));
+      cachedKey = NOTHING;
+    }
+  }
+}

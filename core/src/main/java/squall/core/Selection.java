@@ -1,0 +1,137 @@
+package squall.core;
+
+import com.google.common.base.Splitter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Counts;
+import squall.core.proto.Filter;
+import squall.core.proto.SweepDefinition;
+
+/** A filter, ready to pick jobs from any batch. It changes nothing. */
+public final class Selection {
+  /** The words that `state` may be. Any other picks nothing. */
+  public static final List<String> STATES =
+      List.of("queued", "running", "succeeded", "failed", "cancelled", "held", "flaky");
+
+  private final Queues queues;
+  private final JobViews views;
+  private final Map<String, String> where;
+  private final @Nullable RoaringBitmap indexes;
+
+  Selection(Queues queues, JobViews views, Filter filter) {
+    this.queues = queues;
+    this.views = views;
+    where = filter.getWhereMap();
+    indexes = filter.getIndexes().isEmpty() ? null : IndexRanges.parse(filter.getIndexes());
+  }
+
+  /** Callers must not change the result. */
+  RoaringBitmap pick(Batch batch) {
+    return pick(batch, batch.all());
+  }
+
+  /** Those of some of a batch's jobs that pass. Rows are read last, and only for the rest. */
+  RoaringBitmap pick(Batch batch, RoaringBitmap among) {
+    RoaringBitmap picked = indexes == null ? among : RoaringBitmap.and(among, indexes);
+    Map<String, String> columns = new HashMap<>();
+    for (var condition : where.entrySet()) {
+      String key = condition.getKey();
+      if (key.equalsIgnoreCase("state")) {
+        picked = inStates(batch, picked, condition.getValue());
+      } else if (isColumn(batch.header.getSweep(), key)) {
+        columns.put(key, condition.getValue());
+      } else if (!condition.getValue().equals(label(batch, key))) {
+        return new RoaringBitmap();
+      }
+    }
+    return columns.isEmpty() ? picked : withValues(batch, picked, columns);
+  }
+
+  Counts count(Batch batch) {
+    if (indexes == null && where.isEmpty()) {
+      return batch.counts(queues.isHeld(batch.spec().getQueue()));
+    }
+    RoaringBitmap picked = pick(batch);
+    return Counts.newBuilder()
+        .setTotal(picked.getCardinality())
+        .setQueued(inState(batch, picked, "queued").getCardinality())
+        .setRunning(inState(batch, picked, "running").getCardinality())
+        .setSucceeded(inState(batch, picked, "succeeded").getCardinality())
+        .setFailed(inState(batch, picked, "failed").getCardinality())
+        .setCancelled(inState(batch, picked, "cancelled").getCardinality())
+        .setHeld(inState(batch, picked, "held").getCardinality())
+        .setFlaky(inState(batch, picked, "flaky").getCardinality())
+        .build();
+  }
+
+  /** Whether picking from this batch reads its rows. */
+  boolean readsRows(Batch batch) {
+    return where.keySet().stream().anyMatch(key -> isColumn(batch.header.getSweep(), key));
+  }
+
+  private RoaringBitmap inStates(Batch batch, RoaringBitmap among, String states) {
+    RoaringBitmap found = new RoaringBitmap();
+    for (String state : Splitter.on(',').trimResults().split(states.toLowerCase(Locale.ROOT))) {
+      found.or(inState(batch, among, state));
+    }
+    return found;
+  }
+
+  private RoaringBitmap inState(Batch batch, RoaringBitmap among, String state) {
+    return switch (state) {
+      case "succeeded" -> RoaringBitmap.and(among, batch.succeeded);
+      case "failed" -> RoaringBitmap.and(among, batch.failed);
+      case "flaky" -> RoaringBitmap.and(among, batch.flaky);
+      case "cancelled" -> RoaringBitmap.and(among, batch.cancelled());
+      case "running" -> started(batch, among, Started::isRunning);
+      case "queued" -> queued(batch, among, false);
+      case "held" -> queued(batch, among, !queues.isHeld(batch.spec().getQueue()));
+      default -> new RoaringBitmap();
+    };
+  }
+
+  private static RoaringBitmap queued(Batch batch, RoaringBitmap among, boolean heldOnly) {
+    RoaringBitmap found = started(batch, among, job -> !job.isRunning() && (job.held || !heldOnly));
+    batch.pools.stream()
+        .filter(pool -> pool.kind().held() || !heldOnly)
+        .forEach(pool -> found.or(RoaringBitmap.and(among, pool.jobs())));
+    return found;
+  }
+
+  private static RoaringBitmap started(Batch batch, RoaringBitmap among, Predicate<Started> test) {
+    RoaringBitmap found = new RoaringBitmap();
+    batch.startedAmong(among).stream().filter(test).forEach(job -> found.add(job.index));
+    return found;
+  }
+
+  private RoaringBitmap withValues(Batch batch, RoaringBitmap among, Map<String, String> wanted) {
+    RoaringBitmap found = new RoaringBitmap();
+    among.forEach(
+        (int index) -> {
+          Map<String, String> values = views.params(batch, index);
+          for (var column : wanted.entrySet()) {
+            if (!column.getValue().equals(Parameters.lookUp(values, column.getKey()))) {
+              return;
+            }
+          }
+          found.add(index);
+        });
+    return found;
+  }
+
+  private static boolean isColumn(SweepDefinition sweep, String key) {
+    return sweep.getColumnsList().stream().anyMatch(key::equalsIgnoreCase)
+        || sweep.getProductList().stream().anyMatch(axis -> key.equalsIgnoreCase(axis.getName()))
+        || sweep.getOverridesMap().keySet().stream().anyMatch(key::equalsIgnoreCase);
+  }
+
+  private static @Nullable String label(Batch batch, String key) {
+    String tag = Parameters.lookUp(batch.spec().getTagsMap(), key);
+    return tag == null && key.equalsIgnoreCase("name") ? batch.spec().getName() : tag;
+  }
+}

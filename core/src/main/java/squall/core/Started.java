@@ -1,0 +1,152 @@
+package squall.core;
+
+import java.util.List;
+import java.util.stream.Stream;
+import squall.api.Attempt;
+import squall.api.CheckpointInfo;
+import squall.api.Limits;
+import squall.core.proto.Phase;
+import squall.core.proto.StoredStarted;
+
+/** A job from its first grant until it ends. Only these take memory of their own. */
+final class Started {
+  private static final int KEPT_ATTEMPTS = 20;
+
+  final Batch batch;
+  final int index;
+  Phase phase = Phase.PHASE_WAITING;
+  int epoch;
+  int priority;
+  boolean held;
+
+  /** On the lease clock: when its lease runs out, or its pause before a retry ends. */
+  long deadlineMs;
+
+  // The attempt in hand.
+  String worker = "";
+  long startedWallMs;
+  long startedClockMs;
+
+  /** Its holder has been heard from, so the grant did arrive. */
+  boolean confirmed;
+
+  boolean progressed;
+
+  // The attempts before it.
+  List<Attempt> earlier = List.of();
+  long heldBeforeMs;
+
+  /** Leases lost in a row with no checkpoint between. */
+  int losses;
+
+  /** Failures that used up one of its retries. */
+  int failures;
+
+  /** Failures that `retry_on` excused. */
+  int excuses;
+
+  // Its latest checkpoint, if the sequence is not 0. Where the bytes are differs between replicas.
+  long checkpointSequence;
+  int checkpointSize;
+  long checkpointWallMs;
+  int checkpointCrc;
+  long checkpointEntry;
+  int checkpointOffset;
+  boolean checkpointStored;
+
+  Started(Batch batch, int index) {
+    this.batch = batch;
+    this.index = index;
+  }
+
+  Started(Batch batch, StoredStarted stored, String worker) {
+    this(batch, stored.getIndex());
+    this.worker = worker;
+    phase = stored.getPhase();
+    epoch = stored.getEpoch();
+    priority = stored.getPriority();
+    held = stored.getHeld();
+    deadlineMs = stored.getDeadlineMs();
+    startedWallMs = stored.getStartedWallMs();
+    startedClockMs = stored.getStartedClockMs();
+    confirmed = stored.getConfirmed();
+    progressed = stored.getProgressed();
+    earlier = List.copyOf(stored.getEarlierList());
+    heldBeforeMs = stored.getHeldBeforeMs();
+    losses = stored.getLosses();
+    failures = stored.getFailures();
+    excuses = stored.getExcuses();
+    checkpointSequence = stored.getCheckpointSequence();
+    checkpointSize = stored.getCheckpointSize();
+    checkpointWallMs = stored.getCheckpointWallMs();
+    checkpointCrc = stored.getCheckpointCrc32C();
+    checkpointEntry = stored.getCheckpointEntry();
+    checkpointOffset = stored.getCheckpointOffset();
+    checkpointStored = stored.getCheckpointStored();
+  }
+
+  StoredStarted encode() {
+    return StoredStarted.newBuilder()
+        .setBatch(batch.id)
+        .setIndex(index)
+        .setWorker(worker)
+        .setPhase(phase)
+        .setEpoch(epoch)
+        .setPriority(priority)
+        .setHeld(held)
+        .setDeadlineMs(deadlineMs)
+        .setStartedWallMs(startedWallMs)
+        .setStartedClockMs(startedClockMs)
+        .setConfirmed(confirmed)
+        .setProgressed(progressed)
+        .addAllEarlier(earlier)
+        .setHeldBeforeMs(heldBeforeMs)
+        .setLosses(losses)
+        .setFailures(failures)
+        .setExcuses(excuses)
+        .setCheckpointSequence(checkpointSequence)
+        .setCheckpointSize(checkpointSize)
+        .setCheckpointWallMs(checkpointWallMs)
+        .setCheckpointCrc32C(checkpointCrc)
+        .setCheckpointEntry(checkpointEntry)
+        .setCheckpointOffset(checkpointOffset)
+        .setCheckpointStored(checkpointStored)
+        .build();
+  }
+
+  boolean isRunning() {
+    return phase == Phase.PHASE_RUNNING;
+  }
+
+  boolean isSuspect() {
+    return losses >= Limits.LOSSES_TO_SUSPECT;
+  }
+
+  Pool.Kind poolKind() {
+    return new Pool.Kind(priority, held, isSuspect());
+  }
+
+  /** The time for which it has held a lease, over all attempts. */
+  long heldMs(long clockMs) {
+    return heldBeforeMs + (isRunning() ? clockMs - startedClockMs : 0);
+  }
+
+  /** The attempt in hand, so far. */
+  Attempt.Builder attempt() {
+    return Attempt.newBuilder().setEpoch(epoch).setWorker(worker).setStartedMs(startedWallMs);
+  }
+
+  /** Leaves room for the last attempt among those that are kept. */
+  void remember(Attempt attempt) {
+    int forgotten = Math.max(0, earlier.size() + 2 - KEPT_ATTEMPTS);
+    earlier = Stream.concat(earlier.stream().skip(forgotten), Stream.of(attempt)).toList();
+  }
+
+  CheckpointInfo checkpointInfo() {
+    return CheckpointInfo.newBuilder()
+        .setSequence(checkpointSequence)
+        .setSize(checkpointSize)
+        .setSavedMs(checkpointWallMs)
+        .build();
+  }
+}

@@ -1,0 +1,120 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+import org.roaringbitmap.RoaringBitmap;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.BatchProgress;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Notice;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.SweepDefinition;
+
+/** How batches come into a partition, and how they are forgotten. */
+final class Submissions {
+  private final State state;
+  private final Now now;
+
+  Submissions(State state) {
+    this.state = state;
+    now = state.now;
+  }
+
+  OrderReply.Builder submit(Order order) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    for (NewBatch submitted : order.getSubmit().getBatchesList()) {
+      BatchHeader header =
+          submitted.getHeader().toBuilder()
+              .setSubmittedMs(now.wallMs)
+              .setSubmittedBy(order.getBy())
+              .setKey(order.getKey())
+              .build();
+      SweepDefinition sweep = header.getSweep();
+      if (sweep.getRerunOf() != 0 && state.batches.find(sweep.getRerunOf()) == null) {
+        return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
+      }
+      long id = BatchIds.of(++state.lastBatch, now.partition, header.hasSweep(), sweep.getSpread());
+      Batch batch =
+          header.hasSweep() ? submitSweep(id, header, reply) : submitJobs(id, header, submitted);
+      state.files.claim(batch, order.getSubmit().getFiles());
+      state.watches.begin(batch);
+      reply.addBatches(id);
+    }
+    return reply;
+  }
+
+  private Batch submitJobs(long id, BatchHeader header, NewBatch submitted) {
+    state.rows.putCommands(id, submitted.getPagesList());
+    return create(id, header, RoaringBitmap.bitmapOfRange(0, submitted.getCount()));
+  }
+
+  /** This one entry commits the whole sweep. The other partitions get their parts by notice. */
+  private Batch submitSweep(long id, BatchHeader header, OrderReply.Builder reply) {
+    SweepDefinition sweep = header.getSweep();
+    state.store.put(Keys.sweep(id), new byte[0]);
+    Batch original = sweep.getRerunOf() == 0 ? null : state.batches.find(sweep.getRerunOf());
+    if (original != null) {
+      original.reruns.add(id);
+      state.batches.changed(original);
+    }
+    if (sweep.getSpread()) {
+      reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(id).setInstall(header)));
+    }
+    reply.setChanged(sweep.getTotal());
+    return install(id, header);
+  }
+
+  /** Makes this partition's part of a sweep, which may be empty. */
+  Batch install(long id, BatchHeader header) {
+    SweepDefinition sweep = header.getSweep();
+    RoaringBitmap indexes =
+        sweep.getIndexes().isEmpty()
+            ? Codecs.bitmap(sweep.getIndexBitmap())
+            : IndexRanges.parse(sweep.getIndexes());
+    if (sweep.getSpread()) {
+      indexes = IndexRanges.share(indexes, BatchIds.home(id), now.partition, now.partitions);
+    }
+    if (!sweep.getRowsId().isEmpty()) {
+      state.rows.claim(sweep.getRowsId());
+    }
+    return create(
+        id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
+  }
+
+  private Batch create(long id, BatchHeader header, RoaringBitmap jobs) {
+    BatchProgress progress =
+        BatchProgress.newBuilder()
+            .setTotal(jobs.getCardinality())
+            .setBlocked(!header.getSpec().getAfter().isEmpty())
+            .setJournalStart(state.journal.end())
+            .build();
+    // A parsed header shares the memory of its whole log entry, which it would keep alive.
+    BatchHeader own = Codecs.parse(BatchHeader.parser(), header.toByteArray());
+    Batch batch = state.batches.create(id, own, progress);
+    state.ledger.admit(batch, jobs);
+    return batch;
+  }
+
+  /** Its jobs must all have ended. */
+  void delete(Batch batch) {
+    ByteString rowsId = batch.header.getSweep().getRowsId();
+    if (!rowsId.isEmpty()) {
+      state.rows.release(rowsId);
+    }
+    if (now.isHomeOf(batch.id)) {
+      state.keys.batchDeleted(batch.header.getKey());
+      state.files.release(batch);
+      state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
+    }
+    state.records.forget(batch.id);
+    state.batches.delete(batch);
+    if (batch.header.hasSweep() && now.isHomeOf(batch.id)) {
+      state.store.delete(Keys.sweep(batch.id));
+      Batch original = state.batches.find(batch.header.getSweep().getRerunOf());
+      if (original != null && original.reruns.remove(batch.id)) {
+        state.batches.changed(original);
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package squall.core;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.Phase;
+
+/**
+ * Finds the started jobs whose deadline has come, earliest first. A renewal only writes a number.
+ * Every few seconds one pass collects the deadlines before the next pass, and a healthy lease is
+ * never among them. When that happens differs between replicas; what is found due does not.
+ */
+final class Timers {
+  private static final int MIN_LOOK_AHEAD_MS = 1_000;
+
+  private record Due(long atMs, Started job) {}
+
+  private final Batches batches;
+  private final Now now;
+  private final PriorityQueue<Due> soon =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Due::atMs)
+              .thenComparingLong(due -> due.job.batch.id)
+              .thenComparingInt(due -> due.job.index));
+
+  /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
+  private long horizonMs = -1;
+
+  private int lookAheadMs = MIN_LOOK_AHEAD_MS;
+
+  Timers(Batches batches, Now now) {
+    this.batches = batches;
+    this.now = now;
+  }
+
+  void set(Started job, long deadlineMs) {
+    job.deadlineMs = deadlineMs;
+    lookAheadMs = Math.max(MIN_LOOK_AHEAD_MS, now.leaseMs == 0 ? lookAheadMs : now.leaseMs / 3);
+    note(job);
+  }
+
+  /** The job whose deadline passed first, if any has. The caller must move it on. */
+  @Nullable Started nextDue() {
+    if (now.clockMs > horizonMs) {
+      horizonMs = now.clockMs + lookAheadMs;
+      soon.clear();
+      batches.forEachStarted(this::note);
+    }
+    while (!soon.isEmpty() && soon.element().atMs <= now.clockMs) {
+      Due first = soon.element();
+      if (first.job.phase != Phase.PHASE_WAITING && first.job.deadlineMs == first.atMs) {
+        return first.job;
+      }
+      soon.remove();
+    }
+    return null;
+  }
+
+  private void note(Started job) {
+    if (job.deadlineMs <= horizonMs && job.phase != Phase.PHASE_WAITING) {
+      soon.add(new Due(job.deadlineMs, job));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package squall.server;
+
+import io.grpc.BindableService;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import squall.api.Sample;
+import squall.platform.Loop;
+import squall.replication.Cluster;
+import squall.replication.Machine;
+import squall.server.chores.Courier;
+import squall.server.chores.PermitBroker;
+import squall.server.fleet.FleetsService;
+import squall.server.fleet.Machines;
+import squall.server.fleet.QueueSettings;
+import squall.server.fleet.SurveyedMachines;
+import squall.server.lease.LeasesService;
+import squall.server.lease.Sessions;
+import squall.server.partition.PartitionMachine;
+
+/**
+ * All that a server does for clients and workers, short of the transport. Its services may be
+ * called on any thread and never block. They keep nothing that must survive: that is in the
+ * partitions.
+ */
+public final class Front {
+  private final Loop loop;
+  private final Sessions sessions;
+  private final LeasesService leases;
+  private final FleetsService fleets;
+
+  private Front(Loop loop, Cluster cluster, FrontConfig config) {
+    this.loop = loop;
+    FrontParts parts = FrontParts.start(loop, cluster, config);
+    Courier courier = new Courier(parts);
+    var _ = new PermitBroker(parts, courier);
+    sessions = new Sessions(parts);
+    Machines machines = new SurveyedMachines(parts, sessions);
+    leases = new LeasesService(parts, sessions);
+    fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));
+  }
+
+  /** Builds a front on its loop, so that none of its tasks runs before it is whole. */
+  public static CompletableFuture<Front> start(Loop loop, Cluster cluster, FrontConfig config) {
+    return CompletableFuture.supplyAsync(() -> new Front(loop, cluster, config), loop);
+  }
+
+  /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
+  public static Machine.Factory machines(int partitions, BooleanSupplier diskShort) {
+    return (partition, loop, state, log) ->
+        new PartitionMachine(partition, partitions, loop, state, log, diskShort);
+  }
+
+  public List<BindableService> services() {
+    return List.of(leases, fleets);
+  }
+
+  public LeasesService leases() {
+    return leases;
+  }
+
+  public FleetsService fleets() {
+    return fleets;
+  }
+
+  /** Workers with a stream to this server. */
+  public int workers() {
+    return sessions.count();
+  }
+
+  /** The whole cluster as of a few seconds ago. */
+  public Sample latestSample() {
+    return fleets.latestSample();
+  }
+
+  /** Sends workers to other servers, ahead of a stop. */
+  public void moveWorkers() {
+    loop.execute(sessions::moveAll);
+  }
+}

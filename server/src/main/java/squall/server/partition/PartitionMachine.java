@@ -1,0 +1,110 @@
+package squall.server.partition;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.core.Codecs;
+import squall.core.Partition;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Replies;
+import squall.platform.Loop;
+import squall.replication.Keyspace;
+import squall.replication.Machine;
+
+/** Runs a partition's rules as one replica's state machine. The replica's loop owns it. */
+public final class PartitionMachine implements Machine {
+  /** How long a question for hints is held if nothing changes. */
+  private static final int HOLD_MS = 1_500;
+
+  private final Partition partition;
+  private final Loop loop;
+  private final BooleanSupplier diskShort;
+  private final ArrayDeque<Held> held = new ArrayDeque<>();
+  private @Nullable Ticker ticker;
+
+  private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
+
+  public PartitionMachine(
+      int number,
+      int partitions,
+      Loop loop,
+      Keyspace state,
+      CommandLog log,
+      BooleanSupplier diskShort) {
+    this.loop = loop;
+    this.diskShort = diskShort;
+    partition = Partition.open(number, partitions, new ReplicaStore(state, log));
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+    Replies.Builder replies = partition.apply(index, command, wantsAnswer);
+    if (!held.isEmpty() && partition.hintsChangedAfter(index - 1)) {
+      answerHeld();
+    }
+    if (ticker != null) {
+      ticker.wake();
+    }
+    if (!wantsAnswer) {
+      return ByteString.EMPTY;
+    }
+    if (replies.hasHints() && diskShort.getAsBoolean()) {
+      replies.getHintsBuilder().setDiskShort(true);
+    }
+    return replies.build().toByteString();
+  }
+
+  @Override
+  public void query(ByteString bytes, Consumer<ByteString> answer) {
+    Query query = Codecs.parse(Query.parser(), bytes);
+    if (query.getHints().getWait() && !partition.hintsChangedAfter(query.getHints().getSince())) {
+      held.addLast(new Held(query, answer, loop.schedule(HOLD_MS, this::answerHeld)));
+    } else {
+      answer(query, answer);
+    }
+  }
+
+  private void answerHeld() {
+    while (!held.isEmpty()) {
+      Held question = held.removeFirst();
+      question.timer.cancel();
+      answer(question.query, question.answer);
+    }
+  }
+
+  private void answer(Query query, Consumer<ByteString> answer) {
+    QueryReply.Builder reply = partition.query(query);
+    if (reply.hasHints() && diskShort.getAsBoolean()) {
+      reply.getHintsBuilder().setDiskShort(true);
+    }
+    answer.accept(reply.build().toByteString());
+  }
+
+  @Override
+  public boolean wantsSave() {
+    return partition.wantsSave();
+  }
+
+  @Override
+  public void save(long releaseThrough) {
+    partition.save(releaseThrough);
+  }
+
+  @Override
+  public void lead(Leadership leadership) {
+    ticker = new Ticker(partition, leadership, loop);
+    ticker.wake();
+  }
+
+  @Override
+  public void follow() {
+    if (ticker != null) {
+      ticker.stop();
+      ticker = null;
+    }
+    answerHeld();
+  }
+}
