@@ -71,7 +71,7 @@ final class Headcount {
       FleetRequest request) {
     Fleet.Builder fleet = Fleet.newBuilder().setTotal(total);
     byLabel.entrySet().stream()
-        .sorted(comparing(label -> -label.getValue().getMachines()))
+        .sorted(Comparator.comparingInt(label -> -label.getValue().getMachines()))
         .limit(MAX_LABELS)
         .forEach(label -> fleet.putByLabel(label.getKey(), label.getValue().build()));
     long listed = Math.min(MAX_MACHINES, Integer.toUnsignedLong(request.getMachines()));
