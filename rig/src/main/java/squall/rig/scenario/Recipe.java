@@ -1,0 +1,49 @@
+package squall.rig.scenario;
+
+import java.util.Scanner;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * How a source's jobs behave. It travels as text in each job's command.
+ *
+ * @param checkpointMs 0 if its jobs never checkpoint
+ */
+public record Recipe(int source, long checkpointMs, int checkpointBytes, double fail, RunTime run) {
+  Behaviour draw(long token, int queue) {
+    RandomGenerator random = new SplittableRandom(token);
+    int runMs = (int) Math.round(run.drawMs(random));
+    long phaseMs = 1 + (long) (random.nextDouble() * checkpointMs);
+    return new Behaviour(this, token, queue, runMs, phaseMs, random.nextDouble() < fail ? 1 : 0);
+  }
+
+  String text() {
+    String times =
+        switch (run) {
+          case RunTime.Uniform(var min, var max) -> "uniform " + min + " " + max;
+          case RunTime.Pareto(var min, var max, var alpha) ->
+              "pareto " + min + " " + max + " " + alpha;
+          case RunTime.LogNormal(var min, var max, var median, var sigma) ->
+              "lognormal " + min + " " + max + " " + median + " " + sigma;
+        };
+    return source + " " + checkpointMs + " " + checkpointBytes + " " + fail + " " + times;
+  }
+
+  static Recipe parse(String text) {
+    Scanner words = new Scanner(text);
+    return new Recipe(
+        words.nextInt(), words.nextLong(), words.nextInt(), real(words), runTime(words));
+  }
+
+  private static RunTime runTime(Scanner words) {
+    return switch (words.next()) {
+      case "pareto" -> new RunTime.Pareto(real(words), real(words), real(words));
+      case "lognormal" -> new RunTime.LogNormal(real(words), real(words), real(words), real(words));
+      default -> new RunTime.Uniform(real(words), real(words));
+    };
+  }
+
+  private static double real(Scanner words) {
+    return Double.parseDouble(words.next());
+  }
+}

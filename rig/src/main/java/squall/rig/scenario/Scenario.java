@@ -1,0 +1,57 @@
+package squall.rig.scenario;
+
+import java.util.List;
+
+/**
+ * What the outside world does to the scheduler, with scale and speed already applied. Times are
+ * milliseconds from the start of the run.
+ *
+ * @param backlogLimit 0 for none
+ * @param goodputGate the least goodput that meets the gate
+ */
+public record Scenario(
+    long seed,
+    double scale,
+    double speed,
+    long durationMs,
+    long warmupMs,
+    long drainMs,
+    long backlogLimit,
+    double goodputGate,
+    Fleet fleet,
+    Reclaim reclaim,
+    List<Source> sources,
+    Readers readers,
+    List<FleetEvent> fleetEvents,
+    List<ServerFault> serverFaults) {
+
+  /**
+   * The machines.
+   *
+   * @param idleExitMs 0 if idle machines stay
+   */
+  public record Fleet(
+      List<Integer> shapeSlots,
+      Weights shapes,
+      Weights zones,
+      int cap,
+      int initial,
+      double joinsPerMs,
+      long idleExitMs,
+      boolean consolidate) {}
+
+  /** Machines taken back at random. The rate is that of a fleet at its cap. */
+  public record Reclaim(double perMs, double warned, long warningMs) {}
+
+  /** Status reads, of which a share is a submitter reading its own latest change. */
+  public record Readers(double perMs, double own) {}
+
+  public boolean partitionsServers() {
+    return serverFaults.stream().anyMatch(fault -> fault.effect().isCut());
+  }
+
+  public boolean cutsServersFromEveryone() {
+    return serverFaults.stream()
+        .anyMatch(fault -> fault.effect() == ServerFault.Effect.CUT_FROM_EVERYONE);
+  }
+}

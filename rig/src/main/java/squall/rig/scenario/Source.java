@@ -1,0 +1,39 @@
+package squall.rig.scenario;
+
+/**
+ * One stream or bulk of jobs.
+ *
+ * @param jobsPerMs 0 for a bulk
+ * @param count 0 for a stream
+ * @param weight the fair-share weight of each of its queues
+ */
+public record Source(
+    String name,
+    Weights queues,
+    int weight,
+    double jobsPerMs,
+    int count,
+    boolean sweep,
+    long startMs,
+    long endMs,
+    int submitters,
+    int batch,
+    int priority,
+    int slots,
+    Recipe recipe,
+    double cancel,
+    long cancelWithinMs) {
+
+  /** The checker keeps a job's source in one byte. */
+  public static final int MAX_SOURCES = 256;
+
+  /** Its place among the scenario's sources. */
+  public int index() {
+    return recipe.source();
+  }
+
+  /** The name of a queue, of which the first is 0. */
+  public String queueName(int queue) {
+    return name + "-" + (queue + 1);
+  }
+}

@@ -1,0 +1,76 @@
+package squall.rig.scenario;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import squall.api.JobSpec;
+
+/**
+ * Writes the commands of a source's jobs, and reads any back. All that a job does follows from its
+ * command, so any machine can run any job without a shared table.
+ */
+public final class Workload {
+  private static final String PROGRAM = "squall-rig-job";
+
+  /** Brings a command to about 200 bytes. */
+  private static final String PADDING =
+      "--suite=integration/storage/replication --config=/opt/tests/release/config.toml"
+          + " --artifacts=/mnt/scratch/artifacts --color=never";
+
+  private static final Map<String, Recipe> RECIPES = new ConcurrentHashMap<>();
+
+  private final Source source;
+  private final String recipe;
+
+  public Workload(Source source) {
+    this.source = source;
+    recipe = source.recipe().text();
+  }
+
+  public JobSpec job(int queue, long token) {
+    return spec(queue, token).addCommand(PADDING).build();
+  }
+
+  /** The template of a sweep, whose jobs have the tokens that {@link #tokenAt} gives. */
+  public JobSpec sweep(int queue, long token) {
+    return spec(queue, token).addCommand("{index}").build();
+  }
+
+  /** The token of the job at one place in a batch or sweep. */
+  public static long tokenAt(long token, int place) {
+    return Seeds.mix(token, place);
+  }
+
+  /** What a command does, or null if it is not one of the rig's. */
+  public static @Nullable Behaviour behaviour(List<String> command) {
+    if (command.size() != 5 || !command.getFirst().equals(PROGRAM)) {
+      return null;
+    }
+    try {
+      long token = ByteBuffer.wrap(Base64.getUrlDecoder().decode(command.get(3))).getLong(0);
+      if (!command.get(4).equals(PADDING)) {
+        token = tokenAt(token, Integer.parseInt(command.get(4)));
+      }
+      Recipe recipe = RECIPES.computeIfAbsent(command.get(1), Recipe::parse);
+      return recipe.draw(token, Integer.parseInt(command.get(2)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | NoSuchElementException _) {
+      return null;
+    }
+  }
+
+  private JobSpec.Builder spec(int queue, long token) {
+    ByteBuffer random = ByteBuffer.allocate(12).putLong(token).putInt((int) Seeds.mix(token, 0));
+    return JobSpec.newBuilder()
+        .setQueue(source.queueName(queue))
+        .setPriority(source.priority())
+        .setSlots(source.slots())
+        .addCommand(PROGRAM)
+        .addCommand(recipe)
+        .addCommand(Integer.toString(queue))
+        .addCommand(Base64.getUrlEncoder().encodeToString(random.array()));
+  }
+}
