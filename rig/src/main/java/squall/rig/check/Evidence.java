@@ -1,0 +1,108 @@
+package squall.rig.check;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import squall.api.Job;
+import squall.rig.history.Ending;
+import squall.rig.history.Event;
+import squall.rig.history.Read;
+import squall.rig.history.SavePoint;
+import squall.rig.scenario.Seeds;
+
+/**
+ * Outputs and checkpoints that prove who wrote them. The servers cannot make them up, so the
+ * checker can judge one even if its writer's own record was lost.
+ */
+public final class Evidence {
+  /** A checkpoint starts with a tag (16 hex digits), its epoch (8) and the work done (8). */
+  private static final int HEADER_BYTES = 32;
+
+  private static final HexFormat HEX = HexFormat.of();
+
+  private Evidence() {}
+
+  /** The 64 random-looking characters that one attempt prints. */
+  public static String output(String job, int epoch, int exitCode) {
+    byte[] bytes = new byte[48];
+    new SplittableRandom(Seeds.mix(tag(job, epoch), exitCode)).nextBytes(bytes);
+    return Base64.getUrlEncoder().encodeToString(bytes);
+  }
+
+  /** The start of each checkpoint of one attempt. Eight hex digits of work done follow it. */
+  public static String checkpointPrefix(String job, int epoch) {
+    return HEX.toHexDigits(tag(job, epoch)) + HEX.toHexDigits(epoch);
+  }
+
+  /** The random bytes that follow the header in a checkpoint of about this size. */
+  public static int checkpointFiller(int size) {
+    return Math.max(0, size - HEADER_BYTES);
+  }
+
+  public static ByteString checkpoint(String job, int epoch, int workMs, int size) {
+    byte[] bytes = new byte[HEADER_BYTES + checkpointFiller(size)];
+    new SplittableRandom(Seeds.mix(tag(job, epoch), workMs)).nextBytes(bytes);
+    byte[] header = (checkpointPrefix(job, epoch) + HEX.toHexDigits(workMs)).getBytes(US_ASCII);
+    System.arraycopy(header, 0, bytes, 0, HEADER_BYTES);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** Reads a checkpoint. Its writer's epoch is 0 unless an attempt of this job wrote it. */
+  public static SavePoint savePoint(String job, long sequence, ByteString data) {
+    SavePoint.Builder point =
+        SavePoint.newBuilder().setSequence(sequence).setDigest(digest(data.asReadOnlyByteBuffer()));
+    try {
+      String header = data.substring(0, HEADER_BYTES).toString(US_ASCII);
+      int epoch = HexFormat.fromHexDigits(header, 16, 24);
+      if (HexFormat.fromHexDigitsToLong(header, 0, 16) == tag(job, epoch)) {
+        point.setWorkMs(HexFormat.fromHexDigits(header, 24, HEADER_BYTES)).setWriterEpoch(epoch);
+      }
+      return point.build();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      return point.build();
+    }
+  }
+
+  public static Ending ending(String job, int epoch, int exitCode, String output, boolean failed) {
+    Ending.Builder ending = Ending.newBuilder().setFailed(failed);
+    if (output.equals(output(job, epoch, exitCode))) {
+      return ending.setSigned(true).build();
+    }
+    return ending.setDigest(digest(UTF_8.encode(exitCode + " " + output))).build();
+  }
+
+  /** The record of a status read. A job that was not found has no state. */
+  public static Event.Builder read(Job job, long sentMs, long atMs) {
+    Read.Builder read = Read.newBuilder().setState(job.getState());
+    if (job.hasResult()) {
+      var result = job.getResult();
+      int exitCode = result.getExitCode();
+      read.setResultEpoch(result.getEpoch())
+          .setResult(
+              ending(job.getId(), result.getEpoch(), exitCode, result.getOutput(), exitCode != 0));
+    }
+    return Event.newBuilder()
+        .setAtMs(atMs)
+        .setSentMs(sentMs)
+        .setJob(job.getId())
+        .setEpoch(job.getEpoch())
+        .setRead(read);
+  }
+
+  private static long tag(String job, int epoch) {
+    return Seeds.mix(Seeds.of(job), epoch);
+  }
+
+  private static int digest(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+}
