@@ -61,7 +61,7 @@ public final class ConnectionOptions {
       description = "The local cluster of 'squall up --dir DIR'. Default: SQUALL_CLUSTER.")
   private @Nullable Path clusterDir;
 
-  ConnectionOptions(Terminal terminal) {
+  public ConnectionOptions(Terminal terminal) {
     this.terminal = terminal;
   }
 

@@ -1,0 +1,80 @@
+package squall.rig.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.stream.Stream;
+import squall.api.Lease;
+import squall.rig.check.Evidence;
+import squall.rig.history.Mark;
+import squall.rig.part.Records;
+import squall.rig.scenario.Behaviour;
+import squall.rig.scenario.Workload;
+import squall.worker.Ending;
+import squall.worker.Runner;
+
+/** Has a worker's own runner run the rig's jobs as shell scripts. Beyond a limit they sleep. */
+final class ScriptRunner implements Runner {
+  private final String script;
+  private final Runner processes;
+  private final Runner sleepers;
+  private final Harness harness;
+  private int room;
+
+  ScriptRunner(Runner processes, int limit, Harness harness) throws IOException {
+    this.script = Resources.toString(Resources.getResource(ScriptRunner.class, "job.sh"), UTF_8);
+    this.processes = processes;
+    this.sleepers = new SleepingRunner(harness);
+    this.harness = harness;
+    this.room = limit;
+  }
+
+  @Override
+  public Run start(Lease lease, Events events) {
+    Behaviour behaviour = Workload.behaviour(lease.getCommandList());
+    if (behaviour == null || room == 0) {
+      return sleepers.start(lease, events);
+    }
+    room--;
+    harness
+        .history()
+        .accept(Records.ofMachine(harness.clock(), harness.machine(), Mark.MARK_REAL_JOB));
+    return processes.start(
+        asScript(lease, behaviour),
+        new Events() {
+          @Override
+          public void saved(ByteString checkpoint) {
+            events.saved(checkpoint);
+          }
+
+          @Override
+          public void ended(Ending ending) {
+            room++;
+            events.ended(ending);
+          }
+        });
+  }
+
+  private Lease asScript(Lease lease, Behaviour job) {
+    Lease.Builder real = lease.toBuilder().clearCommand();
+    Stream.of(
+            "sh",
+            "-c",
+            script,
+            "job",
+            job.runMs(),
+            job.firstCheckpointMs(),
+            job.recipe().checkpointMs(),
+            Evidence.checkpointPrefix(lease.getJobId(), lease.getEpoch()),
+            Evidence.checkpointFiller(job.recipe().checkpointBytes()),
+            Evidence.output(lease.getJobId(), lease.getEpoch(), job.exitCode()),
+            job.exitCode())
+        .forEach(word -> real.addCommand(word.toString()));
+    if (job.recipe().checkpointMs() > 0) {
+      real.getSpecBuilder().setCheckpointSignal("USR1");
+    }
+    return real.build();
+  }
+}

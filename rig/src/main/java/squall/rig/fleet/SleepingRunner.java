@@ -1,0 +1,143 @@
+package squall.rig.fleet;
+
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.rig.check.Evidence;
+import squall.rig.part.Records;
+import squall.rig.scenario.Behaviour;
+import squall.rig.scenario.Workload;
+import squall.worker.Ending;
+import squall.worker.Runner;
+
+/** Runs the rig's jobs as timers. They save, resume and end as a process would. */
+final class SleepingRunner implements Runner {
+  private final Harness harness;
+
+  SleepingRunner(Harness harness) {
+    this.harness = harness;
+  }
+
+  @Override
+  public Run start(Lease lease, Events events) {
+    Behaviour behaviour = Workload.behaviour(lease.getCommandList());
+    if (behaviour == null) {
+      return handBack(lease, events);
+    }
+    Sleeper sleeper = new Sleeper(lease, behaviour, events);
+    sleeper.sleep();
+    return sleeper;
+  }
+
+  /** Somebody's real job must never get a result that was made up. */
+  private Run handBack(Lease lease, Events events) {
+    String why =
+        "A machine of the rig was given job " + lease.getJobId() + ", which is not its own.";
+    harness.history().accept(Records.trouble(harness.clock(), why));
+    harness
+        .scheduler()
+        .execute(() -> events.ended(Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, why)));
+    return new Run() {
+      @Override
+      public boolean askToSave() {
+        return false;
+      }
+
+      @Override
+      public void stop(Outcome reason) {}
+
+      @Override
+      public String tail() {
+        return "";
+      }
+    };
+  }
+
+  private long awakeMs() {
+    return harness.spells().awakeMs(harness.clock().nowMs());
+  }
+
+  private final class Sleeper implements Run, Runnable {
+    private final String job;
+    private final int epoch;
+    private final Behaviour behaviour;
+    private final Events events;
+
+    /** When it would have started, had it done all its work here. */
+    private final long originMs;
+
+    private int nextStopMs;
+    private boolean over;
+
+    Sleeper(Lease lease, Behaviour behaviour, Events events) {
+      this.job = lease.getJobId();
+      this.epoch = lease.getEpoch();
+      this.behaviour = behaviour;
+      this.events = events;
+      int doneMs =
+          lease.hasCheckpoint()
+              ? Evidence.savePoint(job, 0, lease.getCheckpoint().getData()).getWorkMs()
+              : 0;
+      originMs = awakeMs() - doneMs;
+      nextStopMs = behaviour.nextStopMs(doneMs);
+    }
+
+    void sleep() {
+      harness.scheduler().schedule(Math.max(0, nextStopMs - doneMs()), this);
+    }
+
+    @Override
+    public void run() {
+      if (over) {
+        return;
+      }
+      int doneMs = doneMs();
+      if (doneMs == behaviour.runMs()) {
+        int exitCode = behaviour.exitCode();
+        end(Ending.exited(exitCode, Evidence.output(job, epoch, exitCode)));
+        return;
+      }
+      if (doneMs >= nextStopMs) {
+        nextStopMs = behaviour.nextStopMs(doneMs);
+        save();
+      }
+      sleep();
+    }
+
+    @Override
+    public boolean askToSave() {
+      boolean saves = behaviour.recipe().checkpointMs() > 0;
+      if (saves) {
+        harness.scheduler().execute(this::save);
+      }
+      return saves;
+    }
+
+    @Override
+    public void stop(Outcome reason) {
+      harness.scheduler().execute(() -> end(Ending.exited(0, "")));
+    }
+
+    @Override
+    public String tail() {
+      return "";
+    }
+
+    private int doneMs() {
+      return (int) Math.min(behaviour.runMs(), awakeMs() - originMs);
+    }
+
+    private void save() {
+      if (!over) {
+        int size = behaviour.recipe().checkpointBytes();
+        events.saved(Evidence.checkpoint(job, epoch, doneMs(), size));
+      }
+    }
+
+    private void end(Ending ending) {
+      if (!over) {
+        over = true;
+        events.ended(ending);
+      }
+    }
+  }
+}

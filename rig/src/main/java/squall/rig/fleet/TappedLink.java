@@ -1,0 +1,179 @@
+package squall.rig.fleet;
+
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import squall.api.Lease;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.rig.check.WorkerTap;
+import squall.rig.history.Granted;
+import squall.rig.scenario.Behaviour;
+import squall.rig.scenario.FleetEvent.Impairment;
+import squall.rig.scenario.Workload;
+import squall.worker.Link;
+
+/**
+ * Sits between a worker and its sockets. It records what passes, and lets nothing pass while the
+ * machine is cut off. As with TCP, what was held back arrives late if its stream is still open.
+ */
+final class TappedLink implements Link {
+  private final Link link;
+  private final Harness harness;
+  private final WorkerTap tap;
+  private final ArrayDeque<Runnable> outbound = new ArrayDeque<>(0);
+  private final ArrayDeque<Runnable> inbound = new ArrayDeque<>(0);
+  private @Nullable Line connected;
+  private boolean healingPlanned;
+
+  TappedLink(Link link, Harness harness) {
+    this.link = link;
+    this.harness = harness;
+    tap = new WorkerTap(harness.machine(), TappedLink::describe, harness.history());
+  }
+
+  @Override
+  public int serverCount() {
+    return link.serverCount();
+  }
+
+  @Override
+  public Stream open(int server, Listener listener) {
+    Line line = new Line(listener);
+    pass(outbound, () -> line.open(server));
+    return line;
+  }
+
+  @Override
+  public String serverName(int server) {
+    return link.serverName(server);
+  }
+
+  /** Closes the stream that is open, whatever the worker thinks. */
+  void hangUp() {
+    if (connected != null) {
+      connected.closeWire();
+    }
+  }
+
+  private static Granted.@Nullable Builder describe(Lease lease) {
+    Behaviour job = Workload.behaviour(lease.getCommandList());
+    if (job == null) {
+      return null;
+    }
+    return Granted.newBuilder()
+        .setToken(job.token())
+        .setSource(job.recipe().source())
+        .setQueue(job.queue())
+        .setRunMs(job.runMs())
+        .setSlots(Math.max(1, lease.getSpec().getSlots()));
+  }
+
+  private void pass(ArrayDeque<Runnable> way, Runnable traffic) {
+    if (way.isEmpty() && isOpen(way)) {
+      traffic.run();
+    } else {
+      way.add(traffic);
+      planHealing();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The two ways are told apart by identity.
+  private boolean isOpen(ArrayDeque<Runnable> way) {
+    if (harness.spells().all().isEmpty()) {
+      return true;
+    }
+    long nowMs = harness.clock().nowMs();
+    return !harness.spells().is(Impairment.CUT_OFF, nowMs)
+        && (way == outbound || !harness.spells().is(Impairment.DEAF, nowMs));
+  }
+
+  private void planHealing() {
+    if (!healingPlanned) {
+      healingPlanned = true;
+      long nowMs = harness.clock().nowMs();
+      long waitMs =
+          harness.spells().all().stream()
+              .mapToLong(spell -> spell.untilMs() - nowMs)
+              .filter(ms -> ms >= 0)
+              .min()
+              .orElse(0);
+      harness.scheduler().schedule(waitMs + 1, this::heal);
+    }
+  }
+
+  private void heal() {
+    healingPlanned = false;
+    release(outbound);
+    release(inbound);
+  }
+
+  private void release(ArrayDeque<Runnable> way) {
+    while (!way.isEmpty() && isOpen(way)) {
+      way.remove().run();
+    }
+    if (!way.isEmpty()) {
+      planHealing();
+    }
+  }
+
+  private final class Line implements Stream, Listener {
+    private final Listener worker;
+    private @Nullable Stream wire;
+    private boolean closed;
+
+    Line(Listener worker) {
+      this.worker = worker;
+    }
+
+    void open(int server) {
+      if (!closed) {
+        wire = link.open(server, this);
+        connected = this;
+      }
+    }
+
+    void closeWire() {
+      if (wire != null) {
+        wire.close();
+        wire = null;
+      }
+    }
+
+    @Override
+    public void send(WorkerMessage message) {
+      tap.sent(message, harness.clock().nowMs());
+      pass(
+          outbound,
+          () -> {
+            if (wire != null) {
+              wire.send(message);
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      tap.streamEnded();
+      pass(outbound, this::closeWire);
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+      pass(
+          inbound,
+          () -> {
+            if (!closed) {
+              tap.received(message, harness.clock().nowMs());
+              worker.onMessage(message);
+            }
+          });
+    }
+
+    @Override
+    public void onBreak(Status status) {
+      pass(inbound, () -> worker.onBreak(status));
+    }
+  }
+}

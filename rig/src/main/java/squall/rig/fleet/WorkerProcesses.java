@@ -1,0 +1,154 @@
+package squall.rig.fleet;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import squall.rig.history.Event;
+import squall.rig.part.Processes;
+import squall.rig.part.Records;
+import squall.rig.part.Script;
+
+/** Starts each machine as a `squall worker` process, and passes its history on. */
+final class WorkerProcesses implements Machine.Maker {
+  private static final long WORKER_BYTES = 70 << 20;
+
+  /** A shell, its sleep, and the worker's threads for them. */
+  private static final long JOB_BYTES = 2 << 20;
+
+  /** Keeps a large host well short of the usual limit on processes. */
+  private static final int MAX_REAL_JOBS = 5_000;
+
+  private final Script script;
+  private final Path dir;
+  private final int realJobs;
+  private final Set<WorkerProcess> running = ConcurrentHashMap.newKeySet();
+
+  WorkerProcesses(Script script, FleetOptions options, int peakMachines) {
+    this.script = script;
+    dir = options.dir();
+    realJobs =
+        options.realJobs() == FleetOptions.BY_MEMORY
+            ? jobsThatFit(peakMachines)
+            : options.realJobs();
+  }
+
+  private static int jobsThatFit(int workers) {
+    long spareBytes = Processes.availableMemoryBytes() * 3 / 4 - workers * WORKER_BYTES;
+    return Math.clamp(spareBytes / JOB_BYTES, 0, MAX_REAL_JOBS) / Math.max(1, workers);
+  }
+
+  @Override
+  public Machine start(Machine.Berth berth) {
+    WorkerProcess worker = new WorkerProcess(berth, Processes.start(command(berth)));
+    running.add(worker);
+    worker.reader.start();
+    return worker;
+  }
+
+  @Override
+  public int connections() {
+    return running.size();
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    List<WorkerProcess> workers = List.copyOf(running);
+    workers.forEach(WorkerProcess::remove);
+    for (WorkerProcess worker : workers) {
+      worker.reader.join(Duration.ofSeconds(1));
+    }
+  }
+
+  private ProcessBuilder command(Machine.Berth berth) {
+    Spells spells = new Spells(berth.life().spells());
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "worker",
+                "--name=" + berth.name(),
+                "--slots=" + berth.life().slots(),
+                "--label=zone=" + berth.zone(),
+                "--work-dir=" + dir.resolve("jobs").resolve(berth.name()),
+                "--rehearse="
+                    + Rehearsal.role(script.clock(), berth.life().number(), realJobs, spells)));
+    if (script.scenario().fleet().idleExitMs() > 0) {
+      arguments.add("--idle-exit=" + script.scenario().fleet().idleExitMs() + "ms");
+    }
+    return Processes.connected(Processes.squall(arguments, "", log()), script.cluster())
+        .redirectOutput(ProcessBuilder.Redirect.PIPE);
+  }
+
+  private Path log() {
+    return dir.resolve("workers.log");
+  }
+
+  private final class WorkerProcess implements Machine {
+    private final Berth berth;
+    private final Process process;
+    private final Thread reader = Thread.ofPlatform().daemon().unstarted(this::passHistoryOn);
+    private volatile boolean toldToEnd;
+
+    WorkerProcess(Berth berth, Process process) {
+      this.berth = berth;
+      this.process = process;
+    }
+
+    /** TERM names no time, so the worker leaves at once. */
+    @Override
+    public void warn(Duration warning) {
+      toldToEnd = true;
+      process.toHandle().destroy();
+    }
+
+    @Override
+    public void pause() {
+      Processes.freeze(process);
+    }
+
+    @Override
+    public void resume() {
+      Processes.thaw(process);
+    }
+
+    @Override
+    public void vanish() {
+      Processes.freeze(process);
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+    }
+
+    @Override
+    public void remove() {
+      toldToEnd = true;
+      Processes.kill(process);
+    }
+
+    private void passHistoryOn() {
+      try (InputStream events = process.getInputStream()) {
+        for (Event event; (event = Event.parseDelimitedFrom(events)) != null; ) {
+          berth.history().accept(event);
+        }
+      } catch (IOException e) {
+        if (!toldToEnd) {
+          trouble("wrote something that is not history: " + e.getMessage());
+        }
+      }
+      int exitCode = process.onExit().join().exitValue();
+      if (exitCode != 0 && !toldToEnd) {
+        trouble("ended with exit code " + exitCode + ". See " + log() + ".");
+      }
+      running.remove(this);
+      berth.loops().at(0, berth.loop(), berth.onExit());
+    }
+
+    private void trouble(String what) {
+      berth
+          .history()
+          .accept(Records.trouble(script.clock(), "Worker " + berth.name() + " " + what));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package squall.rig.load;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.client.Channels;
+import squall.rig.history.Event;
+import squall.rig.history.Mark;
+import squall.rig.part.Actor;
+import squall.rig.part.Loops;
+import squall.rig.part.PartId;
+import squall.rig.part.Records;
+import squall.rig.part.Script;
+import squall.rig.scenario.Source;
+
+/** One part's share of the submitters and readers. One loop owns all their state. */
+public final class Clients implements Actor {
+  private static final int NETWORK_THREADS = 2;
+  private static final long CHECK_DONE_EVERY_MS = 100;
+
+  private final PartId part;
+  private final Script script;
+  private final List<Submitter> submitters = new ArrayList<>();
+  private @Nullable Desk desk;
+
+  public Clients(PartId part, Script script) {
+    this.part = part;
+    this.script = script;
+  }
+
+  @Override
+  public void start(Consumer<Event> history) {
+    Loops loops = new Loops(1, script.clock(), history);
+    EventLoop loop = loops.all().getFirst();
+    Desk opened =
+        new Desk(script, new Channels(script.cluster(), NETWORK_THREADS), loops, loop, history);
+    desk = opened;
+    loops.watch(part, () -> 0);
+    opened.execute(() -> begin(opened));
+  }
+
+  private void begin(Desk desk) {
+    Readers readers = new Readers(desk, part, submitters);
+    int number = 0;
+    for (Source source : script.scenario().sources()) {
+      for (int place = 0; place < source.submitters(); place++, number++) {
+        if (part.owns(number)) {
+          submitters.add(new Submitter(desk, source, place, number, readers));
+        }
+      }
+    }
+    submitters.forEach(Submitter::start);
+    readers.start();
+    checkDone(desk, script.scenario().durationMs());
+  }
+
+  private void checkDone(Desk desk, long atMs) {
+    desk.at(
+        atMs,
+        () -> {
+          if (submitters.stream().allMatch(Submitter::isDone)) {
+            desk.record(Records.at(script.clock()).setMark(Mark.MARK_SOURCES_DONE));
+          } else {
+            checkDone(desk, atMs + CHECK_DONE_EVERY_MS);
+          }
+        });
+  }
+
+  @Override
+  public void stop() throws InterruptedException {
+    if (desk != null) {
+      desk.close(() -> submitters.forEach(Submitter::giveUpAll));
+    }
+  }
+}

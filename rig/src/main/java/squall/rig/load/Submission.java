@@ -1,0 +1,73 @@
+package squall.rig.load;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import squall.api.Ids;
+import squall.api.JobsGrpc;
+import squall.api.SubmitSweepRequest;
+import squall.client.SquallClient;
+import squall.rig.scenario.Workload;
+
+/** One batch or sweep. Its jobs are made afresh for each try, so a waiting one costs little. */
+final class Submission {
+  final String key;
+  final int count;
+  final long dueMs;
+  private final long token;
+  private final int queue;
+  private final boolean sweep;
+
+  boolean refused;
+
+  /** Some try may have been saved. */
+  boolean inDoubt;
+
+  boolean inFlight;
+
+  Submission(long runId, long token, int queue, int count, boolean sweep, long dueMs) {
+    this.key = "rig-" + Long.toHexString(runId ^ token);
+    this.token = token;
+    this.queue = queue;
+    this.count = count;
+    this.sweep = sweep;
+    this.dueMs = dueMs;
+  }
+
+  /** The token of a job, counted from 0. */
+  long token(int job) {
+    return Workload.tokenAt(token, job + 1);
+  }
+
+  /** Sends it, and gives its jobs' IDs. */
+  CompletableFuture<List<String>> send(SquallClient client, Workload workload) {
+    if (!sweep) {
+      return client.submitAsync(
+          key, IntStream.range(0, count).mapToObj(i -> workload.job(queue, token(i))).toList());
+    }
+    SubmitSweepRequest request =
+        SubmitSweepRequest.newBuilder()
+            .setKey(key)
+            .setJob(workload.sweep(queue, token))
+            .setIndexes("1-" + count)
+            .build();
+    return client
+        .callAsync(JobsGrpc.getSubmitSweepMethod(), request)
+        .thenApply(reply -> jobsOf(reply.getId(), reply.getTotal()));
+  }
+
+  private static List<String> jobsOf(String sweep, int total) {
+    return new AbstractList<>() {
+      @Override
+      public String get(int index) {
+        return Ids.ofSweepJob(sweep, index + 1);
+      }
+
+      @Override
+      public int size() {
+        return total;
+      }
+    };
+  }
+}

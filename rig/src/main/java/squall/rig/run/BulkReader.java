@@ -1,0 +1,101 @@
+package squall.rig.run;
+
+import com.google.common.collect.Iterators;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import squall.api.GetJobsRequest;
+import squall.api.Job;
+import squall.api.JobsGrpc;
+import squall.client.Channels;
+import squall.client.ClientOptions;
+import squall.client.SquallClient;
+import squall.client.SquallException;
+import squall.rig.part.RunClock;
+import squall.rig.part.Script;
+
+/** Reads many jobs for the referee, a page at a time through each server. */
+final class BulkReader implements AutoCloseable {
+  private final boolean readBack;
+  private final RunClock clock;
+  private final BlockingQueue<Delivery> deliveries;
+  private final Channels channels;
+  private final List<SquallClient> clients;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private List<Future<Boolean>> reading = List.of();
+
+  /**
+   * Makes a reader.
+   *
+   * @param readBack whether this is the last look at the jobs, which waits long for an answer. A
+   *     poll of orphans is soon repeated anyway.
+   */
+  BulkReader(Script script, boolean readBack, BlockingQueue<Delivery> deliveries) {
+    this.readBack = readBack;
+    this.clock = script.clock();
+    this.deliveries = deliveries;
+    channels = new Channels(script.cluster(), 2);
+    ClientOptions options =
+        ClientOptions.defaults().withGiveUpAfter(Duration.ofSeconds(readBack ? 120 : 4));
+    clients =
+        IntStream.range(0, script.cluster().servers().size())
+            .mapToObj(server -> SquallClient.connect(channels, options.withFirstServer(server)))
+            .toList();
+  }
+
+  void start(Iterator<String> ids) {
+    Iterator<List<String>> pages = Iterators.partition(ids, readBack ? 5000 : 1000);
+    reading = clients.stream().map(client -> threads.submit(readPages(client, pages))).toList();
+  }
+
+  /** Whether all that was read has been put among the deliveries. */
+  boolean isIdle() {
+    if (!reading.stream().allMatch(Future::isDone)) {
+      return false;
+    }
+    reading.forEach(SquallClient::await);
+    return true;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    channels.close();
+  }
+
+  private Callable<Boolean> readPages(SquallClient client, Iterator<List<String>> pages) {
+    return () -> {
+      for (List<String> page = next(pages); !page.isEmpty(); page = next(pages)) {
+        try {
+          deliveries.put(read(client, page));
+        } catch (SquallException e) {
+          if (readBack) {
+            deliveries.put(new Delivery.Unreadable(page, String.valueOf(e.getMessage())));
+          }
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+
+  private synchronized List<String> next(Iterator<List<String>> pages) {
+    return pages.hasNext() ? pages.next() : List.of();
+  }
+
+  private Delivery read(SquallClient client, List<String> ids) {
+    long sentMs = clock.nowMs();
+    GetJobsRequest request = GetJobsRequest.newBuilder().addAllIds(ids).setBrief(true).build();
+    List<Job> jobs = client.call(JobsGrpc.getGetJobsMethod(), request).getJobsList();
+    if (!jobs.stream().map(Job::getId).toList().equals(ids)) {
+      return new Delivery.Unreadable(ids, "the answer is not about the jobs that were asked for");
+    }
+    return new Delivery.Page(jobs, sentMs, clock.nowMs(), readBack);
+  }
+}

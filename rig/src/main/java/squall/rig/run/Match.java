@@ -1,0 +1,123 @@
+package squall.rig.run;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+import squall.rig.history.Mark;
+import squall.rig.part.PartId.Role;
+import squall.rig.part.RunClock;
+import squall.rig.part.Script;
+import squall.rig.scenario.Scenario;
+import squall.rig.score.Report;
+import squall.rig.score.Scorekeeper;
+
+/** A run from its start to its report: when it polls, when it stops, and what follows that. */
+final class Match {
+  private static final long TICK_MS = 1000;
+
+  /** How long the last submissions may take to be answered. */
+  private static final long SETTLE_MS = 10_000;
+
+  /** How long a restarted server is given, after the run, to show how long it takes to catch up. */
+  private static final long CATCH_UP_MS = 30_000;
+
+  private final Script script;
+  private final Scenario scenario;
+  private final RunClock clock;
+  private final RunOptions.Limits limits;
+  private final Referee referee;
+  private final Scorekeeper score;
+  private final Observer observer;
+  private final @Nullable OutsideFaults outside;
+
+  Match(Script script, RunOptions options, Referee referee, Observer observer) {
+    this.script = script;
+    this.scenario = script.scenario();
+    this.clock = script.clock();
+    this.limits = options.limits();
+    this.referee = referee;
+    this.score = referee.score;
+    this.observer = observer;
+    outside =
+        options.cluster() instanceof RunOptions.ExistingCluster(_, var file) && file != null
+            ? new OutsideFaults(file, script, observer::note)
+            : null;
+  }
+
+  Report play(Intake intake, Cast cast, BlockingQueue<Delivery> deliveries)
+      throws IOException, InterruptedException {
+    try (BulkReader orphans = new BulkReader(script, false, deliveries)) {
+      for (long tickMs = 0; !isCutShort() && !isOver(); ) {
+        boolean idle = orphans.isIdle();
+        referee.step();
+        if (clock.nowMs() >= tickMs) {
+          tickMs = (clock.nowMs() / TICK_MS + 1) * TICK_MS;
+          tick(idle ? orphans : null);
+        }
+      }
+    }
+    boolean drained = scenario.drainMs() > 0 && isOver();
+    long stoppedMs = clock.nowMs();
+    intake.stop(cast.drivers());
+    while (referee.playing(part -> part.role() != Role.SERVER) > 0) {
+      referee.step();
+    }
+    referee.flush();
+    referee.checker.stopFleet(stoppedMs);
+    observer.note("Reading every accepted job back...");
+    long readBack = referee.readBack(drained);
+    stopKeepers(intake, cast);
+    long endMs = Math.min(stoppedMs, scenario.durationMs() + scenario.drainMs());
+    return score.report(endMs, readBack, referee.checker.finish());
+  }
+
+  private void tick(@Nullable BulkReader orphans) throws IOException {
+    if (orphans != null) {
+      orphans.start(referee.checker.orphansToRead(clock.nowMs()).iterator());
+    }
+    readOutsideFaults();
+    int violations = referee.checker.violations().size();
+    observer.progress(score.progress(clock.nowMs(), referee.checker.openLeases(), violations));
+  }
+
+  private boolean isCutShort() {
+    Duration stopAfter = limits.stopAfter();
+    String source = limits.untilSource();
+    return score.hasTrouble()
+        || (stopAfter != null && clock.nowMs() >= stopAfter.toMillis())
+        || (source != null && score.isOver(source, clock.nowMs()));
+  }
+
+  private boolean isOver() {
+    long pastMs = clock.nowMs() - scenario.durationMs();
+    if (pastMs < 0) {
+      return false;
+    }
+    long clients = referee.playing(part -> part.role() == Role.CLIENTS);
+    boolean settled = score.count(Mark.MARK_SOURCES_DONE) >= clients;
+    if (scenario.drainMs() == 0) {
+      return settled || pastMs >= SETTLE_MS;
+    }
+    return (settled && score.unfinished() == 0) || pastMs >= scenario.drainMs();
+  }
+
+  private void stopKeepers(Intake intake, Cast cast) throws IOException, InterruptedException {
+    long untilMs = clock.nowMs() + CATCH_UP_MS;
+    while (score.anyServerCatchingUp() && clock.nowMs() < untilMs) {
+      referee.step();
+    }
+    intake.stop(cast.parts());
+    while (referee.playing(_ -> true) > 0) {
+      referee.step();
+    }
+    readOutsideFaults();
+    referee.flush();
+  }
+
+  private void readOutsideFaults() throws IOException {
+    if (outside != null) {
+      referee.add(outside.readNew());
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package squall.rig.score;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.rig.check.Violation;
+
+/** What a run showed. docs/rig.md explains each field; a figure with no samples is null. */
+public record Report(
+    double scale,
+    double speed,
+    boolean tls,
+    double warmupS,
+    double endedS,
+    long machines,
+    long connections,
+    List<Violation> violations,
+    List<String> gatesMissed,
+    List<String> troubles,
+    Jobs jobs,
+    long peakRunning,
+    @Nullable Double goodput,
+    @Nullable Double lastResultS,
+    long healthyLeasesLost,
+    long staleReportsRejected,
+    Spread requeueS,
+    Latency submitMs,
+    Latency statusMs,
+    Spread firstJobMs,
+    Spread filledMs,
+    LostWork lostWorkS,
+    Tail tail,
+    Map<String, Source> sources,
+    Map<String, Double> queueShares,
+    List<Server> servers,
+    List<Fault> faults,
+    Rig rig,
+    List<Point> timeline) {
+
+  /** Counts of jobs, and then of their attempts. */
+  public record Jobs(
+      long offered,
+      long accepted,
+      long refused,
+      long ended,
+      long readBack,
+      long attempts,
+      long attemptsAsProcesses,
+      long checkpoints,
+      long resumed) {}
+
+  /** Percentiles. */
+  public record Spread(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
+
+  /** Times from the moment that a call was due. */
+  public record Latency(
+      @Nullable Double p50,
+      @Nullable Double p99,
+      @Nullable Double max,
+      @Nullable Double worstWindowP99) {}
+
+  /** The work that each interrupted job lost. */
+  public record LostWork(long interrupted, Spread handedBack, Spread leaseLost) {}
+
+  /** The end of a campaign: from the moment that no job waits any more, to the last result. */
+  public record Tail(@Nullable Double queueEmptyS, @Nullable Double machineHours) {}
+
+  /** One source's jobs. */
+  public record Source(
+      long accepted, long refused, long ended, Spread waitS, @Nullable Double lastResultS) {}
+
+  /** What one server used, and the longest that it took to serve again after a fault. */
+  public record Server(
+      String url,
+      @Nullable Double cpuSeconds,
+      @Nullable Long peakRssBytes,
+      @Nullable Long diskBytes,
+      @Nullable Double catchUpS) {}
+
+  /** A change in a server's state. */
+  public record Fault(double atS, String server, String what) {}
+
+  /** Whether the rig itself kept up, after warm-up. */
+  public record Rig(
+      boolean keptUp,
+      Spread timerLateMs,
+      double busiestThread,
+      double cpuSeconds,
+      long checkerLagMs,
+      long records,
+      List<String> lostParts,
+      List<Part> parts) {}
+
+  /** One part of the rig. Parts in one process each show the whole process's CPU and memory. */
+  public record Part(
+      String name,
+      double cpuSeconds,
+      long peakRssBytes,
+      double busiestThread,
+      @Nullable Double timerLateP99Ms) {}
+
+  /** The state at one moment. Rates and percentiles cover the time since the point before. */
+  public record Point(
+      double atS,
+      long machines,
+      long liveSlots,
+      long running,
+      long queued,
+      @Nullable Double goodput,
+      @Nullable Double submitP99Ms,
+      @Nullable Double statusP99Ms,
+      List<@Nullable Double> serverCores) {}
+
+  public String toJson() {
+    try {
+      return new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package squall.rig.servers;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import squall.client.ServerUrl;
+import squall.rig.history.Event;
+import squall.rig.history.ServerChange;
+import squall.rig.history.Vitals;
+import squall.rig.part.Actor;
+import squall.rig.part.Processes;
+import squall.rig.part.Records;
+import squall.rig.part.RunClock;
+import squall.rig.part.Script;
+import squall.rig.scenario.ServerFault;
+import squall.rig.scenario.ServerFault.Effect;
+
+/** The part beside one server. It applies that server's faults, and reports what it uses. */
+public final class Keeper implements Actor {
+  private static final long REPORT_EVERY_MS = 1000;
+  private static final long ASK_EVERY_MS = 200;
+
+  private final ServerProcess server;
+  private final Targets targets;
+  private final RunClock clock;
+  private final List<ServerFault> faults;
+  private final DataFolder data;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private Consumer<Event> history = _ -> {};
+
+  /** This server's latest fault, so that one that is over can tell that another has begun. */
+  private volatile int lastFault = -1;
+
+  private boolean silenced;
+
+  /** Keeps a server that is already running. */
+  public Keeper(ServerProcess server, Targets targets, Script script) {
+    this.server = server;
+    this.targets = targets;
+    clock = script.clock();
+    faults = script.scenario().serverFaults();
+    data = new DataFolder(server.launch().data());
+  }
+
+  @Override
+  public void start(Consumer<Event> history) {
+    this.history = history;
+    spawn(this::watch);
+    for (int i = 0; i < faults.size(); i++) {
+      int fault = i;
+      spawn(() -> apply(fault));
+    }
+  }
+
+  @Override
+  public void stop() throws InterruptedException {
+    threads.shutdownNow();
+    threads.awaitTermination(10, TimeUnit.SECONDS);
+  }
+
+  private interface Work {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private void spawn(Work work) {
+    threads.execute(
+        () -> {
+          try {
+            work.run();
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            if (!threads.isShutdown()) {
+              trouble("could not be given its fault: " + e);
+            }
+          }
+        });
+  }
+
+  private void apply(int number) throws IOException, InterruptedException {
+    ServerFault fault = faults.get(number);
+    Path oldDisk = data.path().resolveSibling(data.path().getFileName() + "-old-" + number);
+    if (fault.effect() == Effect.RESTART_OLD) {
+      // Every server is copied, since nobody knows yet which one will be hit.
+      clock.sleepUntil(Math.max(0, fault.atMs() - fault.ageMs()));
+      copyData(oldDisk);
+    }
+    clock.sleepUntil(fault.atMs() - Targets.LEAD_MS);
+    List<ServerUrl> hit = targets.of(number);
+    clock.sleepUntil(fault.atMs());
+    boolean mine = hit.contains(server.url());
+    if (mine) {
+      begin(number, fault.effect());
+    } else {
+      Processes.deleteTree(oldDisk);
+    }
+    setCut(hit, fault.effect(), true);
+    if (fault.effect() != Effect.KILL) {
+      clock.sleepUntil(fault.atMs() + fault.forMs());
+      setCut(hit, fault.effect(), false);
+      if (mine) {
+        end(fault.effect(), oldDisk);
+        awaitServing(number);
+      }
+    }
+  }
+
+  private synchronized void copyData(Path copy) throws IOException {
+    data.copyTo(copy, silenced ? () -> {} : server::freeze, silenced ? () -> {} : server::thaw);
+  }
+
+  /** A killed server is only frozen for now, because its death would close its sockets. */
+  private synchronized void begin(int number, Effect effect) {
+    lastFault = number;
+    report(ServerChange.Kind.KIND_DOWN, effect.words());
+    if (!effect.isCut()) {
+      silenced = true;
+      server.freeze();
+    }
+  }
+
+  private synchronized void end(Effect effect, Path oldDisk) throws IOException {
+    silenced = false;
+    if (effect == Effect.PAUSE) {
+      server.thaw();
+    } else if (!effect.isCut()) {
+      server.kill();
+      if (effect == Effect.RESTART_EMPTY) {
+        data.empty();
+      } else if (effect == Effect.RESTART_OLD) {
+        data.replaceWith(oldDisk);
+      }
+      server.start();
+    }
+    report(ServerChange.Kind.KIND_BACK, "");
+  }
+
+  private void setCut(List<ServerUrl> hit, Effect effect, boolean cut) {
+    if (effect.isCut()) {
+      hit.forEach(each -> server.proxies().setCut(each, cut, effect == Effect.CUT_FROM_EVERYONE));
+    }
+  }
+
+  private void awaitServing(int fault) throws InterruptedException {
+    do {
+      Thread.sleep(ASK_EVERY_MS);
+    } while (lastFault == fault && !targets.statuses().serves(server.url()));
+    if (lastFault == fault) {
+      report(ServerChange.Kind.KIND_SERVING, "");
+    }
+  }
+
+  private void watch() throws InterruptedException {
+    clock.sleepUntil(0);
+    Process process = server.process();
+    long lastCpuMs = process == null ? 0 : Processes.cpuMs(process.toHandle());
+    long cpuMs = 0;
+    for (long atMs = 0; !server.hasCrashed(); atMs += REPORT_EVERY_MS) {
+      Process now = server.process();
+      if (now != null) {
+        long reading = Processes.cpuMs(now.toHandle());
+        cpuMs += Math.max(0, reading - (now.equals(process) ? lastCpuMs : 0));
+        lastCpuMs = reading;
+        process = now;
+        Vitals.Builder vitals =
+            Vitals.newBuilder()
+                .setServer(server.url().toString())
+                .setCpuMs(cpuMs)
+                .setRssBytes(Processes.rssBytes(now.toHandle()))
+                .setDiskBytes(data.bytes());
+        history.accept(Records.at(clock).setVitals(vitals).build());
+      }
+      clock.sleepUntil(atMs + REPORT_EVERY_MS);
+    }
+    report(ServerChange.Kind.KIND_DOWN, "found to have ended");
+    trouble("ended by itself. See " + server.launch().log() + ".");
+  }
+
+  private void report(ServerChange.Kind kind, String what) {
+    var change = ServerChange.newBuilder().setKind(kind).setName(server.url().toString());
+    history.accept(Records.at(clock).setServer(change.setWhat(what)).build());
+  }
+
+  private void trouble(String what) {
+    history.accept(Records.trouble(clock, "Server " + server.url() + " " + what));
+  }
+}

@@ -1,0 +1,76 @@
+package squall.rig.servers;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import squall.client.ServerUrl;
+import squall.rig.scenario.Scenario;
+
+/**
+ * The proxies in front of one server. There are none unless the scenario partitions servers. A
+ * proxy takes the server's public port, and the server listens two ports higher.
+ */
+public final class Proxies implements AutoCloseable {
+  /** A server's own port, its peer port, and the two behind them. */
+  public static final int PORTS = 4;
+
+  private final ServerUrl server;
+  private final List<Proxy> proxies = new ArrayList<>();
+  private final List<String> serverArguments = new ArrayList<>();
+  private final Set<InetAddress> cutServers = ConcurrentHashMap.newKeySet();
+  private volatile boolean cutFromClients;
+
+  public Proxies(ServerUrl server, Scenario scenario) throws IOException {
+    this.server = server;
+    InetAddress self = address(server);
+    if (scenario.partitionsServers()) {
+      // Peers are told apart by the address that they call from.
+      add("--peer-listen", 1, peer -> cutServers.contains(self) || cutServers.contains(peer));
+    }
+    if (scenario.cutsServersFromEveryone()) {
+      add("--listen", 0, _ -> cutFromClients);
+    }
+  }
+
+  List<String> serverArguments() {
+    return serverArguments;
+  }
+
+  /** Cuts or heals some server, which may be this one or a peer that calls it. */
+  void setCut(ServerUrl target, boolean cut, boolean fromEveryone) {
+    if (cut) {
+      cutServers.add(address(target));
+    } else {
+      cutServers.remove(address(target));
+    }
+    if (target.equals(server)) {
+      cutFromClients = cut && fromEveryone;
+    }
+  }
+
+  @Override
+  public void close() {
+    proxies.forEach(Proxy::close);
+  }
+
+  private void add(String option, int portOffset, Predicate<InetAddress> isCut) throws IOException {
+    int port = server.port() + portOffset;
+    InetAddress host = address(server);
+    proxies.add(
+        new Proxy(new InetSocketAddress(host, port), new InetSocketAddress(host, port + 2), isCut));
+    serverArguments.add(option + "=" + server.host() + ":" + (port + 2));
+  }
+
+  private static InetAddress address(ServerUrl server) {
+    InetSocketAddress address = new InetSocketAddress(server.host(), server.port());
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("The host of " + server + " is not known.");
+    }
+    return address.getAddress();
+  }
+}

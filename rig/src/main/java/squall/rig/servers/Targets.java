@@ -1,0 +1,80 @@
+package squall.rig.servers;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import squall.api.ClusterStatus;
+import squall.api.ServerStatus;
+import squall.client.ServerUrl;
+import squall.rig.part.Script;
+import squall.rig.scenario.Seeds;
+import squall.rig.scenario.ServerFault;
+
+/**
+ * Chooses the servers that each fault hits. Keepers on different hosts reach the same choice by
+ * asking the same server at the same moment, shortly before any of them acts.
+ */
+public final class Targets {
+  /** How long before a fault its target is chosen. */
+  static final long LEAD_MS = 500;
+
+  private final Script script;
+  private final Statuses statuses;
+  private final List<ServerFault> faults;
+  private final List<List<ServerUrl>> chosen = new ArrayList<>();
+
+  public Targets(Script script, Statuses statuses) {
+    this.script = script;
+    this.statuses = statuses;
+    faults = script.scenario().serverFaults();
+  }
+
+  Statuses statuses() {
+    return statuses;
+  }
+
+  /** The targets of a fault, by its place in the scenario. They are chosen at the first call. */
+  synchronized List<ServerUrl> of(int fault) {
+    while (chosen.size() <= fault) {
+      chosen.add(choose(faults.get(chosen.size())));
+    }
+    return chosen.get(fault);
+  }
+
+  private List<ServerUrl> choose(ServerFault fault) {
+    List<ServerUrl> candidates = unharmedAt(fault.atMs());
+    if (fault.target() == ServerFault.Target.ALL || candidates.isEmpty()) {
+      return candidates;
+    }
+    ClusterStatus status =
+        candidates.stream()
+            .map(statuses::from)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .orElse(ClusterStatus.getDefaultInstance());
+    Collections.shuffle(
+        candidates, Seeds.random(script.scenario().seed(), "fault " + chosen.size()));
+    boolean leader = fault.target() == ServerFault.Target.LEADER;
+    Comparator<ServerUrl> fitness =
+        Comparator.comparingInt(
+            server ->
+                Statuses.ifUp(status, server)
+                    .map(ServerStatus::getLeaders)
+                    .map(leads -> leader ? leads : 0)
+                    .orElse(-1));
+    return List.of(Collections.max(candidates, fitness));
+  }
+
+  private List<ServerUrl> unharmedAt(long atMs) {
+    List<ServerUrl> servers = new ArrayList<>(script.cluster().servers());
+    for (int i = 0; i < chosen.size(); i++) {
+      ServerFault earlier = faults.get(i);
+      if (earlier.effect() == ServerFault.Effect.KILL || earlier.atMs() + earlier.forMs() > atMs) {
+        servers.removeAll(chosen.get(i));
+      }
+    }
+    return servers;
+  }
+}

@@ -1,0 +1,34 @@
+# One of the rig's jobs as a real process. It sleeps in place of work, saves its progress as it
+# goes or when it gets USR1, and resumes from its checkpoint. Times are in milliseconds.
+# shellcheck shell=sh
+total=$1 first_save=$2 save_every=$3 header=$4 filler=$5 output=$6 exit_code=$7
+exec 2>/dev/null
+
+save() {
+  { printf '%s%08x' "$header" "$worked" && head -c "$filler" /dev/urandom; } \
+    >"$SQUALL_CHECKPOINT.new" && mv "$SQUALL_CHECKPOINT.new" "$SQUALL_CHECKPOINT"
+}
+
+worked=0
+[ -f "$SQUALL_CHECKPOINT" ] && worked=$((0x$(head -c 32 "$SQUALL_CHECKPOINT" | tail -c 8)))
+trap : USR1
+
+while [ "$worked" -lt "$total" ]; do
+  step=$((total - worked))
+  if [ "$save_every" -gt 0 ]; then
+    to_save=$((save_every - (worked - first_save + save_every) % save_every))
+    step=$((to_save < step ? to_save : step))
+  fi
+  began=$(date +%s)
+  sleep "${step}e-3" &
+  if ! wait $!; then
+    kill $!
+    slept=$((($(date +%s) - began) * 1000))
+    step=$((slept < step ? slept : step - 1))
+  fi
+  worked=$((worked + step))
+  [ "$save_every" -gt 0 ] && [ "$worked" -lt "$total" ] && save
+done
+
+printf %s "$output"
+exit "$exit_code"

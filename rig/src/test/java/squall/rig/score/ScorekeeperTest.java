@@ -1,0 +1,153 @@
+package squall.rig.score;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_CANCELLED;
+import static squall.api.JobState.JOB_STATE_QUEUED;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import squall.client.ServerUrl;
+import squall.rig.check.Checker;
+import squall.rig.check.Story;
+import squall.rig.check.Story.Holder;
+import squall.rig.history.Batch;
+import squall.rig.history.Event;
+import squall.rig.history.Mark;
+import squall.rig.history.ServerChange;
+import squall.rig.scenario.ScenarioReader;
+
+/** Each job here takes 100 s, and each checkpoint's sequence stands for 10 s of that. */
+class ScorekeeperTest {
+  private static final String SCENARIO =
+      """
+      seed = 1
+      duration_s = 1000
+      fleet = { shapes = [[1, 1]], cap = 2 }
+      source = [{ name = "</script>", count = 1, run = { dist = "uniform", min_s = 1, max_s = 1 } }]
+      """;
+
+  private final Story story = new Story();
+
+  @BeforeEach
+  void oneJobAndOneSlot() {
+    story.submit("j");
+    story.join(0, 1);
+  }
+
+  private Report report() {
+    Scorekeeper score =
+        new Scorekeeper(
+            ScenarioReader.parse(SCENARIO, "test", null, null),
+            ServerUrl.parseList("http://a"),
+            _ -> {});
+    Checker checker = new Checker(0, 1, score);
+    for (Event event : story.events()) {
+      checker.accept(event);
+      score.accept(event);
+    }
+    checker.stopFleet(story.nowMs());
+    return score.report(story.nowMs(), 0, checker.finish());
+  }
+
+  @Test
+  void anIdleSlotCountsOnlyWhileAJobWantsIt() {
+    Holder holder = story.after(25).grant("j", 1, 0);
+    story.after(100);
+    holder.complete().accepted();
+    story.after(500);
+    Report report = report();
+    assertThat(report.goodput()).isEqualTo(0.8);
+    assertThat(report.lastResultS()).isEqualTo(125);
+    assertThat(report.firstJobMs().max()).isEqualTo(25_000);
+    assertThat(report.gatesMissed())
+        .containsExactly("first job p99: 25000 ms, over 1000 ms", "goodput: 80%, under 99.2%");
+  }
+
+  @Test
+  void workSinceTheLastCheckpointIsLostWithItsMachine() {
+    Holder holder = story.grant("j", 1, 0);
+    story.after(30);
+    holder.save(3).accepted();
+    story.after(10).mark(0, Mark.MARK_VANISHED);
+    story.after(32).read(Story.job("j", JOB_STATE_QUEUED, 1));
+    Report report = report();
+    assertThat(report.goodput()).isEqualTo(0.75);
+    assertThat(report.lostWorkS().leaseLost().max()).isEqualTo(10);
+    assertThat(report.requeueS().max()).isEqualTo(32);
+    assertThat(report.healthyLeasesLost()).isZero();
+  }
+
+  @Test
+  void workInHandOrLaterCancelledCounts() {
+    story.join(1, 1);
+    story.submit("k");
+    story.grant("j", 1, 0);
+    story.grant("k", 1, 1);
+    story.after(20).askToCancel("k");
+    story.read(Story.job("k", JOB_STATE_CANCELLED, 1));
+    story.after(20);
+    assertThat(report().goodput()).isEqualTo(1);
+  }
+
+  @Test
+  void aPausedOrCutOffMachineCountsOnNeitherSide() {
+    Holder holder = story.grant("j", 1, 0);
+    story.after(10).mark(0, Mark.MARK_PAUSED);
+    story.after(20).mark(0, Mark.MARK_RESUMED);
+    story.after(10).mark(0, Mark.MARK_CUT_OFF);
+    story.after(20).mark(0, Mark.MARK_HEALED);
+    story.after(60);
+    holder.complete().accepted();
+    assertThat(report().goodput()).isEqualTo(1);
+  }
+
+  @Test
+  void aRefusedJobIsStillWanted() {
+    story.join(1, 1);
+    story.batch(Batch.Step.STEP_OFFERED, Batch.newBuilder());
+    story.batch(Batch.Step.STEP_REFUSED, Batch.newBuilder());
+    story.grant("j", 1, 0);
+    story.after(50);
+    Report report = report();
+    assertThat(report.goodput()).isEqualTo(0.5);
+    assertThat(report.gatesMissed()).contains("submitted jobs refused: 1, over 0");
+  }
+
+  @Test
+  void onlyAMachineThatWasWellLosesAHealthyLease() {
+    story.submit("k");
+    Holder well = story.grant("j", 1, 0);
+    Holder paused = story.grant("k", 1, 1);
+    story.mark(1, Mark.MARK_PAUSED);
+    story.after(40).mark(1, Mark.MARK_RESUMED);
+    well.toldLost();
+    paused.save(1).stale();
+    Report report = report();
+    assertThat(report.healthyLeasesLost()).isEqualTo(1);
+    assertThat(report.staleReportsRejected()).isEqualTo(1);
+  }
+
+  @Test
+  void aSlowWindowJustAfterAServerFaultIsExcusedButItsLongestCallIsNot() {
+    story.after(17).server("http://a:80", ServerChange.Kind.KIND_DOWN);
+    answerSubmission(25_000, 6_000);
+    answerSubmission(35_000, 70);
+    Report report = report();
+    assertThat(report.submitMs().worstWindowP99()).isEqualTo(70);
+    assertThat(report.gatesMissed()).contains("longest submission: 6000 ms, over 5000 ms");
+  }
+
+  @Test
+  void thePageNeedsNoOtherFileAndKeepsNamesAsText() throws IOException {
+    story.after(20);
+    String page = ReportPage.of(report());
+    assertThat(page).contains("var uPlot", "\\u003c/script>").doesNotContain(" src=", "<link");
+    assertThat(report().toJson()).contains("\"p50\" : null");
+  }
+
+  private void answerSubmission(long dueMs, long tookMs) {
+    Batch.Builder batch = Batch.newBuilder().setStep(Batch.Step.STEP_ACCEPTED).setDueMs(dueMs);
+    story.events().add(Event.newBuilder().setAtMs(dueMs + tookMs).setBatch(batch).build());
+  }
+}
