@@ -13,19 +13,19 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
    *
    * @param family the sweep, or for a lone job its program: jobs that tend to fail alike
    * @param doubts how often machines that doubted themselves have handed it back
-   * @param doubtedElsewhere another machine is among those
+   * @param ourDoubts how often that was this machine
    */
-  record Background(String family, int doubts, boolean doubtedElsewhere, List<Integer> retryOn) {
+  record Background(String family, int doubts, int ourDoubts, List<Integer> retryOn) {
     static Background of(Lease lease, String worker) {
       int doubts = 0;
-      boolean elsewhere = false;
+      int ours = 0;
       for (Attempt attempt : lease.getAttemptsList()) {
         if (attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
           doubts++;
-          elsewhere |= !attempt.getWorker().equals(worker);
+          ours += attempt.getWorker().equals(worker) ? 1 : 0;
         }
       }
-      return new Background(family(lease), doubts, elsewhere, lease.getSpec().getRetryOnList());
+      return new Background(family(lease), doubts, ours, lease.getSpec().getRetryOnList());
     }
 
     private static String family(Lease lease) {

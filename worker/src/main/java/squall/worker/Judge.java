@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
-import squall.api.Job;
-import squall.api.JobState;
 import squall.api.Outcome;
 import squall.api.Report;
 
@@ -28,8 +26,10 @@ final class Judge {
   /** This many are, even when nothing shows that other machines do better. */
   private static final int MANY = 24;
 
-  /** A job that was handed back this often gets its verdict wherever it fails next. */
-  private static final int MOST_DOUBTS = 5;
+  /** A job gets its verdict once this machine, or all machines, have handed it back so often. */
+  private static final int MOST_OWN_DOUBTS = 5;
+
+  private static final int MOST_DOUBTS = 15;
 
   private static final long PROVEN_MS = 600_000;
   private static final long EXCUSE_MS = 60_000;
@@ -119,8 +119,9 @@ final class Judge {
     return failure.ranMs() < QUICK_MS
         && (outcome == Outcome.OUTCOME_UNSPECIFIED || outcome == Outcome.OUTCOME_LAUNCH_FAILED)
         && !job.retryOn().contains(failure.ending().exitCode())
+        && job.ourDoubts() < MOST_OWN_DOUBTS
         && job.doubts() < MOST_DOUBTS
-        && !(job.doubtedElsewhere() && nowMs < provenUntilMs)
+        && !(job.doubts() > job.ourDoubts() && isProven())
         && !(excused.contains(job.family()) && nowMs < excusedUntilMs);
   }
 
@@ -140,7 +141,7 @@ final class Judge {
   private void onAlarm() {
     switch (state) {
       case WORKING -> onFailuresStopped();
-      case PAUSED -> witness.jobs(victimIds(), this::onVictims);
+      case PAUSED -> witness.jobs(victimIds(), jobs -> onVictims(Evidence.Tally.of(jobs)));
       case QUARANTINED -> enter(State.WORKING);
       case ASKING -> {}
     }
@@ -150,23 +151,27 @@ final class Judge {
     boolean busy = busySlots.getAsInt() > 0;
     if (busy && scheduler.nowMs() < holdUntilMs) {
       alarm.setIn(HOLD_MS);
-    } else if (busy || held.size() < FEW) {
+    } else if (busy || held.size() < FEW || isProven()) {
       reportHeld();
     } else {
       askFleet();
     }
   }
 
-  private void askFleet() {
-    int ourSlots = busySlots.getAsInt();
-    enter(State.ASKING);
-    witness.fleet(fleet -> onFleet(fleet.machines() > 1, fleet.busySlots() > ourSlots));
+  private boolean isProven() {
+    return scheduler.nowMs() < provenUntilMs;
   }
 
-  private void onFleet(boolean others, boolean othersBusy) {
+  private void askFleet() {
+    enter(State.ASKING);
+    Evidence.gather(witness, held, busySlots.getAsInt(), this::onEvidence);
+  }
+
+  private void onEvidence(Evidence evidence) {
     boolean firstOpinion = held.stream().allMatch(each -> each.background().doubts() == 0);
     boolean many = held.size() >= MANY;
-    if (!held.isEmpty() && others && (othersBusy || (many && firstOpinion))) {
+    boolean doubt = evidence.othersDoBetter() || (many && firstOpinion);
+    if (doubt && evidence.others() && !held.isEmpty()) {
       pause();
       return;
     }
@@ -185,22 +190,21 @@ final class Judge {
     held.clear();
     pausedAtMs = scheduler.nowMs();
     pausesInARow++;
+    provenUntilMs = Long.MIN_VALUE;
     enter(State.PAUSED);
     alarm.setIn(HOLD_MS + scheduler.random().nextLong(HOLD_MS));
   }
 
-  private void onVictims(List<Job> jobs) {
-    long passed = count(jobs, JobState.JOB_STATE_SUCCEEDED);
-    long failed = count(jobs, JobState.JOB_STATE_FAILED);
+  private void onVictims(Evidence.Tally fate) {
     long pausedMs = scheduler.nowMs() - pausedAtMs;
-    boolean beingTried = passed > 0 || count(jobs, JobState.JOB_STATE_RUNNING) > 0;
-    if (passed >= FEW - 1 && passed > 2 * failed) {
-      quarantine(passed);
-    } else if (failed >= FEW - 1) {
+    boolean beingTried = fate.running() > 0 || (fate.passed() > 0 && fate.queued() > 0);
+    if (fate.mostlyPassed()) {
+      quarantine(fate.passed());
+    } else if (fate.severalFailed()) {
       excuse(victims);
       pausesInARow = 0;
       enter(State.WORKING);
-    } else if (pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs()) || allEnded(jobs)) {
+    } else if (pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
     } else {
       alarm.setIn(HOLD_MS + pausedMs / 8);
@@ -219,7 +223,6 @@ final class Judge {
             .formatted(
                 victims.size(), passed, example.exitCode(), Texts.lastLine(example.output()));
     observer.onNote("Quarantined for " + QUARANTINE_MS / 60_000 + " minutes. " + quarantine);
-    provenUntilMs = Long.MIN_VALUE;
     alarm.setIn(QUARANTINE_MS);
   }
 
@@ -255,14 +258,5 @@ final class Judge {
 
   private List<String> victimIds() {
     return victims.stream().map(victim -> victim.claim().jobId()).toList();
-  }
-
-  private static boolean allEnded(List<Job> jobs) {
-    return !jobs.isEmpty()
-        && count(jobs, JobState.JOB_STATE_QUEUED) + count(jobs, JobState.JOB_STATE_RUNNING) == 0;
-  }
-
-  private static long count(List<Job> jobs, JobState state) {
-    return jobs.stream().filter(job -> job.getState() == state).count();
   }
 }

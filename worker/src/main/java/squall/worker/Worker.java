@@ -167,6 +167,7 @@ public final class Worker {
             .setLeaving(draining || departure.isAnnounced())
             .addAllFailedSetups(claims.failedSetups.all())
             .setMovable(claims.movable())
+            .setEmptied(quiet && claims.isEmpty())
             .build();
     if (status.equals(sentStatus)) {
       statusDue.clear();

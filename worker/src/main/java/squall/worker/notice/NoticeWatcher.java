@@ -7,30 +7,29 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Asks a cloud every second, on a thread of its own, whether it is taking this machine back. */
-public final class NoticeWatcher implements AutoCloseable {
+public final class NoticeWatcher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private final NoticeSource source;
   private final Consumer<Duration> onNotice;
   private final Consumer<String> log;
-  private final Thread thread;
   private boolean blind;
 
+  private NoticeWatcher(NoticeSource source, Consumer<Duration> onNotice, Consumer<String> log) {
+    this.source = source;
+    this.onNotice = onNotice;
+    this.log = log;
+  }
+
   /**
-   * Starts to watch.
+   * Watches for as long as the process lives.
    *
    * @param onNotice told the time that is left, again each second while the notice stands
    */
-  public NoticeWatcher(Cloud cloud, URI base, Consumer<Duration> onNotice, Consumer<String> log) {
-    this.source = cloud.source(base);
-    this.onNotice = onNotice;
-    this.log = log;
-    thread = Thread.ofPlatform().name("squall-notices").daemon().start(this::watch);
-  }
-
-  @Override
-  public void close() {
-    thread.interrupt();
+  public static void start(
+      Cloud cloud, URI base, Consumer<Duration> onNotice, Consumer<String> log) {
+    NoticeWatcher watcher = new NoticeWatcher(cloud.source(base), onNotice, log);
+    Thread.ofPlatform().name("squall-notices").daemon().start(watcher::watch);
   }
 
   private void watch() {
@@ -40,7 +39,7 @@ public final class NoticeWatcher implements AutoCloseable {
         Thread.sleep(PERIOD);
       }
     } catch (InterruptedException _) {
-      // Closed.
+      Thread.currentThread().interrupt();
     }
   }
 

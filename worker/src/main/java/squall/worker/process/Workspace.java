@@ -113,6 +113,9 @@ final class Workspace {
     }
 
     void unleash() throws InterruptedException {
+      if (!leash.isOpen()) {
+        return;
+      }
       leash.close();
       for (long ms = 0; ms < CLEAR_UP_MS && Child.reap(shell.pid()).isEmpty(); ms += 5) {
         Thread.sleep(5);

@@ -1,0 +1,140 @@
+package squall.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_SUCCEEDED;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Order;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.worker.FakeCluster.Health;
+
+class FailoverTest {
+  private static final long HOUR = 3_600_000;
+
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeTime time = cluster.time;
+
+  @ParameterizedTest
+  @CsvSource({
+    "30000, DOWN, 1", "30000, FROZEN, 1", "30000, CUT_FROM_PEERS, 1", "30000, FROZEN, 2",
+    "5000, DOWN, 1", "5000, FROZEN, 1", "5000, CUT_FROM_PEERS, 1", "5000, FROZEN, 2"
+  })
+  void healthyMachinesLoseNoLeaseWhenServersFail(int leaseMs, Health fault, int servers) {
+    cluster.leaseMs = leaseMs;
+    List<FakeMachine> machines = start(200);
+    List<FakeJob> jobs = cluster.sweep(200, 2L * leaseMs + 1_000);
+    time.advance(leaseMs);
+
+    for (int server = 0; server < servers; server++) {
+      cluster.health[server] = fault;
+      if (fault == Health.DOWN) {
+        cluster.kill(server);
+      }
+    }
+    time.advance(2L * leaseMs);
+
+    assertThat(jobs).allMatch(job -> job.outcomes().equals(List.of(OUTCOME_SUCCEEDED)));
+    assertThat(machines).allMatch(machine -> machine.session().server >= servers);
+  }
+
+  @Test
+  void aResultThatWasNotAnsweredGoesToTheNextServerWithARenewal() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    FakeJob job = cluster.submit(1_000);
+    time.advance(900);
+    cluster.health[machine.session().server] = Health.FROZEN;
+    time.advance(7_000);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_SUCCEEDED);
+    WorkerMessage first = machine.session().received.getFirst();
+    assertThat(first.getHello().getReconnect()).isTrue();
+    assertThat(first.getRenewal().getLeasesCount()).isOne();
+    assertThat(first.getReportsCount()).isOne();
+  }
+
+  @Test
+  void jobsRunOnWhileNoServerAnswers() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    cluster.submit(HOUR);
+    time.advance(100);
+    IntStream.range(0, FakeCluster.SERVERS).forEach(cluster::kill);
+    time.advance(600_000);
+
+    assertThat(machine.running()).isOne();
+    assertThat(machine.sessions).hasSizeBetween(300, 1_200);
+  }
+
+  @Test
+  void aMachineThatWasPausedDoesNotBlameItsServer() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    cluster.submit(HOUR);
+    time.advance(100);
+    machine.copies.getFirst().save("step 1");
+    time.advance(1);
+    machine.process.pauseFor(15_000);
+    time.advance(60_000);
+
+    assertThat(machine.sessions).hasSize(1);
+    assertThat(machine.copies).singleElement().matches(copy -> !copy.ended);
+  }
+
+  @Test
+  void anOrderToMoveLosesNoGrantThatIsOnItsWay() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    time.advance(100);
+    machine.session().reply(ServerMessage.newBuilder().setOrder(Order.ORDER_MOVE));
+    FakeJob job = cluster.submit(5_000);
+    time.advance(10_000);
+
+    assertThat(machine.session().server).isNotEqualTo(machine.sessions.getFirst().server);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void machinesThatStartTogetherSpreadOverServersAndOverTheRenewalPeriod() {
+    List<FakeMachine> machines = start(700);
+    time.advance(50_000);
+
+    int[] byServer = new int[FakeCluster.SERVERS];
+    int[] byHalfSecond = new int[10];
+    for (FakeMachine machine : machines) {
+      byServer[machine.session().server]++;
+      byHalfSecond[(int) (machine.session().renewedAtMs.getLast() % 5_000 / 500)]++;
+    }
+    assertThat(IntStream.of(byServer)).allMatch(count -> count > 200);
+    assertThat(IntStream.of(byHalfSecond)).allMatch(count -> count < 100);
+  }
+
+  @Test
+  void aNewMachineGetsPastDeadServersAtOnce() {
+    cluster.kill(0);
+    cluster.kill(1);
+    List<FakeMachine> machines = start(20);
+    cluster.sweep(20, HOUR);
+    time.advance(100);
+    assertThat(machines).allMatch(machine -> machine.running() == 1);
+  }
+
+  @Test
+  void givesUpOnlyWhenEveryServerRefusesIt() {
+    cluster.health[0] = Health.REFUSING;
+    cluster.health[1] = Health.REFUSING;
+    List<FakeMachine> lucky = start(20);
+    time.advance(5_000);
+    cluster.health[2] = Health.REFUSING;
+    FakeMachine refused = new FakeMachine(cluster, 1);
+    time.advance(5_000);
+
+    assertThat(lucky).allMatch(machine -> machine.exit == null);
+    assertThat(refused.exit).isEqualTo(new Exit.Refused("bad token"));
+  }
+
+  private List<FakeMachine> start(int count) {
+    return IntStream.range(0, count).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
+  }
+}

@@ -1,0 +1,60 @@
+package squall.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import squall.api.Attempt;
+import squall.api.Checkpoint;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.Outcome;
+
+/** A job: how it behaves when it runs, and what the fake servers have on record. */
+final class FakeJob {
+  final String id;
+  final long runMs;
+  final JobSpec.Builder spec = JobSpec.newBuilder();
+  final List<Attempt> attempts = new ArrayList<>();
+  int exitCode;
+  int losses;
+  int executions;
+  JobState state = JobState.JOB_STATE_QUEUED;
+  int epoch;
+  String holder = "";
+  long expiresAtMs;
+  long endedAtMs;
+  Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+
+  FakeJob(String id, long runMs) {
+    this.id = id;
+    this.runMs = runMs;
+  }
+
+  List<Outcome> outcomes() {
+    return attempts.stream().map(Attempt::getOutcome).toList();
+  }
+
+  boolean isHeldWith(int leaseEpoch) {
+    return state == JobState.JOB_STATE_RUNNING && epoch == leaseEpoch;
+  }
+
+  Lease grant(String worker, int ttlMs) {
+    state = JobState.JOB_STATE_RUNNING;
+    holder = worker;
+    return Lease.newBuilder()
+        .setJobId(id)
+        .setEpoch(++epoch)
+        .setTtlMs(ttlMs)
+        .setSpec(spec)
+        .setLosses(losses)
+        .setCheckpoint(checkpoint)
+        .setSetupKey(spec.getSetupScript())
+        .addAllAttempts(attempts)
+        .build();
+  }
+
+  void endAttempt(Outcome outcome, JobState next) {
+    attempts.add(Attempt.newBuilder().setWorker(holder).setOutcome(outcome).build());
+    state = next;
+  }
+}

@@ -1,0 +1,124 @@
+package squall.worker;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.Report;
+import squall.api.WorkerMessage;
+
+/** The real worker on a fake cluster, with jobs that only pretend to run. */
+final class FakeMachine implements Runner {
+  final FakeTime.Cpu process;
+  final Worker worker;
+  final List<FakeCluster.Session> sessions = new ArrayList<>();
+  final List<Copy> copies = new ArrayList<>();
+  @Nullable Exit exit;
+  boolean broken;
+  long stopMs = 10;
+  long saveMs = 500;
+  private final FakeCluster cluster;
+
+  FakeMachine(FakeCluster cluster, int slots) {
+    this(cluster, Settings.of("machine" + cluster.sessions.size(), slots));
+  }
+
+  FakeMachine(FakeCluster cluster, Settings settings) {
+    this.cluster = cluster;
+    process = cluster.time.new Cpu();
+    worker =
+        new Worker(
+            settings,
+            process,
+            cluster.linkFor(process, sessions::add),
+            this,
+            cluster,
+            why -> exit = why);
+    worker.start();
+  }
+
+  FakeCluster.Session session() {
+    return sessions.getLast();
+  }
+
+  List<WorkerMessage> messages() {
+    return sessions.stream().flatMap(session -> session.received.stream()).toList();
+  }
+
+  List<Report> reports() {
+    return messages().stream().flatMap(message -> message.getReportsList().stream()).toList();
+  }
+
+  long running() {
+    return copies.stream().filter(copy -> !copy.ended).count();
+  }
+
+  @Override
+  public Run start(Lease lease, Events events) {
+    FakeJob job = cluster.job(lease.getJobId());
+    job.executions++;
+    Copy copy = new Copy(lease, events);
+    copies.add(copy);
+    if (broken && !lease.getSetupKey().isEmpty()) {
+      copy.endIn(10, Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
+    } else if (broken) {
+      copy.endIn(10, Ending.exited(1, "disk is read-only\n"));
+    } else {
+      copy.endIn(job.runMs, Ending.exited(job.exitCode, "done"));
+    }
+    return copy;
+  }
+
+  /** One execution of a job. */
+  final class Copy implements Run {
+    final Lease lease;
+    final long startedAtMs = cluster.time.nowMs();
+    Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
+    boolean ended;
+    private final Events events;
+
+    private Copy(Lease lease, Events events) {
+      this.lease = lease;
+      this.events = events;
+    }
+
+    void save(String text) {
+      if (!ended) {
+        events.saved(ByteString.copyFromUtf8(text));
+      }
+    }
+
+    void endIn(long ms, Ending ending) {
+      process.schedule(
+          ms,
+          () -> {
+            if (!ended) {
+              ended = true;
+              events.ended(ending);
+            }
+          });
+    }
+
+    @Override
+    public boolean askToSave() {
+      boolean can = !lease.getSpec().getCheckpointSignal().isEmpty();
+      if (can) {
+        process.schedule(saveMs, () -> save("on request"));
+      }
+      return can;
+    }
+
+    @Override
+    public void stop(Outcome reason) {
+      stoppedFor = reason;
+      endIn(stopMs, Ending.exited(143, ""));
+    }
+
+    @Override
+    public String tail() {
+      return "so far";
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package squall.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_RUNNING;
+import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.api.Outcome.OUTCOME_FAILED;
+import static squall.api.Outcome.OUTCOME_RELEASED;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import squall.api.Order;
+import squall.api.ServerMessage;
+
+class LeavingTest {
+  private static final long HOUR = 3_600_000;
+
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeTime time = cluster.time;
+  private final FakeMachine machine = new FakeMachine(cluster, 4);
+
+  @Test
+  void aWarningSavesAndHandsBackEveryJobAtOnce() {
+    FakeJob saver = saver();
+    FakeJob plain = cluster.submit(HOUR);
+    time.advance(100);
+
+    machine.worker.leave(Duration.ofSeconds(30));
+    time.advance(1_000);
+
+    assertThat(saver.checkpoint.getData().toStringUtf8()).isEqualTo("on request");
+    assertThat(List.of(saver, plain))
+        .allMatch(job -> job.outcomes().equals(List.of(OUTCOME_RELEASED)));
+    assertThat(machine.exit).isEqualTo(new Exit.Left());
+  }
+
+  @Test
+  void aLongWarningIsUsedForWork() {
+    FakeJob brief = cluster.submit(80_000);
+    FakeJob endless = saver();
+    time.advance(100);
+    machine.worker.leave(Duration.ofMinutes(2));
+    time.advance(100);
+    FakeJob late = cluster.submit(1);
+
+    time.advance(89_000);
+    assertThat(brief.state).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(endless.state).isEqualTo(JOB_STATE_RUNNING);
+    time.advance(11_000);
+    assertThat(endless.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(late.executions).isZero();
+  }
+
+  @Test
+  void aJobThatWillNeitherSaveNorDieIsStillHandedBackWithinTwentySeconds() {
+    FakeJob job = saver();
+    machine.saveMs = HOUR;
+    machine.stopMs = HOUR;
+    time.advance(100);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(20_000);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(machine.exit).isNotNull();
+  }
+
+  @Test
+  void aJobThatExitsWithZeroOnBeingAskedToSaveHasNotSucceeded() {
+    FakeJob job = saver();
+    time.advance(100);
+    machine.worker.leave(Duration.ZERO);
+    machine.copies.getFirst().endIn(50, Ending.exited(0, "saved"));
+    time.advance(1_000);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
+  @Test
+  void aJobThatTheShutdownKilledJustBeforeWeHeardOfItIsReleased() {
+    FakeJob job = cluster.submit(10_000);
+    job.exitCode = 143;
+    time.advance(10_300);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(2_000);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
+  @Test
+  void aJobThatDiesOfTermWithNoShutdownHasFailed() {
+    FakeJob job = cluster.submit(10_000);
+    job.exitCode = 143;
+    time.advance(12_000);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_FAILED);
+  }
+
+  @Test
+  void aGrantOnItsWayToALeavingMachineIsHandedBackUnstarted() {
+    time.advance(100);
+    machine.session().replyDelayMs = 500;
+    FakeJob job = cluster.submit(1);
+    time.advance(100);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(2_000);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(job.executions).isZero();
+    assertThat(machine.exit).isNotNull();
+  }
+
+  @Test
+  void aDrainedMachineSaysThatItIsEmptyOnlyWhenItHoldsNothingAndCanGetNothing() {
+    time.advance(100);
+    machine.session().reply(ServerMessage.newBuilder().setOrder(Order.ORDER_DRAIN));
+    FakeJob inFlight = cluster.submit(10_000);
+    time.advance(9_000);
+    FakeJob later = cluster.submit(1);
+    assertThat(machine.messages()).noneMatch(message -> message.getStatus().getEmptied());
+
+    time.advance(5_000);
+    assertThat(inFlight.state).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(machine.session().status.getEmptied()).isTrue();
+    assertThat(later.executions).isZero();
+
+    machine.session().reply(ServerMessage.newBuilder().setOrder(Order.ORDER_RESUME));
+    time.advance(1_000);
+    assertThat(later.state).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(machine.session().status.getEmptied()).isFalse();
+  }
+
+  @Test
+  void idleTimeCountsFromTheLastJob() {
+    machine.worker.leave(Duration.ZERO);
+    Settings settings = new Settings("thrifty", 1, 0, Map.of(), List.of(), Duration.ofMinutes(1));
+    FakeMachine thrifty = new FakeMachine(cluster, settings);
+    time.advance(50_000);
+    cluster.submit(100_000);
+
+    time.advance(159_000);
+    assertThat(thrifty.exit).isNull();
+    time.advance(2_000);
+    assertThat(thrifty.exit).isEqualTo(new Exit.Left());
+  }
+
+  private FakeJob saver() {
+    FakeJob job = cluster.submit(HOUR);
+    job.spec.setCheckpointSignal("USR1");
+    return job;
+  }
+}

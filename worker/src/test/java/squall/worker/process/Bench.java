@@ -1,0 +1,127 @@
+package squall.worker.process;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import squall.api.Lease;
+import squall.worker.Ending;
+import squall.worker.Runner;
+
+/** A real runner for tests, with no worker or server around it. */
+abstract class Bench {
+  static final String SECRET = "hunter2-licence";
+
+  /** A folder for a test's own files, which its jobs know as $DIR. */
+  Path dir;
+
+  final AtomicInteger fetches = new AtomicInteger();
+  volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
+  private final CompletableFuture<Ending> crash = new CompletableFuture<>();
+  private ProcessRunner runner;
+
+  @BeforeEach
+  void open(@TempDir Path temporary) throws Exception {
+    dir = temporary.toRealPath();
+    runner = newRunner(JobUser.SAME);
+  }
+
+  @AfterEach
+  void close() throws InterruptedException {
+    runner.close();
+  }
+
+  void runJobsAs(JobUser user) throws Exception {
+    runner.close();
+    runner = newRunner(user);
+  }
+
+  private ProcessRunner newRunner(JobUser user) throws IOException, InterruptedException {
+    Map<String, String> own = Map.of("HOME", "/home/w", "SQUALL_TOKEN", "t", "DIR", dir.toString());
+    var settings =
+        new RunnerSettings(
+            "bench",
+            dir.resolve("work"),
+            Environments.inherited(own, List.of("DIR")),
+            Map.of("LICENCE", SECRET),
+            user,
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(2),
+            1 << 20);
+    return new ProcessRunner(settings, this::fetch, Runnable::run, crash::completeExceptionally);
+  }
+
+  /** The first try fails, as it does while a server is away. */
+  private void fetch(String jobId, Consumer<Optional<squall.api.Files>> answer) {
+    answer.accept(fetches.incrementAndGet() == 1 ? Optional.empty() : Optional.of(shipped));
+  }
+
+  static Lease.Builder command(String... arguments) {
+    return Lease.newBuilder().setJobId("s1:7").setEpoch(3).addAllCommand(List.of(arguments));
+  }
+
+  static Lease.Builder script(String text) {
+    return command("sh", "-c", text);
+  }
+
+  Job start(Lease.Builder lease) {
+    return new Job(lease.build());
+  }
+
+  Ending run(Lease.Builder lease) throws Exception {
+    return start(lease).end();
+  }
+
+  static void eventually(Callable<Boolean> condition) {
+    await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30)).until(condition);
+  }
+
+  String read(String name) throws IOException {
+    return Files.readString(dir.resolve(name));
+  }
+
+  /** One attempt. */
+  final class Job implements Runner.Events {
+    final List<String> saves = new CopyOnWriteArrayList<>();
+    final Runner.Run run;
+    private final CompletableFuture<Ending> ending = new CompletableFuture<>();
+
+    private Job(Lease lease) {
+      run = runner.start(lease, this);
+    }
+
+    @Override
+    public void saved(ByteString checkpoint) {
+      saves.add(checkpoint.toStringUtf8());
+    }
+
+    @Override
+    public void ended(Ending how) {
+      ending.complete(how);
+    }
+
+    Job saying(String text) {
+      eventually(() -> run.tail().contains(text));
+      return this;
+    }
+
+    Ending end() throws Exception {
+      return ending.applyToEither(crash, how -> how).get(30, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
+import static squall.api.Outcome.OUTCOME_RELEASED;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Checkpoint;
+import squall.api.JobSpec;
+import squall.api.Limits;
+
+class CheckpointFileTest extends Bench {
+  private static final String SAVE = "save() { printf \"$1\" > new; mv new $SQUALL_CHECKPOINT; }; ";
+
+  @Test
+  void holdsTheLatestCheckpointAtTheStartOrDoesNotExist() throws Exception {
+    var latest = Checkpoint.newBuilder().setSequence(2).setData(ByteString.copyFromUtf8("step 2"));
+    Job resumed = start(script("cat $SQUALL_CHECKPOINT; sleep 0.5").setCheckpoint(latest));
+
+    assertThat(run(script("test ! -e $SQUALL_CHECKPOINT")).succeeded()).isTrue();
+    assertThat(resumed.end().output()).isEqualTo("step 2");
+    assertThat(resumed.saves).isEmpty();
+  }
+
+  @Test
+  void aRenameCountsEvenAsAJobsLastAct() throws Exception {
+    Job job = start(script(SAVE + "for i in $(seq 50); do save $i; done; kill -9 $$"));
+    job.end();
+    assertThat(job.saves).last().isEqualTo("50");
+    assertThat(job.saves).map(Integer::valueOf).isSorted();
+  }
+
+  @Test
+  void aFileWrittenInPlaceCountsOnceItIsClosedAndTheJobLivesOn() {
+    Job job =
+        start(
+            script(
+                "{ printf half; sleep 0.6; printf ' and whole'; } > $SQUALL_CHECKPOINT; sleep 60"));
+    eventually(() -> !job.saves.isEmpty());
+    assertThat(job.saves).containsExactly("half and whole");
+  }
+
+  @Test
+  void aJobThatRewritesTheFileWithoutPauseIsNeverCaughtHalfWay() {
+    Job job =
+        start(
+            script(
+                "while :; do { printf a; sleep 0.01; printf z; } > $SQUALL_CHECKPOINT; sleep 0.01;"
+                    + " done"));
+    eventually(() -> job.saves.size() >= 3);
+    assertThat(job.saves).containsOnly("az");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "exec 3> $SQUALL_CHECKPOINT; printf half >&3; kill -9 $$",
+        "exec 3> $SQUALL_CHECKPOINT; printf half >&3; exit 1",
+        "sh -c 'exec > $SQUALL_CHECKPOINT; printf half; kill -9 $$'; exit 1",
+        "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; sleep 0.3; kill -9 $$"
+      })
+  void whatAJobHadOpenWhenItDiedIsNeverAccepted(String dying) throws Exception {
+    Job job =
+        start(script(SAVE + "save whole; until [ -e $DIR/go ]; do sleep 0.02; done; " + dying));
+    eventually(() -> !job.saves.isEmpty());
+    Files.createFile(dir.resolve("go"));
+    job.end();
+    assertThat(job.saves).containsExactly("whole");
+  }
+
+  @Test
+  void aWriterThatOurOwnTermKilledSavedNothingThoughTheJobLingers() throws Exception {
+    Job job =
+        start(
+                script(
+                    "{ printf half; echo ready >&2; exec sleep 60; } > $SQUALL_CHECKPOINT & trap ''"
+                        + " TERM; sleep 60"))
+            .saying("ready");
+    job.run.stop(OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void theLargestCheckpointIsSavedAndOneByteMoreFailsTheJob() throws Exception {
+    String saving = "head -c %d /dev/zero > new; mv new $SQUALL_CHECKPOINT; sleep %d";
+    Job fits = start(script(saving.formatted(Limits.CHECKPOINT_BYTES, 0)));
+    Job over = start(script(saving.formatted(Limits.CHECKPOINT_BYTES + 1, 60)));
+
+    assertThat(fits.end().succeeded()).isTrue();
+    assertThat(fits.saves).map(String::length).containsExactly(Limits.CHECKPOINT_BYTES);
+    assertThat(over.end().outcome()).isEqualTo(OUTCOME_CHECKPOINT_TOO_LARGE);
+    assertThat(over.end().output()).contains("the limit is 1 MiB");
+    assertThat(over.saves).isEmpty();
+  }
+
+  @Test
+  void theSignalToSaveReachesAProgramBehindAWrapperAndSparesTheRest() throws Exception {
+    Files.writeString(
+        dir.resolve("inner"), SAVE + "trap 'save asked' USR1; sleep 60 & echo ready; wait; wait");
+    Job job =
+        start(
+                script("sh $DIR/inner; echo inner ended")
+                    .setSpec(JobSpec.newBuilder().setCheckpointSignal("USR1")))
+            .saying("ready");
+
+    assertThat(job.run.askToSave()).isTrue();
+    eventually(() -> job.saves.contains("asked"));
+    assertThat(job.run.hasExited()).isFalse();
+  }
+}

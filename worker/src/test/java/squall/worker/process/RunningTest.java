@@ -1,0 +1,179 @@
+package squall.worker.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
+import static squall.api.Outcome.OUTCOME_OUT_OF_MEMORY;
+import static squall.api.Outcome.OUTCOME_TIMEOUT;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.Limits;
+import squall.worker.Ending;
+import squall.worker.linux.Self;
+
+class RunningTest extends Bench {
+  @Test
+  void recordsTheExitCodeAndBothStreams() throws Exception {
+    Ending ending = run(script("echo one; echo two > /dev/stderr; echo three; exit 7"));
+    assertThat(ending.exitCode()).isEqualTo(7);
+    assertThat(ending.output()).isEqualTo("one\ntwo\nthree\n");
+  }
+
+  @Test
+  void argumentsReachTheProgramUntouched() throws Exception {
+    assertThat(run(command("printf", "[%s]", "$HOME; *", "", "żółw\n")).output())
+        .isEqualTo("[$HOME; *][][żółw\n]");
+  }
+
+  @Test
+  void aJobSeesExactlyTheDocumentedVariables() throws Exception {
+    Lease.Builder lease = command("env").setIndex(7).putParams("Test name", "boot");
+    lease.getSpecBuilder().putEnv("MODE", "fast").putEnv("SQUALL_EPOCH", "99");
+    List<String> lines = run(lease).output().lines().toList();
+
+    assertThat(lines)
+        .map(line -> line.substring(0, line.indexOf('=')))
+        .containsExactlyInAnyOrder(
+            "PATH",
+            "HOME",
+            "LANG",
+            "DIR",
+            "MODE",
+            "SQUALL_JOB_ID",
+            "SQUALL_EPOCH",
+            "SQUALL_INDEX",
+            "SQUALL_PARAM_TEST_NAME",
+            "SQUALL_SLOTS",
+            "SQUALL_WORKER",
+            "SQUALL_JOB_DIR",
+            "SQUALL_CHECKPOINT",
+            "SQUALL_RESULT");
+    assertThat(lines)
+        .contains("SQUALL_JOB_ID=s1:7", "SQUALL_EPOCH=3", "SQUALL_PARAM_TEST_NAME=boot");
+  }
+
+  @Test
+  void aJobInheritsNoDescriptorAndNoSignalSetting() throws Exception {
+    assertThat(run(script("ls /proc/$$/fd; cat")).output()).isEqualTo("0\n1\n2\n");
+    assertThat(run(command("grep", "-E", "^Sig(Blk|Ign)", "/proc/self/status")).output())
+        .isEqualTo("SigBlk:\t0000000000000000\nSigIgn:\t0000000000000000\n");
+  }
+
+  @Test
+  void itsFolderIsFreshAndIsRemovedWhateverItHolds() throws Exception {
+    Ending ending =
+        run(script("ls -A; pwd; mkdir -p a/b; touch a/b/c $DIR/keep; ln -s $DIR d; chmod 0 a/b a"));
+    assertThat(Path.of(ending.output().strip())).startsWithRaw(dir).doesNotExist();
+    assertThat(dir.resolve("keep")).exists();
+  }
+
+  @Test
+  void runsInAnExistingFolderIfAsked() throws Exception {
+    assertThat(run(command("pwd").setSpec(JobSpec.newBuilder().setCwd(dir.toString()))).output())
+        .isEqualTo(dir + "\n");
+    Ending missing = run(command("pwd").setSpec(JobSpec.newBuilder().setCwd("/no/such")));
+    assertThat(missing.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
+    assertThat(missing.output()).contains("has no folder /no/such");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "no-such-program, no such program",
+    "./absent, No such file",
+    "/etc/passwd, Permission denied"
+  })
+  void aCommandThatCannotStartSaysWhy(String program, String why) throws Exception {
+    Ending ending = run(command(program));
+    assertThat(ending.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
+    assertThat(ending.output()).contains(program, why);
+  }
+
+  @Test
+  void theTailOfEndlessBinaryOutputIsValidTextWithinTheLimit() throws Exception {
+    String output = run(script("head -c 5000000 /dev/urandom; echo; echo the end")).output();
+    assertThat(output).endsWith("the end\n");
+    assertThat(output.getBytes(UTF_8).length)
+        .isBetween(Limits.OUTPUT_BYTES - 3, Limits.OUTPUT_BYTES);
+  }
+
+  @Test
+  void aSecretGoesOnlyToAJobThatAsksAndIsNeverRecorded() throws Exception {
+    String text =
+        "printf 'a hunter2'; sleep 0.1; echo \"${LICENCE#hunter2} b hunter\"; echo \"{\\\"k\\\":"
+            + " \\\"$LICENCE\\\"}\" > $SQUALL_RESULT";
+    Ending asked = run(script(text).setSpec(JobSpec.newBuilder().addSecrets("LICENCE")));
+
+    assertThat(asked.output()).isEqualTo("a *** b hunter\n");
+    assertThat(asked.data().getFieldsOrThrow("k").getStringValue()).isEqualTo("***");
+    assertThat(run(command("env")).output()).doesNotContain("LICENCE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo '[1]' >",
+        "echo '{\"a\":' >",
+        "echo '{\"a\": 1e999}' >",
+        "seq 9999 >",
+        "mkfifo",
+        "ln -s /etc/passwd",
+        "mkdir"
+      })
+  void aBadResultFileIsReportedAndChangesNoVerdict(String making) throws Exception {
+    Ending ending = run(script(making + " $SQUALL_RESULT"));
+    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.output()).startsWith("squall: SQUALL_RESULT was not stored");
+  }
+
+  @Test
+  void aJobOverItsTimeIsStoppedAndHasFailedWhateverItExitsWith() throws Exception {
+    Ending ending =
+        run(
+            script("trap 'exit 0' TERM; sleep 60 & wait")
+                .setSpec(JobSpec.newBuilder().setTimeoutMs(300)));
+    assertThat(ending.outcome()).isEqualTo(OUTCOME_TIMEOUT);
+    assertThat(ending.exitCode()).isNotZero();
+    assertThat(ending.output()).contains("timed out after 300ms");
+  }
+
+  @Test
+  void aJobOverItsMemoryIsKilledAndToldSo() throws Exception {
+    String hog = "x=$(head -c 40000000 /dev/zero | tr '\\0' x); sleep 60";
+    Ending ending = run(script(hog).setSpec(JobSpec.newBuilder().setMemoryMib(20)));
+    assertThat(ending.outcome()).isEqualTo(OUTCOME_OUT_OF_MEMORY);
+    assertThat(ending.output()).contains("over its limit of 20 MiB");
+    assertThat(ending.peakMemoryMib()).isGreaterThan(20);
+  }
+
+  @Test
+  void usageIsTheJobsOwnAndNotTheWorkers() throws Exception {
+    Ending ending = run(script("(i=0; while [ $i -lt 100000 ]; do i=$((i+1)); done); sleep 0.2"));
+    assertThat(ending.cpuMs()).isPositive();
+    assertThat(ending.peakMemoryMib()).isBetween(1, 15);
+  }
+
+  @Test
+  void aRootWorkerCanRunJobsAsAnotherUser() throws Exception {
+    assumeTrue(Self.userId() == 0, "Only root can become another user.");
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
+    runJobsAs(JobUser.named("nobody"));
+    Job job =
+        start(
+            script(
+                "id -un; echo $USER $SQUALL_EPOCH > /dev/stdout; printf 1 > f; mv f"
+                    + " $SQUALL_CHECKPOINT; cat /proc/$PPID/environ"));
+
+    assertThat(job.end().output()).startsWith("nobody\nnobody 3\n").contains("Permission denied");
+    assertThat(job.saves).containsExactly("1");
+  }
+}

@@ -1,0 +1,144 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_CANCELLED;
+import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
+import static squall.api.Outcome.OUTCOME_RELEASED;
+import static squall.api.Outcome.OUTCOME_SETUP_FAILED;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import squall.api.File;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.worker.Ending;
+
+class ScriptsTest extends Bench {
+  @Test
+  void shippedFilesAreFetchedOnceAndEachJobGetsItsOwnCopy() throws Exception {
+    shipped =
+        files(
+            file("run.sh", "cat data/x; echo spoilt > data/x").setExecutable(true),
+            file("data/x", "fresh"));
+    Lease.Builder lease = command("./run.sh").setSpec(JobSpec.newBuilder().setFilesDigest("d1"));
+    for (Job job : List.of(start(lease), start(lease))) {
+      assertThat(job.end().output()).isEqualTo("fresh");
+    }
+    assertThat(run(lease).output()).isEqualTo("fresh");
+    assertThat(fetches).as("one failed try and one good").hasValue(2);
+  }
+
+  @Test
+  void aShippedFileCannotLeaveItsFolder() throws Exception {
+    shipped = files(file("../../../escaped", "x"));
+    assertThat(run(command("true").setSpec(JobSpec.newBuilder().setFilesDigest("d1"))).outcome())
+        .isEqualTo(OUTCOME_LAUNCH_FAILED);
+    assertThat(dir.resolve("work/escaped")).doesNotExist();
+  }
+
+  @Test
+  void aSetupRunsOnceForAllTheJobsThatShareIt() throws Exception {
+    Lease.Builder lease =
+        withSetup(
+            "cat $SQUALL_SETUP_DIR/image", "echo ran >> $DIR/runs; sleep 0.2; printf v1 > image");
+    for (Job job : List.of(start(lease), start(lease), start(lease))) {
+      assertThat(job.end().output()).isEqualTo("v1");
+    }
+    assertThat(run(lease).output()).isEqualTo("v1");
+    assertThat(read("runs")).isEqualTo("ran\n");
+  }
+
+  @Test
+  void aFailedSetupIsNoFailedJobAndIsNotCached() throws Exception {
+    Lease.Builder lease =
+        withSetup("echo job", "test -e $DIR/up || { echo server is down; exit 6; }");
+    Ending first = run(lease);
+    assertThat(first.outcome()).isEqualTo(OUTCOME_SETUP_FAILED);
+    assertThat(first.output()).contains("server is down", "code 6");
+
+    Files.createFile(dir.resolve("up"));
+    assertThat(run(lease).output()).isEqualTo("job\n");
+  }
+
+  @Test
+  void aSetupThatNoJobAwaitsAnyMoreIsStoppedAndNeverUsed() throws Exception {
+    Lease.Builder lease =
+        withSetup(
+            "cat $SQUALL_SETUP_DIR/image",
+            "trap 'exit 0' TERM; [ -e $DIR/fast ] || { sleep 60 & echo fetching; wait; }; printf v1"
+                + " > image");
+    Job job = start(lease).saying("fetching");
+    job.run.stop(OUTCOME_CANCELLED);
+    job.end();
+
+    Files.createFile(dir.resolve("fast"));
+    assertThat(run(lease).output()).isEqualTo("v1");
+  }
+
+  @Test
+  void aFullCacheDropsFoldersThatNoJobUses() throws Exception {
+    String large = "head -c 600000 /dev/urandom > image # ";
+    String where = "echo $SQUALL_SETUP_DIR; ";
+    Job user = start(withSetup(where + "sleep 60", large + 1)).saying("setup-");
+    Path unused = Path.of(run(withSetup(where, large + 2)).output().strip());
+    run(withSetup(where, large + 3));
+
+    eventually(() -> !Files.exists(unused));
+    assertThat(Path.of(user.run.tail().strip(), "image")).exists();
+  }
+
+  @Test
+  void finallySeesTheWholeOutputAndMayWriteTheResult() throws Exception {
+    String upload =
+        "cp $SQUALL_OUTPUT left $DIR; echo \"{\\\"was\\\": \\\"$SQUALL_OUTCOME\\\"}\" >"
+            + " $SQUALL_RESULT";
+    Ending ending =
+        run(
+            script("seq 200000; touch left; exit 3")
+                .setSpec(JobSpec.newBuilder().setFinallyScript(upload)));
+
+    assertThat(read("output")).startsWith("1\n2\n").hasLineCount(200_000);
+    assertThat(dir.resolve("left")).exists();
+    assertThat(ending.exitCode()).isEqualTo(3);
+    assertThat(ending.data().getFieldsOrThrow("was").getStringValue()).isEqualTo("failed");
+  }
+
+  @Test
+  void finallyIsToldOfATimeoutACancelAndARelease() throws Exception {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setFinallyScript("echo $SQUALL_OUTCOME >> $DIR/told");
+    for (var reason : List.of(OUTCOME_CANCELLED, OUTCOME_RELEASED)) {
+      Job job = start(script("echo ready; sleep 60").setSpec(spec)).saying("ready");
+      job.run.stop(reason);
+      job.end();
+    }
+    run(script("sleep 60").setSpec(spec.setTimeoutMs(50)));
+    assertThat(read("told")).isEqualTo("cancelled\nreleased\ntimeout\n");
+  }
+
+  @Test
+  void aFinallyThatHangsIsStoppedAndChangesNoVerdict() throws Exception {
+    Ending ending =
+        run(script("echo fine").setSpec(JobSpec.newBuilder().setFinallyScript("sleep 60")));
+    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.output()).startsWith("fine\n").contains("finally script", "timed out");
+  }
+
+  private static Lease.Builder withSetup(String job, String setup) {
+    return script(job).setSetupKey(setup).setSpec(JobSpec.newBuilder().setSetupScript(setup));
+  }
+
+  private static File.Builder file(String path, String text) {
+    return File.newBuilder().setPath(path).setData(ByteString.copyFromUtf8(text));
+  }
+
+  private static squall.api.Files files(File.Builder... files) {
+    return squall.api.Files.newBuilder()
+        .addAllFiles(Stream.of(files).map(File.Builder::build).toList())
+        .build();
+  }
+}
