@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** How a sweep's columns reach its jobs. Clients, servers and workers all go by these rules. */
 public final class Columns {
@@ -51,9 +52,23 @@ public final class Columns {
         + NOT_IN_VARIABLE.matcher(column.toUpperCase(Locale.ROOT)).replaceAll("_");
   }
 
+  /** The value under a name, in any letter case. */
+  public static @Nullable String lookUp(Map<String, String> values, String name) {
+    String exact = values.get(name);
+    if (exact != null) {
+      return exact;
+    }
+    return values.entrySet().stream()
+        .filter(value -> value.getKey().equalsIgnoreCase(name))
+        .min(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .orElse(null);
+  }
+
   /**
-   * Replaces "{index}" and each "{column}" in one argument. Letter case matters, other braces are
-   * left alone, and nothing inside a value is replaced in its turn.
+   * Replaces "{index}" and each "{column}" in one argument. Other braces are left alone, and
+   * nothing inside a value is replaced in its turn. Letter case matters only after a dollar sign,
+   * so that a shell's ${HOME} survives a column called "home".
    */
   public static String fill(String argument, int index, Map<String, String> row) {
     int open = argument.indexOf('{');
@@ -65,7 +80,9 @@ public final class Columns {
     for (int close; open >= 0 && (close = argument.indexOf('}', open)) >= 0; ) {
       open = argument.lastIndexOf('{', close);
       String name = argument.substring(open + 1, close);
-      String value = name.equals(INDEX) ? Integer.toString(index) : row.get(name);
+      boolean exact = open > 0 && argument.charAt(open - 1) == '$';
+      String value =
+          name.equals(INDEX) ? Integer.toString(index) : exact ? row.get(name) : lookUp(row, name);
       if (value != null) {
         filled.append(argument, copied, open).append(value);
         copied = close + 1;

@@ -123,7 +123,7 @@ final class Batch {
   long leaseBytesAtMost() {
     if (leaseBytesAtMost == 0) {
       long values = header.getLargestRowBytes() + Parameters.largestInline(header.getSweep());
-      long copies = 1 + Parameters.countPlaceholders(spec().getCommandList());
+      long copies = 1 + Parameters.countBraces(spec().getCommandList());
       leaseBytesAtMost = 128 + spec().getSerializedSize() + copies * values;
     }
     return leaseBytesAtMost;

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
+import squall.api.Columns;
 import squall.api.Durations;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -169,7 +170,7 @@ final class JobViews {
       return rows.of(batch, index);
     }
     return batch.spec().getCommandList().stream()
-        .map(argument -> Parameters.fillIn(argument, index, params))
+        .map(argument -> Columns.fill(argument, index, params))
         .toList();
   }
 
@@ -180,7 +181,7 @@ final class JobViews {
       settings = settings.toBuilder().setPriority(priority).build();
     }
     String column = settings.getTimeoutColumn();
-    String timeout = column.isEmpty() ? null : Parameters.lookUp(params, column);
+    String timeout = column.isEmpty() ? null : Columns.lookUp(params, column);
     if (timeout == null || timeout.isBlank()) {
       return settings;
     }

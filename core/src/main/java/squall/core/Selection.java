@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Columns;
 import squall.api.Counts;
 import squall.core.proto.Filter;
 import squall.core.proto.SweepDefinition;
@@ -115,7 +116,7 @@ public final class Selection {
         (int index) -> {
           Map<String, String> values = views.params(batch, index);
           for (var column : wanted.entrySet()) {
-            if (!column.getValue().equals(Parameters.lookUp(values, column.getKey()))) {
+            if (!column.getValue().equals(Columns.lookUp(values, column.getKey()))) {
               return;
             }
           }
@@ -131,7 +132,7 @@ public final class Selection {
   }
 
   private static @Nullable String label(Batch batch, String key) {
-    String tag = Parameters.lookUp(batch.spec().getTagsMap(), key);
+    String tag = Columns.lookUp(batch.spec().getTagsMap(), key);
     return tag == null && key.equalsIgnoreCase("name") ? batch.spec().getName() : tag;
   }
 }

@@ -1,0 +1,81 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class IdsTest {
+  @Test
+  void idsSurviveBeingWrittenDown() {
+    JobId plain = new JobId(BatchIds.of(123_456, 7, false, false), 0);
+    JobId inSweep = new JobId(BatchIds.of(9, 11, true, true), Integer.MAX_VALUE);
+
+    assertThat(JobId.parse(plain.toString(), 12)).isEqualTo(plain);
+    assertThat(JobId.parse(inSweep.toString(), 12)).isEqualTo(inSweep);
+    assertThat(JobId.parse(inSweep.toString(), 11)).isNull();
+    assertThat(BatchIds.parseSweep(BatchIds.sweepText(inSweep.batch()), 12))
+        .hasValue(inSweep.batch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "j",
+        "j-",
+        "j35s",
+        "j35s-",
+        "j35s-01",
+        "j035s-0",
+        "J35S-0",
+        "j35s:0",
+        "s35s:0",
+        "s4qo:-1",
+        "s4qo:2147483648",
+        "jzzzzzzzzzzzzzz-0",
+        "j35s-\u0661"
+      })
+  void noOtherSpellingIsAnId(String text) {
+    assertThat(JobId.parse(text, 12)).isNull();
+  }
+
+  @Test
+  void rangesAreInclusiveAndMayOverlap() {
+    assertThat(IndexRanges.parse("0-10:5, 7,1-3,2-4").toArray())
+        .containsExactly(0, 1, 2, 3, 4, 5, 7, 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'',not an index",
+    "5-1,ends before",
+    "1-9:0,step of 0",
+    "1-2147483648,limit",
+    "-1,not an index",
+    "0-2000000000:2,at most"
+  })
+  void aBadRangeIsRefusedWithItsCause(String text, String cause) {
+    assertThatThrownBy(() -> IndexRanges.parse(text)).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0-5000", "1,64,65,128,129,100000", "3-90000:7", "2147483000-2147483647"})
+  void eachIndexOfASpreadSweepIsInThePartitionThatItsIdNames(String text) {
+    RoaringBitmap indexes = IndexRanges.parse(text);
+    long sweep = BatchIds.of(1, 2, true, true);
+    int found = 0;
+    for (int partition = 0; partition < 5; partition++) {
+      for (int index : IndexRanges.share(indexes, 2, partition, 5)) {
+        assertThat(new JobId(sweep, index).partition(5)).isEqualTo(partition);
+        assertThat(indexes.contains(index)).isTrue();
+        found++;
+      }
+    }
+    assertThat(found).isEqualTo(indexes.getCardinality());
+  }
+}

@@ -1,0 +1,253 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static squall.api.JobState.JOB_STATE_FAILED;
+import static squall.api.JobState.JOB_STATE_QUEUED;
+import static squall.api.JobState.JOB_STATE_RUNNING;
+import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.core.Shard.spec;
+import static squall.core.proto.Ruling.RULING_ACCEPTED;
+import static squall.core.proto.Ruling.RULING_CANCELLED;
+import static squall.core.proto.Ruling.RULING_NO_SUCH_JOB;
+import static squall.core.proto.Ruling.RULING_OLD_SEQUENCE;
+import static squall.core.proto.Ruling.RULING_STALE;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.api.Attempt;
+import squall.api.Job;
+import squall.api.Lease;
+import squall.api.Limits;
+import squall.api.Outcome;
+import squall.api.Verb;
+import squall.core.proto.Act;
+import squall.core.proto.Commands;
+import squall.core.proto.Query;
+
+class LeasesTest {
+  private final Shard shard = new Shard();
+
+  @Test
+  void everyReportOfAReplacedHolderIsRefusedAndChangesNothing() {
+    JobId job = shard.submitOne(spec());
+    Lease paused = shard.lease();
+    shard.letLeasesLapse();
+    shard.complete(shard.lease(), 0, "from the second");
+    Job recorded = shard.job(job);
+
+    assertThat(shard.complete(paused, 0, "from the first")).isEqualTo(RULING_STALE);
+    assertThat(shard.complete(paused, 1, "from the first")).isEqualTo(RULING_STALE);
+    assertThat(shard.release(paused)).isEqualTo(RULING_STALE);
+    assertThat(shard.checkpoint(paused, 1, "late")).isEqualTo(RULING_STALE);
+    assertThat(shard.renew(paused)).isFalse();
+    assertThat(shard.job(job)).isEqualTo(recorded);
+    assertThat(recorded.getResult().getOutput()).isEqualTo("from the second");
+    assertThat(recorded.getResult().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aReplacedHolderIsRefusedWhileTheNextOneRuns() {
+    JobId job = shard.submitOne(spec());
+    Lease paused = shard.lease();
+    shard.letLeasesLapse();
+    shard.lease();
+
+    assertThat(shard.complete(paused, 0, "")).isEqualTo(RULING_STALE);
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
+  }
+
+  @Test
+  void anExpiredLeaseIsStaleBeforeAnyNewGrant() {
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.advance(Shard.LEASE_MS);
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
+    shard.advance(Partition.TICK_MS);
+
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
+    assertThat(shard.job(job).getEpoch()).isEqualTo(1);
+    assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_STALE);
+  }
+
+  @Test
+  void aRenewedLeaseOutlastsManyLeaseLengths() {
+    shard.submitOne(spec());
+    Lease lease = shard.lease();
+    for (int i = 0; i < 40; i++) {
+      shard.advance(Shard.LEASE_MS - 1_000);
+      assertThat(shard.renew(lease)).isTrue();
+    }
+    assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_ACCEPTED);
+  }
+
+  @Test
+  void theWinnerMayRepeatItsResultAndTheFirstStands() {
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.complete(lease, 0, "first");
+
+    assertThat(shard.complete(lease, 7, "second")).isEqualTo(RULING_ACCEPTED);
+    assertThat(shard.release(lease)).isEqualTo(RULING_STALE);
+    assertThat(shard.job(job).getResult().getOutput()).isEqualTo("first");
+  }
+
+  @Test
+  void aRestartedJobResumesFromItsLatestAcceptedCheckpoint() {
+    shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.checkpoint(lease, 1, "one");
+    shard.checkpoint(lease, 2, "two");
+
+    assertThat(shard.checkpoint(lease, 1, "one")).isEqualTo(RULING_OLD_SEQUENCE);
+    assertThat(shard.checkpoint(lease, 2, "another two")).isEqualTo(RULING_ACCEPTED);
+    shard.letLeasesLapse();
+    Lease next = shard.lease();
+    assertThat(next.getCheckpoint().getSequence()).isEqualTo(2);
+    assertThat(next.getCheckpoint().getData().toStringUtf8()).isEqualTo("two");
+  }
+
+  @Test
+  void aDamagedCheckpointIsNeverServed() {
+    MemoryStore store = new MemoryStore();
+    Partition partition = Partition.open(0, 1, store);
+    Lease lease =
+        Lease.newBuilder().setJobId(shard.submitOne(spec()).toString()).setEpoch(1).build();
+    ByteString data = ByteString.copyFromUtf8("good");
+    Commands.Builder start = Commands.newBuilder().addOrders(Shard.jobs(spec(), 1));
+    start.addGrantsBuilder().setLane(1).setCount(1);
+    partition.apply(1, Entry.encode(start.build(), List.of()), false);
+    Commands save = Commands.newBuilder().addSaves(shard.save(lease, 1, data)).build();
+    partition.apply(2, Entry.encode(save, List.of(data)), false);
+    store.log.put(2L, Entry.encode(save, List.of(ByteString.copyFromUtf8("gxod"))));
+
+    Query read = Query.newBuilder().setCheckpoint(shard.id(lease).toRef()).build();
+    assertThatThrownBy(() -> partition.query(read)).hasMessage("Entry 2 is damaged");
+  }
+
+  @Test
+  void orphansGoAheadOfJobsThatNeverRan() {
+    shard.submit(Shard.jobs(spec(), 1));
+    Lease orphan = shard.lease();
+    shard.submit(Shard.jobs(spec(), 5));
+    shard.letLeasesLapse();
+
+    assertThat(shard.lease().getJobId()).isEqualTo(orphan.getJobId());
+  }
+
+  @Test
+  void aMassExpiryComesInSlices() {
+    long batch = shard.submit(Shard.jobs(spec(), 2_500));
+    assertThat(shard.lease(2_500)).hasSize(2_500);
+    shard.advance(Shard.LEASE_MS + 1_000);
+    assertThat(shard.counts(batch).getQueued()).isEqualTo(1_000);
+
+    shard.advance(2_000);
+    assertThat(shard.counts(batch).getQueued()).isEqualTo(2_500);
+    assertThat(shard.hints().getTotals().getRequeued()).isEqualTo(2_500);
+  }
+
+  @Test
+  void lostAndReleasedLeasesUseNoRetriesWhileTheJobMakesProgress() {
+    JobId job = shard.submitOne(spec());
+    for (int step = 1; step <= 10; step++) {
+      Lease lease = shard.lease();
+      assertThat(lease.getLosses()).isZero();
+      shard.checkpoint(lease, step, "step " + step);
+      if (step % 2 == 0) {
+        shard.release(lease);
+      } else {
+        shard.letLeasesLapse();
+      }
+    }
+    shard.complete(shard.lease(), 0, "");
+
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(shard.job(job).getFlaky()).isFalse();
+    assertThat(shard.job(job).getAttemptsList())
+        .extracting(Attempt::getOutcome)
+        .hasSize(11)
+        .containsOnly(Outcome.OUTCOME_LOST, Outcome.OUTCOME_RELEASED, Outcome.OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void aSuspectIsChargedOnlyForLeasesThatReachedItsWorker() {
+    shard.submitOne(spec());
+    for (int i = 0; i < 5; i++) {
+      shard.lease();
+      shard.letLeasesLapse();
+    }
+    assertThat(shard.hints().getLanes(0).getKey().getShape().getSuspect()).isTrue();
+    Lease confirmed = shard.lease();
+    assertThat(confirmed.getLosses()).isEqualTo(Limits.LOSSES_TO_SUSPECT);
+
+    shard.renew(confirmed);
+    shard.letLeasesLapse();
+    assertThat(shard.lease().getLosses()).isEqualTo(Limits.LOSSES_TO_SUSPECT + 1);
+  }
+
+  @Test
+  void aFailureIsRetriedAfterAPauseAndALaterPassIsFlaky() {
+    JobId job = shard.submitOne(spec().setRetries(1));
+    Lease first = shard.lease();
+    shard.complete(first, 3, "boom");
+
+    assertThat(shard.complete(first, 3, "boom")).isEqualTo(RULING_STALE);
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_QUEUED);
+    assertThat(shard.lease(1)).isEmpty();
+    shard.advance(1_000);
+    shard.complete(shard.lease(), 0, "");
+    assertThat(shard.job(job).getFlaky()).isTrue();
+    assertThat(shard.job(job).getAttempts(0).getDetail()).isEqualTo("boom");
+  }
+
+  @Test
+  void excusedExitCodesHaveTheirOwnBoundAndMakeNoJobFlaky() {
+    JobId passes = shard.submitOne(spec().addRetryOn(75).setRetryOnLimit(2));
+    shard.complete(shard.lease(), 75, "");
+    shard.advance(1_000);
+    shard.complete(shard.lease(), 0, "");
+    assertThat(shard.job(passes).getFlaky()).isFalse();
+
+    JobId fails = shard.submitOne(spec().addRetryOn(75).setRetryOnLimit(2));
+    for (int attempt = 0; attempt < 3; attempt++) {
+      shard.complete(shard.lease(), 75, "");
+      shard.advance(2_000);
+    }
+    assertThat(shard.job(fails).getState()).isEqualTo(JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aCancelledJobsHolderIsToldSo() {
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL).setReason("by hand"));
+
+    assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_CANCELLED);
+    assertThat(shard.job(job).hasResult()).isFalse();
+    assertThat(shard.job(job).getCancelReason()).isEqualTo("by hand");
+  }
+
+  @Test
+  void aReportOnAJobThatNeverWasSaysSo() {
+    JobId job = shard.submitOne(spec());
+    String beyond = new JobId(job.batch(), 1).toString();
+
+    assertThat(shard.complete(Lease.newBuilder().setJobId(beyond).setEpoch(1).build(), 0, ""))
+        .isEqualTo(RULING_NO_SUCH_JOB);
+  }
+
+  @Test
+  void aFailedJobKeepsItsCheckpointOnlyOnRequest() {
+    for (boolean keep : new boolean[] {true, false}) {
+      JobId job = shard.submitOne(spec().setKeepCheckpoint(keep));
+      Lease lease = shard.lease();
+      shard.checkpoint(lease, 1, "state");
+      shard.complete(lease, 1, "");
+
+      var kept = shard.query(Query.newBuilder().setCheckpoint(job.toRef())).getCheckpoint();
+      assertThat(kept.getData().toStringUtf8()).isEqualTo(keep ? "state" : "");
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.SetQueueRequest;
+import squall.api.SweepOptions;
+import squall.api.Verb;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.Delivered;
+import squall.core.proto.Filter;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.Notice;
+import squall.core.proto.Order;
+import squall.core.proto.OutboxQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.QueueHint;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.SetPolicy;
+import squall.core.proto.SweepDefinition;
+
+/** Three partitions under random commands, repeated and reordered notices, and restarts. */
+class RandomHistoryTest {
+  private static final int PARTITIONS = 3;
+  private static final List<Verb> VERBS =
+      List.of(Verb.VERB_CANCEL, Verb.VERB_HOLD, Verb.VERB_RELEASE, Verb.VERB_PRIORITIZE);
+
+  private final List<Shard> shards =
+      IntStream.range(0, PARTITIONS).mapToObj(number -> new Shard(number, PARTITIONS)).toList();
+  private final List<Long> batches = new ArrayList<>();
+  private final List<Lease> leases = new ArrayList<>();
+  private final List<Notice> oldNotices = new ArrayList<>();
+  private Random random = new Random(0);
+  private int submitted;
+  private int cap;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void capsHoldCountsAddUpAndEveryJobEndsExactlyOnce(int seed) {
+    random = new Random(seed);
+    for (int step = 0; step < 300; step++) {
+      step(any(shards));
+    }
+    shards.forEach(this::deliverAll);
+    setCap(0);
+    for (Shard shard : shards) {
+      actOnQueue(shard, "capped", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+      actOnQueue(shard, "free", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+      shard.advance(61_000);
+      for (var more = shard.lease(1_000); !more.isEmpty(); more = shard.lease(1_000)) {
+        more.forEach(lease -> shard.complete(lease, 0, ""));
+      }
+      assertThat(shard.hints().getLanesList()).isEmpty();
+      assertThat(shard.hints().getQueuesList()).isEmpty();
+    }
+
+    assertThat(shards.stream().flatMap(shard -> followAll(shard).stream()).map(Job::getId))
+        .hasSize(submitted)
+        .doesNotHaveDuplicates();
+  }
+
+  private void step(Shard shard) {
+    switch (random.nextInt(14)) {
+      case 0 -> submit(shard);
+      case 1, 2, 3 -> lease(shard);
+      case 4, 5, 6, 7 -> report();
+      case 8 -> shard.advance(random.nextInt(12_000));
+      case 9 -> act(shard);
+      case 10 -> deliverAll(shard);
+      case 11 -> {
+        if (!oldNotices.isEmpty()) {
+          deliver(any(oldNotices));
+        }
+      }
+      case 12 -> {
+        Order.Builder lend = Order.newBuilder();
+        lend.getLendBuilder().setQueue("capped").setTo(random.nextInt(PARTITIONS)).setCount(3);
+        shard.order(lend);
+      }
+      default -> {
+        if (random.nextInt(4) == 0) {
+          setCap(random.nextInt(9));
+        }
+      }
+    }
+    Counts counts =
+        shard.query(Query.newBuilder().setCount(ScanQuery.getDefaultInstance())).getCounts();
+    List<QueueHint> queues = shard.hints().getQueuesList();
+    assertThat(queues.stream().mapToInt(QueueHint::getRunning).sum())
+        .isEqualTo(counts.getRunning());
+    assertThat(queues.stream().mapToLong(QueueHint::getUnfinished).sum())
+        .isEqualTo(counts.getQueued() + (long) counts.getRunning());
+  }
+
+  private void submit(Shard shard) {
+    JobSpec.Builder spec =
+        Shard.spec()
+            .setQueue(random.nextBoolean() ? "capped" : "free")
+            .setRetries(random.nextInt(2));
+    int count = 1 + random.nextInt(random.nextInt(5) == 0 ? 150 : 6);
+    SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1-" + count);
+    batches.add(
+        shard.submit(
+            switch (random.nextInt(3)) {
+              case 0 -> Shard.jobs(spec, count);
+              case 1 -> Shard.sweep(spec, sweep.setSpread(true));
+              default ->
+                  Shard.sweep(spec, sweep.setOptions(SweepOptions.newBuilder().setMaxRunning(2)));
+            }));
+    submitted += count;
+  }
+
+  private void lease(Shard shard) {
+    int before = runningUnderCap();
+    leases.addAll(shard.lease(1 + random.nextInt(6)));
+    if (cap > 0 && runningUnderCap() > before) {
+      assertThat(runningUnderCap()).isLessThanOrEqualTo(cap);
+    }
+  }
+
+  private void report() {
+    if (leases.isEmpty()) {
+      return;
+    }
+    Lease lease = any(leases.subList(Math.max(0, leases.size() - 20), leases.size()));
+    Shard shard = shards.get(shards.getFirst().id(lease).partition(PARTITIONS));
+    switch (random.nextInt(5)) {
+      case 0 -> shard.renew(lease);
+      case 1 -> shard.release(lease);
+      case 2 -> shard.checkpoint(lease, 1 + random.nextInt(5), "state " + random.nextInt());
+      default -> shard.complete(lease, random.nextInt(2), "output " + random.nextInt());
+    }
+  }
+
+  private void act(Shard shard) {
+    Act.Builder act =
+        Act.newBuilder()
+            .setVerb(any(VERBS))
+            .setPriority(random.nextInt(3))
+            .setFilter(
+                Filter.newBuilder()
+                    .setIndexes(random.nextInt(4) + "-200:" + (1 + random.nextInt(3))));
+    if (batches.isEmpty() || random.nextInt(4) == 0) {
+      actOnQueue(shard, "free", act);
+    } else {
+      long batch = any(batches);
+      shards.get(BatchIds.home(batch)).act(batch, act);
+    }
+  }
+
+  private static void actOnQueue(Shard shard, String queue, Act.Builder act) {
+    shard.order(
+        Order.newBuilder().setActOnQueue(ActOnQueue.newBuilder().setQueue(queue).setAct(act)));
+  }
+
+  private void setCap(int jobs) {
+    SetQueueRequest.Builder settings =
+        SetQueueRequest.newBuilder().setName("capped").setMaxRunning(jobs);
+    shards
+        .getFirst()
+        .order(Order.newBuilder().setSetPolicy(SetPolicy.newBuilder().setSettings(settings)));
+    deliverAll(shards.getFirst());
+    cap = jobs;
+  }
+
+  private void deliverAll(Shard from) {
+    Query.Builder outbox = Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance());
+    while (from.query(outbox).getOutbox().hasFirst()) {
+      Notice notice = from.query(outbox).getOutbox().getFirst();
+      long changed = deliver(notice);
+      assertThat(deliver(notice)).isEqualTo(changed);
+      from.order(
+          Order.newBuilder()
+              .setDelivered(
+                  Delivered.newBuilder().setSequence(notice.getSequence()).setChanged(changed)));
+      oldNotices.add(notice);
+    }
+  }
+
+  private long deliver(Notice notice) {
+    return IntStream.range(0, PARTITIONS)
+        .filter(to -> notice.hasTo() ? to == notice.getTo() : to != notice.getFrom())
+        .mapToLong(to -> shards.get(to).order(Order.newBuilder().setDeliver(notice)).getChanged())
+        .sum();
+  }
+
+  private int runningUnderCap() {
+    return shards.stream()
+        .flatMap(shard -> shard.hints().getQueuesList().stream())
+        .filter(queue -> queue.getName().equals("capped"))
+        .mapToInt(QueueHint::getRunning)
+        .sum();
+  }
+
+  private static List<Job> followAll(Shard shard) {
+    List<Job> ended = new ArrayList<>();
+    QueryReply reply = QueryReply.getDefaultInstance();
+    while (!reply.getCaughtUp()) {
+      FollowQuery.Builder page =
+          FollowQuery.newBuilder().setPosition(reply.getPosition()).setLimit(7);
+      reply = shard.query(Query.newBuilder().setFollow(page));
+      ended.addAll(reply.getJobsList());
+    }
+    return ended;
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

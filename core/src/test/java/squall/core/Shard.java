@@ -1,0 +1,263 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.Row;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnBatch;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.Grant;
+import squall.core.proto.Hints;
+import squall.core.proto.HintsQuery;
+import squall.core.proto.JobsQuery;
+import squall.core.proto.LaneHint;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Page;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Renewals;
+import squall.core.proto.Replies;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+import squall.core.proto.Submit;
+import squall.core.proto.SweepDefinition;
+import squall.core.proto.Verdict;
+
+/**
+ * One partition for tests, as three replicas. One never saves; one saves, cuts its log and restarts
+ * at random; one does the same but never answers commands. Every test thereby also checks that they
+ * give the same answers.
+ */
+final class Shard {
+  static final int LEASE_MS = 30_000;
+
+  final Replica restless;
+  private final Replica steady;
+  private final Replica follower;
+  private final int number;
+  private final int partitions;
+  private final Random random = new Random(1);
+  private long index;
+  private long wallMs = 1_000_000;
+
+  /** One copy of the partition. */
+  final class Replica {
+    final MemoryStore store = new MemoryStore();
+    private Partition partition = Partition.open(number, partitions, store);
+
+    private Replies apply(ByteString entry, boolean answering) {
+      Replies replies = partition.apply(index, entry, answering).build();
+      store.log.put(index, entry);
+      return replies;
+    }
+
+    void restart(long releaseThrough) {
+      save(releaseThrough);
+      partition = Partition.open(number, partitions, store);
+    }
+
+    private void save(long releaseThrough) {
+      partition.save(releaseThrough);
+      store.log.headMap(releaseThrough, true).clear();
+    }
+
+    private void fidget() {
+      switch (random.nextInt(6)) {
+        case 0 -> save(index - random.nextInt(4));
+        case 1 -> restart(index - random.nextInt(4));
+        default -> {}
+      }
+    }
+  }
+
+  Shard() {
+    this(0, 1);
+  }
+
+  Shard(int number, int partitions) {
+    this.number = number;
+    this.partitions = partitions;
+    steady = new Replica();
+    restless = new Replica();
+    follower = new Replica();
+  }
+
+  Replies apply(Commands.Builder commands, ByteString... checkpoints) {
+    index++;
+    commands.setWallMs(++wallMs).setLeaseMs(LEASE_MS);
+    ByteString entry = Entry.encode(commands.build(), List.of(checkpoints));
+    Replies replies = steady.apply(entry, true);
+    assertThat(restless.apply(entry, true)).isEqualTo(replies);
+    var _ = follower.apply(entry, false);
+    restless.fidget();
+    follower.fidget();
+    return replies;
+  }
+
+  QueryReply query(Query.Builder query) {
+    QueryReply reply = steady.partition.query(query.build()).build();
+    assertThat(restless.partition.query(query.build()).build()).isEqualTo(reply);
+    assertThat(follower.partition.query(query.build()).build()).isEqualTo(reply);
+    return reply;
+  }
+
+  OrderReply order(Order.Builder order) {
+    return apply(Commands.newBuilder().addOrders(order)).getOrders(0);
+  }
+
+  static JobSpec.Builder spec() {
+    return JobSpec.newBuilder().setQueue("default").setSlots(1);
+  }
+
+  /** A submission of jobs whose commands are "run 0", "run 1" and so on. */
+  static Order.Builder jobs(JobSpec.Builder spec, int count) {
+    List<Row> commands =
+        IntStream.range(0, count)
+            .mapToObj(i -> Row.newBuilder().addValues("run").addValues("" + i).build())
+            .toList();
+    NewBatch.Builder batch =
+        NewBatch.newBuilder()
+            .setHeader(BatchHeader.newBuilder().setSpec(spec))
+            .setCount(count)
+            .addAllPages(pages(commands));
+    return Order.newBuilder().setSubmit(Submit.newBuilder().addBatches(batch));
+  }
+
+  static Order.Builder sweep(JobSpec.Builder spec, SweepDefinition.Builder sweep) {
+    sweep.setTotal(IndexRanges.parse(sweep.getIndexes()).getCardinality());
+    BatchHeader.Builder header = BatchHeader.newBuilder().setSpec(spec).setSweep(sweep);
+    return Order.newBuilder()
+        .setSubmit(Submit.newBuilder().addBatches(NewBatch.newBuilder().setHeader(header)));
+  }
+
+  static List<ByteString> pages(List<Row> rows) {
+    return Lists.partition(rows, 64).stream()
+        .map(page -> Page.newBuilder().addAllRows(Lists.transform(page, Row::toByteString)))
+        .map(page -> page.build().toByteString())
+        .toList();
+  }
+
+  long submit(Order.Builder order) {
+    return order(order).getBatches(0);
+  }
+
+  JobId submitOne(JobSpec.Builder spec) {
+    return new JobId(submit(jobs(spec, 1)), 0);
+  }
+
+  Hints hints() {
+    return query(Query.newBuilder().setHints(HintsQuery.getDefaultInstance())).getHints();
+  }
+
+  /** Leases up to this many jobs, most urgent lane first. */
+  List<Lease> lease(int count) {
+    List<Lease> leases = new ArrayList<>();
+    List<LaneHint> lanes = new ArrayList<>(hints().getLanesList());
+    lanes.sort((a, b) -> Integer.compare(b.getKey().getPriority(), a.getKey().getPriority()));
+    for (LaneHint lane : lanes) {
+      Grant.Builder grant =
+          Grant.newBuilder().setLane(lane.getId()).setCount(count - leases.size()).setWorker("w");
+      leases.addAll(apply(Commands.newBuilder().addGrants(grant)).getGrants(0).getLeasesList());
+    }
+    return leases;
+  }
+
+  Lease lease() {
+    List<Lease> leases = lease(1);
+    assertThat(leases).hasSize(1);
+    return leases.getFirst();
+  }
+
+  JobId id(Lease lease) {
+    return Objects.requireNonNull(JobId.parse(lease.getJobId(), partitions));
+  }
+
+  /** Returns whether the lease still holds. */
+  boolean renew(Lease lease) {
+    JobId job = id(lease);
+    Renewals.Builder renewals =
+        Renewals.newBuilder()
+            .addBatches(job.batch())
+            .addIndexes(job.index())
+            .addEpochs(lease.getEpoch());
+    return apply(Commands.newBuilder().setRenewals(renewals)).getLostCount() == 0;
+  }
+
+  Ruling checkpoint(Lease lease, long sequence, String text) {
+    ByteString data = ByteString.copyFromUtf8(text);
+    return apply(Commands.newBuilder().addSaves(save(lease, sequence, data)), data).getSaves(0);
+  }
+
+  Save.Builder save(Lease lease, long sequence, ByteString data) {
+    return Save.newBuilder()
+        .setBatch(id(lease).batch())
+        .setIndex(id(lease).index())
+        .setEpoch(lease.getEpoch())
+        .setSequence(sequence)
+        .setSize(data.size())
+        .setCrc32C(Entry.checksum(data));
+  }
+
+  Ruling complete(Lease lease, int exitCode, String output) {
+    Verdict.Builder verdict =
+        Verdict.newBuilder()
+            .setExitCode(exitCode)
+            .setOutput(ByteString.copyFromUtf8(output))
+            .setOutcome(exitCode == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED);
+    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+  }
+
+  Ruling release(Lease lease) {
+    Verdict.Builder verdict = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
+    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+  }
+
+  Finish.Builder finish(Lease lease, Verdict.Builder verdict) {
+    return Finish.newBuilder()
+        .setBatch(id(lease).batch())
+        .setIndex(id(lease).index())
+        .setEpoch(lease.getEpoch())
+        .setVerdict(verdict);
+  }
+
+  OrderReply act(long batch, Act.Builder act) {
+    return order(
+        Order.newBuilder().setActOnBatch(ActOnBatch.newBuilder().setBatch(batch).setAct(act)));
+  }
+
+  void advance(int ms) {
+    for (int left = ms; left > 0; left -= 1_000) {
+      apply(Commands.newBuilder().setTickMs(Math.min(1_000, left)));
+    }
+  }
+
+  void letLeasesLapse() {
+    advance(LEASE_MS + 1_000);
+  }
+
+  Job job(JobId id) {
+    return query(Query.newBuilder().setJobs(JobsQuery.newBuilder().addJobs(id.toRef()))).getJobs(0);
+  }
+
+  Counts counts(long batch) {
+    Query.Builder query = Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch));
+    return query(query).getParts(0).getCounts();
+  }
+}
