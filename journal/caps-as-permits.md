@@ -1,0 +1,32 @@
+# A queue's cap is kept by permits
+
+## The problem
+
+A cap on running jobs stands for licences, so it must never be exceeded, yet a queue's jobs are in every partition and no
+master may sit on a job's path.
+
+## Options
+
+None of the rejected ones was built; each failed on paper.
+
+| Option | Verdict |
+|---|---|
+| Servers count from their boards | Boards are milliseconds old, so two servers both see the last free place |
+| An equal allowance for each partition | A cap of 3 cannot be split 24 ways |
+| Keep a capped queue in one partition | Jobs never move, and a cap can be set while they run. Used for capped *sweeps*, whose cap is known at submission |
+| A broker with a ledger of allowances | Needs its own fencing, and every partition's answer after each change of broker |
+| **Permits, passed in notices** | Chosen: sweeps already needed exactly-once notices, and conservation makes safety independent of who asks for a move |
+
+## What took thought
+
+Lowering a cap below what runs. Our first idea gave each partition permits for its running jobs and booked the excess as a
+debt in one place. But then the others reuse their permits for ever while the debt stands. Now a new cap voids all permits,
+running jobs owe theirs to partition 0, and that one starts deep in debt until the delivery of the cap has told it how many
+they are.
+
+`RandomHistoryTest` changes caps under load with repeated and reordered notices, and checks the cap at every grant.
+
+## Price
+
+A permit that must change partition takes about four commits. A cap counts leases, so a cancelled job's process may hold
+its licence until its worker has stopped it.
