@@ -1,0 +1,46 @@
+# Telling a bad machine from a bad job
+
+## The problem
+
+A machine that fails everything in 10 ms is always free, so on a full fleet it gets nearly every job. A recorded failure
+is final, and the servers keep no table of machines, so the worker must catch itself before it reports. Three cases look
+the same from inside: the machine is broken; the sweep is broken; or a few jobs simply fail. In the last two, users
+expect each job to run once and to hear of it promptly.
+
+## The design
+
+`Judge` holds the verdict of a quick failure while the slot takes another job. A success, or half a second without a
+further failure, releases the verdicts. A long run of failures is handed back as `MACHINE_IN_DOUBT`, and the worker
+pauses and reads its victims' fates. Only when they pass elsewhere does it quarantine itself.
+
+No single threshold for "a long run" works. A low one runs every small failing sweep twice; a high one lets a broken
+machine fail the whole of a small good sweep. So there are two. At 24 failures the worker doubts itself in any case.
+From 4 it asks whether others do better: are other machines busy, or did the neighbouring indexes pass?
+
+"Are the neighbouring jobs still running?" was the first idea, and cannot work: when a sweep fails everywhere, every
+machine holds its verdicts, so each sees the others' jobs as running. Busy slots break that symmetry, because a held
+verdict occupies no slot.
+
+## Options rejected
+
+| Option | Why not |
+|---|---|
+| Hold verdicts only on a machine with no recent success | A machine whose disk fills after hours of good work would fail hundreds of jobs a second until "recent" ran out. Holding always costs under a second and no slot time. |
+| Report plainly any job that another machine doubted | With one machine in 20 broken and the rest full, the broken ones are the only takers and confirm each other. Only a machine with a recent success may confirm at once. |
+| Resume after a fixed pause, and report whatever comes back | On a full fleet the victims wait at the head of the queue, and come straight back. The pause grows fourfold while others are busy. |
+| Quarantine for good | An outage of a licence server also fails jobs that later pass elsewhere. Ten minutes bounds that mistake. |
+
+## What the simulation caught
+
+`BadMachineTest` runs the real worker on simulated time. The first version failed two of its seven black-hole cases.
+
+- Two broken machines among 40, with jobs of 60 s: between them they used up a job's five doubts before any healthy slot
+  came free. The bound is now five for each machine and 15 in all.
+- One among three, with 30 jobs of 200 ms: the healthy machines had finished before the broken one asked, so nobody was
+  busy. That added the look at neighbouring indexes.
+
+## What it still costs
+
+An all-failing sweep of 400 jobs a machine runs under 20% extra, and one of up to about 20 a machine runs exactly once.
+The slow case is a machine with no recent success that gets four or more truly failing jobs while all others are full:
+their verdicts wait for a free slot elsewhere, for at most about six minutes.

@@ -1,0 +1,38 @@
+# Finding every process of a job, without root or cgroups
+
+## The problem
+
+After a cancel, a timeout or `kill -9` of the worker, nothing of a job may live on, and nothing of its neighbours may be
+hit. Test harnesses start daemons, which leave the process group and session and outlive their parents.
+
+| Way to recognise a job's process | Defeated by |
+|---|---|
+| Process group or session | `setsid` |
+| Walking down from the command | A parent that exits |
+| The worker as subreaper | Keeps orphans below the worker, but does not say whose they are, and ends with the worker |
+| A variable in `/proc/PID/environ` | `env -i`, and programs that rewrite their title |
+| A subreaper process for each job | Needs native code between fork and exec, so a C compiler to build; a JVM for each job is too large |
+| cgroups, PID namespaces | Need root or delegation, which containers seldom give |
+
+## The design
+
+Resource limits are inherited through fork, exec, `setsid` and `setuid`, and `/proc/PID/limits` shows them to everyone.
+`RLIMIT_LOCKS` has had no effect since Linux 2.4. So the worker sets its own soft limit to a number that names the worker
+and the attempt, calls `posix_spawn`, and sets it back. That mark costs three system calls.
+
+The worker is also a subreaper. Once a command has exited, all that is left of it hangs below the worker's adopted
+children, so the usual check for leftovers is one read of an empty file, and never a scan of `/proc`.
+
+For `kill -9`, one `sh` for each worker blocks on a pipe. When the pipe closes it greps `/proc/*/limits` for the worker's
+prefix and kills what it finds, until the list stops changing. The worker's folder is named after the prefix and locked,
+so a later worker can finish the job if the shell died too.
+
+## Traps on the way
+
+- `ProcessBuilder` offers no session, no resource usage and a thread for each child. The worker calls glibc through the
+  foreign function API instead, and waits on pidfds and pipes in one `poll`.
+- `wait4` reports the JVM's own peak memory for a small job, because the child shares the JVM's memory until exec. The
+  figure is used only when it is clearly above the worker's own; below that, samples from `/proc` count.
+- Output goes to a pipe, though a file would cost the worker nothing: `echo x > /dev/stderr` truncates a file.
+- The kernel reports a file closed by its writer and by its writer's death alike. So a checkpoint written in place is
+  read at once, under a file lease that proves nobody has it open, and counts only if the job is alive 0.3 s later.
