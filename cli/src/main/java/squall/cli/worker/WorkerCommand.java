@@ -1,0 +1,222 @@
+package squall.cli.worker;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import squall.api.Limits;
+import squall.cli.CliException;
+import squall.cli.ConnectionOptions;
+import squall.cli.Terminal;
+import squall.cli.select.Pairs;
+import squall.client.ConnectionSettings;
+import squall.worker.Settings;
+import squall.worker.linux.Hardware;
+import squall.worker.notice.Cloud;
+import squall.worker.process.Environments;
+import squall.worker.process.JobUser;
+import squall.worker.process.RunnerSettings;
+
+/** `squall worker`: checks its options, and hands them to a {@link WorkerProcess}. */
+@Command(
+    description = {
+      "Run jobs on this machine, in the foreground.",
+      "On TERM it saves checkpoints, hands its jobs back and exits, within 20 seconds."
+    },
+    footer = {
+      "  squall worker --slots 4",
+      "  squall worker --servers https://a:7400,https://b:7400 --token-file worker.token \\",
+      "    --label zone=a --notice aws --idle-exit 5m --job-user tester"
+    })
+public final class WorkerCommand implements Callable<Integer> {
+  static final String TOKEN_VARIABLE = "SQUALL_TOKEN";
+
+  private final Terminal terminal;
+
+  @SuppressWarnings("NullAway.Init")
+  @Mixin
+  private ConnectionOptions connection;
+
+  @Option(names = "--slots", paramLabel = "N", description = "Slots to offer. Default: its cores.")
+  private int slots = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Memory to offer, such as 16G. Default: 90%% of its memory.")
+  private @Nullable String memory;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Its name in the fleet. Default: HOST-PID.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--label",
+      paramLabel = "K=V",
+      description = "A label that jobs can --require. Repeatable.")
+  private List<String> labels = new ArrayList<>();
+
+  @Option(
+      names = "--secret",
+      paramLabel = "NAME",
+      description = "Offer this variable to jobs that ask for it. Repeatable.")
+  private List<String> secrets = new ArrayList<>();
+
+  @Option(
+      names = "--pass-env",
+      paramLabel = "NAME",
+      description = "Give this variable to every job. Repeatable.")
+  private List<String> passed = new ArrayList<>();
+
+  @Option(
+      names = "--idle-exit",
+      paramLabel = "TIME",
+      description = "Exit after this long without a job.")
+  private @Nullable Duration idleExit;
+
+  @Option(
+      names = "--notice",
+      paramLabel = "CLOUD",
+      description = "Watch for the reclaim notices of aws, gcp or azure.")
+  private @Nullable Cloud cloud;
+
+  @Option(
+      names = "--notice-url",
+      paramLabel = "URL",
+      description = "Where to ask for them. Default: the cloud's metadata service.")
+  private @Nullable URI noticeUrl;
+
+  @Option(
+      names = "--work-dir",
+      paramLabel = "DIR",
+      description = "Where jobs' folders go. Default: TMPDIR, or /tmp.")
+  private @Nullable Path workDir;
+
+  @Option(
+      names = "--job-user",
+      paramLabel = "USER",
+      description = "Run jobs as this user. The worker must be root.")
+  private @Nullable String jobUser;
+
+  @Option(
+      names = "--grace",
+      paramLabel = "TIME",
+      description = "How long a job has between TERM and KILL. Default: 5s.")
+  private Duration grace = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--finally-timeout",
+      paramLabel = "TIME",
+      description = "The time limit of a --finally script. Default: 5m.")
+  private Duration finallyTime = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--cache-size",
+      paramLabel = "SIZE",
+      description = "Disk space for --setup folders. Default: 20G.")
+  private String cacheSize = "20G";
+
+  WorkerCommand(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!"Linux".equals(System.getProperty("os.name"))) {
+      throw CliException.usage("A worker needs Linux. Run it in a container or a virtual machine.");
+    }
+    Settings settings = settings();
+    RunnerSettings running = runnerSettings(settings.name());
+    WorkerProcess.Notices notices = notices();
+    ConnectionSettings cluster = connection.workerSettings();
+    return new WorkerProcess(terminal, settings, running).run(cluster, notices);
+  }
+
+  private Settings settings() throws IOException {
+    if (slots < 1 || slots > Limits.SLOTS) {
+      throw CliException.usage("--slots must be from 1 to %d, not %d.", Limits.SLOTS, slots);
+    }
+    if (name != null && name.isBlank()) {
+      throw CliException.usage("--name is empty.");
+    }
+    if (idleExit != null && idleExit.isZero()) {
+      throw CliException.usage("--idle-exit must be above zero. Leave it out to stay for good.");
+    }
+    // A tenth is left for the system, the worker, and jobs that reserve nothing.
+    long memoryMib = memory != null ? mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
+    return new Settings(
+        name != null ? name : Hardware.hostName() + "-" + ProcessHandle.current().pid(),
+        slots,
+        Math.clamp(memoryMib, 1, Integer.MAX_VALUE),
+        Pairs.parse("--label", labels),
+        secrets.stream().distinct().toList(),
+        idleExit != null ? idleExit : Duration.ZERO);
+  }
+
+  private RunnerSettings runnerSettings(String worker) throws IOException, InterruptedException {
+    Map<String, String> inherited =
+        Environments.inherited(terminal.environment(), variables("--pass-env", passed).keySet());
+    inherited.keySet().removeAll(secrets);
+    return new RunnerSettings(
+        worker,
+        workDir != null ? workDir : Path.of(terminal.variable("TMPDIR").orElse("/tmp")),
+        inherited,
+        variables("--secret", secrets),
+        jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,
+        grace,
+        finallyTime,
+        (long) mebibytes(cacheSize) << 20);
+  }
+
+  private Map<String, String> variables(String option, List<String> names) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (String variable : names) {
+      if (variable.contains("=")) {
+        throw CliException.usage(
+            "%s takes only a name. Put the value in the worker's environment.", option);
+      }
+      if (variable.equals(TOKEN_VARIABLE)) {
+        throw CliException.usage("%s %s: jobs never get the worker's token.", option, variable);
+      }
+      String value = terminal.environment().get(variable);
+      if (value == null) {
+        throw CliException.usage(
+            "%s %s: the worker has no such variable. Export it first.", option, variable);
+      }
+      values.put(variable, value);
+    }
+    return values;
+  }
+
+  private WorkerProcess.@Nullable Notices notices() {
+    if (noticeUrl != null && cloud == null) {
+      throw CliException.usage("--notice-url needs --notice aws, gcp or azure.");
+    }
+    if (noticeUrl != null
+        && (noticeUrl.getHost() == null || !noticeUrl.toString().matches("https?://.*"))) {
+      throw CliException.usage(
+          "--notice-url must start with http:// or https://, and name a host.");
+    }
+    return cloud == null
+        ? null
+        : new WorkerProcess.Notices(cloud, noticeUrl != null ? noticeUrl : Cloud.METADATA_ADDRESS);
+  }
+
+  private static int mebibytes(String size) {
+    if (!size.matches("\\d{1,6}[MG]")) {
+      throw CliException.usage("'%s' is not a size. Give a unit, as in 512M or 2G.", size);
+    }
+    return Integer.parseInt(size.substring(0, size.length() - 1)) * (size.endsWith("G") ? 1024 : 1);
+  }
+}

@@ -1,0 +1,133 @@
+package squall.cli.worker;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import squall.api.Durations;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.client.Channels;
+import squall.client.ConnectionSettings;
+import squall.worker.Exit;
+import squall.worker.Observer;
+import squall.worker.Scheduler;
+import squall.worker.Settings;
+import squall.worker.ThreadScheduler;
+import squall.worker.Worker;
+import squall.worker.grpc.GrpcLink;
+import squall.worker.linux.Self;
+import squall.worker.notice.Cloud;
+import squall.worker.notice.NoticeWatcher;
+import squall.worker.process.JobUser;
+import squall.worker.process.ProcessRunner;
+import squall.worker.process.RunnerSettings;
+
+/** Joins a worker to real sockets, processes, signals and notices, and runs it to its end. */
+final class WorkerProcess implements Observer {
+  /** Whose reclaim notices to watch, and where. */
+  record Notices(Cloud cloud, URI base) {}
+
+  private final Terminal terminal;
+  private final Settings settings;
+  private final RunnerSettings running;
+  private final Scheduler scheduler;
+  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+  private final CompletableFuture<Void> tidy = new CompletableFuture<>();
+  private boolean warned;
+
+  WorkerProcess(Terminal terminal, Settings settings, RunnerSettings running) {
+    this.terminal = terminal;
+    this.settings = settings;
+    this.running = running;
+    ScheduledExecutorService thread =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("squall-worker").daemon().factory());
+    scheduler = new ThreadScheduler(thread, this::onCrash);
+  }
+
+  /** Returns the exit code. The process must then end, which is what stops its threads. */
+  int run(ConnectionSettings cluster, @Nullable Notices notices)
+      throws IOException, InterruptedException {
+    GrpcLink link = new GrpcLink(new Channels(cluster, 1), scheduler);
+    ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
+    try {
+      Self.blot(WorkerCommand.TOKEN_VARIABLE);
+      settings.secrets().forEach(Self::blot);
+      Worker worker = new Worker(settings, scheduler, link, runner, link, this);
+      scheduler.execute(worker::start);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> onSignal(worker)));
+      greet();
+      if (notices != null) {
+        NoticeWatcher.start(
+            notices.cloud(), notices.base(), left -> onNotice(worker, left), this::onNote);
+      }
+      return exitCode.join();
+    } finally {
+      runner.close();
+      tidy.complete(null);
+    }
+  }
+
+  @Override
+  public void onExit(Exit exit) {
+    switch (exit) {
+      case Exit.Left _ -> end(ExitCode.OK, "Stopped.");
+      case Exit.Refused(String reason) ->
+          end(ExitCode.UNAVAILABLE, "The servers refuse this worker: " + reason);
+    }
+  }
+
+  @Override
+  public void onNote(String note) {
+    terminal.note(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + note);
+  }
+
+  private void greet() {
+    onNote(
+        "Worker "
+            + settings.name()
+            + " offers "
+            + settings.slots()
+            + " slots and "
+            + settings.memoryMib()
+            + " MiB.");
+    if (Self.userId() == 0 && running.user() instanceof JobUser.Same) {
+      onNote("Jobs will run as root. Use --job-user to keep them from this machine's secrets.");
+    }
+  }
+
+  private void onNotice(Worker worker, Duration left) {
+    if (!warned) {
+      warned = true;
+      onNote("Reclaim notice: this machine has " + Durations.format(left) + " left.");
+    }
+    scheduler.execute(() -> worker.leave(left));
+  }
+
+  /** The JVM runs this on TERM, INT and HUP, and on its way out in any case. */
+  private void onSignal(Worker worker) {
+    if (!exitCode.isDone()) {
+      onNote("Told to stop: handing jobs back.");
+      scheduler.execute(() -> worker.leave(Duration.ZERO));
+    }
+    tidy.join();
+    // Left to itself the JVM would report the signal, though we did as we were asked.
+    Runtime.getRuntime().halt(exitCode.getNow(ExitCode.BUG));
+  }
+
+  private void onCrash(Throwable thrown) {
+    thrown.printStackTrace(terminal.err());
+    end(ExitCode.BUG, "This is a bug. Please report the lines above. The jobs will run elsewhere.");
+  }
+
+  private void end(int code, String note) {
+    onNote(note);
+    exitCode.complete(code);
+  }
+}
