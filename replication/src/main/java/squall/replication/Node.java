@@ -1,5 +1,8 @@
 package squall.replication;
 
+import static com.google.common.base.Preconditions.checkElementIndex;
+import static squall.replication.Tuning.PULSE_MS;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -7,73 +10,157 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Disk;
+import squall.platform.Loop;
 import squall.platform.Platform;
+import squall.replication.directory.Directories;
+import squall.replication.directory.DirectoryClient;
+import squall.replication.directory.DirectoryMachine;
+import squall.replication.directory.Health;
+import squall.replication.directory.Steward;
+import squall.replication.log.SharedLog;
+import squall.replication.peers.Gossip;
+import squall.replication.peers.Roster;
+import squall.replication.replica.Retention;
+import squall.replication.replica.Site;
+import squall.replication.routing.Groups;
+import squall.replication.routing.Inbox;
+import squall.replication.routing.Services;
+import squall.replication.store.IdentityFile;
+import squall.replication.store.Storage;
+import squall.replication.wire.Identity;
+import squall.replication.wire.Pulse;
 
-/** One server's part in the cluster. So far it holds no replica, and refuses every call. */
+/** One server's part in the cluster. Any thread may call. It runs until its platform stops. */
 public final class Node implements Cluster {
-  private static final Answer NO_REPLICAS = new Answer.Refused("This server holds no replica.");
+  /** After a handover, time for calls on their way here to be sent on to the new leaders. */
+  private static final long LINGER_MS = 2 * PULSE_MS;
 
   private final NodeConfig config;
-  private final Disk disk;
+  private final Loop control;
+  private final Loop upkeep;
+  private final Storage storage;
+  private final Roster roster;
+  private final Gossip gossip;
+  private final Site site;
+  private final Groups groups;
+  private final Services services;
+  private final Retention retention;
+  private final DirectoryClient directory;
+  private final Health health;
+  private volatile boolean caughtUp;
 
-  private Node(NodeConfig config, Disk disk) {
+  private Node(Platform platform, NodeConfig config, Machine.Factory machines) throws IOException {
     this.config = config;
-    this.disk = disk;
+    control = platform.newLoop("control");
+    upkeep = platform.newDiskLoop("upkeep");
+    storage = new Storage(platform, config, Directories.unheard(config), upkeep);
+    Identity identity = storage.identity();
+    roster = new Roster(config.self(), identity.getDirectory(), identity.getLossesMap());
+    gossip = new Gossip(control, platform.network(), roster, new Self());
+    Loop reader = platform.newDiskLoop("snapshots");
+    site = new Site(config.tuning(), roster, storage, reader, withDirectory(machines));
+    groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
+    services = new Services(platform.newLoop("services"), platform.network(), roster);
+    retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
+    directory = new DirectoryClient(control, roster, gossip, groups);
+    health = new Health(config.clusterId(), roster);
   }
 
   /** Writes the one-time founding record. Every founder must be given the same settings. */
   public static void found(Disk disk, NodeConfig config, Map<String, ByteString> settings)
       throws IOException {
     if (!disk.list().isEmpty()) {
-      throw new IOException("The data folder is not empty.");
+      throw new IOException("The data folder of server " + config.self() + " is not empty.");
     }
+    Identity.Builder identity = Identity.newBuilder().setFounding(true);
+    identity.setClusterId(config.clusterId()).setSelf(config.self());
+    IdentityFile.write(disk, identity.setDirectory(Directories.first(config, settings)).build());
   }
 
-  /** Reads the disk and joins in. Throws if the disk is another server's or another version's. */
+  /**
+   * Reads the disk, which blocks, and joins in. Machines are opened on their loops, perhaps before
+   * this returns. Throws if the disk is another server's or another version's.
+   */
   public static Node start(Platform platform, NodeConfig config, Machine.Factory machines)
       throws IOException {
-    return new Node(config, platform.disk());
+    Node node = new Node(platform, config, machines);
+    node.run(platform);
+    return node;
+  }
+
+  private void run(Platform platform) {
+    Steward steward =
+        new Steward(
+            control,
+            roster,
+            config.tuning(),
+            (plan, done) -> directory.change(plan, _ -> done.run()));
+    groups.start();
+    platform.network().listen(new Inbox(control, roster, gossip, groups, services));
+    control.execute(gossip::tick);
+    control.execute(steward::tick);
+    upkeep.execute(retention::tick);
   }
 
   /** Whether this server's replicas have caught up and it can serve. */
   public boolean caughtUp() {
-    return false;
+    return caughtUp;
   }
 
   /** Whether a write has failed for lack of room, and is being tried again. */
   public boolean diskFull() {
-    return false;
+    return site.diskFull();
   }
 
   /** As measured in the last second. */
   public long freeDiskBytes() {
-    return disk.freeBytes();
+    return retention.freeBytes();
   }
 
   public Counters counters() {
-    return new Counters(0, 0, partitions(), 0, 0, 0, 0, 0, 0, 0);
+    SharedLog log = storage.log();
+    return new Counters(
+        (int)
+            groups.reports().stream()
+                .filter(r -> r.getHoldsData() && r.getGroup() < partitions())
+                .count(),
+        (int) IntStream.range(0, partitions()).filter(groups::leads).count(),
+        health.leaderless(),
+        log.bytes(),
+        log.bytesWritten(),
+        log.syncs(),
+        site.elections.sum(),
+        site.saves.sum(),
+        site.snapshotBytesSent.sum(),
+        site.snapshotsInstalled.sum());
   }
 
   public void status(Executor on, Consumer<ClusterView> callback) {
-    var view = new ClusterView(config.clusterId(), List.of(), List.of(), false, false, List.of());
-    on.execute(() -> callback.accept(view));
+    control.execute(() -> via(on, callback).accept(health.view()));
   }
 
   /** Answers once the server is listed. Replicas move to it after it has started. */
   public void addServer(Server server, Executor on, Consumer<Answer> callback) {
-    refuse(on, callback);
+    control.execute(() -> directory.add(server, via(on, callback)));
   }
 
   /** Answers once the server is leaving, or is known lost. It stays listed until it is empty. */
   public void removeServer(String name, boolean lost, Executor on, Consumer<Answer> callback) {
-    refuse(on, callback);
+    control.execute(
+        lost
+            ? () -> directory.declareLost(name, via(on, callback))
+            : () -> directory.remove(name, via(on, callback)));
   }
 
   /** Passes all leadership to other servers, for good. Calls still work until the process ends. */
   public void handOver(long timeoutMs, Executor on, Runnable done) {
-    on.execute(done);
+    site.stopping.set(true);
+    gossip.pulseSoon();
+    long deadlineMs = control.nowMs() + timeoutMs;
+    control.execute(() -> awaitHandover(deadlineMs, () -> on.execute(done)));
   }
 
   @Override
@@ -88,24 +175,36 @@ public final class Node implements Cluster {
 
   @Override
   public boolean leadsHere(int partition) {
-    return false;
+    return groups.leads(partition);
   }
 
   @Override
   public void propose(
       int partition, ByteString command, long timeoutMs, Executor on, Consumer<Answer> callback) {
-    refuse(on, callback);
+    checkElementIndex(partition, partitions(), "partition");
+    groups.call(partition, false, command, timeoutMs, via(on, callback));
   }
 
   @Override
   public void query(
       int partition, ByteString query, long timeoutMs, Executor on, Consumer<Answer> callback) {
-    refuse(on, callback);
+    checkElementIndex(partition, partitions(), "partition");
+    groups.call(partition, true, query, timeoutMs, via(on, callback));
   }
 
   @Override
   public List<Member> members() {
-    return List.of();
+    return roster.directory().getServersList().stream()
+        .filter(s -> !roster.lost(s.getName()))
+        .map(
+            s ->
+                new Member(
+                    s.getName(),
+                    s.getUrl(),
+                    s.getPeerAddress(),
+                    s.getZone(),
+                    s.getName().equals(self()) || roster.reachable(s.getName())))
+        .toList();
   }
 
   @Override
@@ -116,21 +215,23 @@ public final class Node implements Cluster {
       long timeoutMs,
       Executor on,
       Consumer<Answer> callback) {
-    refuse(on, callback);
+    services.call(server, service, request, timeoutMs, via(on, callback));
   }
 
   @Override
   public void serve(
-      String service, Executor on, BiConsumer<ByteString, Consumer<ByteString>> handler) {}
+      String service, Executor on, BiConsumer<ByteString, Consumer<ByteString>> handler) {
+    services.serve(service, on, handler);
+  }
 
   @Override
   public Map<String, ByteString> settings() {
-    return Map.of();
+    return roster.directory().getSettingsMap();
   }
 
   @Override
   public void refreshSettings(long timeoutMs, Executor on, Consumer<Answer> callback) {
-    refuse(on, callback);
+    control.execute(() -> directory.refresh(timeoutMs, via(on, callback)));
   }
 
   @Override
@@ -140,10 +241,58 @@ public final class Node implements Cluster {
       @Nullable ByteString value,
       Executor on,
       Consumer<Answer> callback) {
-    refuse(on, callback);
+    control.execute(() -> directory.changeSetting(key, expected, value, via(on, callback)));
   }
 
-  private static void refuse(Executor on, Consumer<Answer> callback) {
-    on.execute(() -> callback.accept(NO_REPLICAS));
+  private Machine.Factory withDirectory(Machine.Factory machines) {
+    return (group, loop, state, log) ->
+        group < partitions()
+            ? machines.open(group, loop, state, log)
+            : new DirectoryMachine(state, newer -> control.execute(() -> gossip.learn(newer)));
+  }
+
+  private void awaitHandover(long deadlineMs, Runnable done) {
+    boolean leads = IntStream.rangeClosed(0, partitions()).anyMatch(groups::leads);
+    boolean anyHeir = roster.names().stream().anyMatch(s -> !s.equals(self()) && roster.fit(s));
+    if (!anyHeir || control.nowMs() >= deadlineMs) {
+      done.run();
+    } else if (leads) {
+      control.schedule(PULSE_MS / 4, () -> awaitHandover(deadlineMs, done));
+    } else {
+      control.schedule(LINGER_MS, done);
+    }
+  }
+
+  private static <T> Consumer<T> via(Executor on, Consumer<T> callback) {
+    return value -> on.execute(() -> callback.accept(value));
+  }
+
+  /** This server, as its gossip sees it. */
+  private final class Self implements Gossip.Owner {
+    @Override
+    public Pulse.Builder describe() {
+      boolean was = caughtUp;
+      caughtUp = health.caughtUp();
+      if (caughtUp && !was) {
+        storage.rebuilt();
+      }
+      return Pulse.newBuilder()
+          .addAllReports(groups.reports())
+          .setFit(site.fit())
+          .setCaughtUp(caughtUp)
+          .setDiskFull(diskFull())
+          .setFreeDiskBytes(freeDiskBytes());
+    }
+
+    @Override
+    public void heardPulse(String from) {
+      groups.heardPulse(from);
+    }
+
+    @Override
+    public void rosterChanged() {
+      Identity.Builder identity = storage.identity().toBuilder().putAllLosses(roster.losses());
+      storage.remember(identity.setDirectory(roster.directory()).build());
+    }
   }
 }

@@ -1,0 +1,113 @@
+package squall.replication.consensus;
+
+import static squall.replication.Tuning.PULSE_MS;
+
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
+import io.microraft.impl.task.RaftStateSummaryPublishTask;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import squall.platform.Loop;
+
+/**
+ * Runs the library's tasks inside the call that caused them, and its timers on the loop. Its own
+ * election timers have too little noise to break a tie, and never back off, so a disk slower than
+ * the timeout would keep it from electing anyone.
+ */
+final class LibraryTasks implements RaftNodeExecutor {
+  private static final long ELECTION_MS = 150;
+  private static final int MOST_DOUBLINGS = 5;
+
+  private final Loop loop;
+  private final BooleanSupplier mayWatch;
+  private final BooleanSupplier voteSynced;
+  private final Runnable afterTimer;
+  private final Queue<Runnable> ready = new ArrayDeque<>();
+
+  /** The newest of each kind. An older one would cut a later election short. */
+  private final Map<Class<?>, Loop.Timer> timers = new LinkedHashMap<>();
+
+  private int failedElections;
+
+  /**
+   * @param mayWatch whether the library may act on a missing leader or a missing majority
+   */
+  LibraryTasks(
+      Loop loop, BooleanSupplier mayWatch, BooleanSupplier voteSynced, Runnable afterTimer) {
+    this.loop = loop;
+    this.mayWatch = mayWatch;
+    this.voteSynced = voteSynced;
+    this.afterTimer = afterTimer;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    ready.add(task);
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    ready.add(task);
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    switch (task) {
+      case HeartbeatTask _ -> watch(task);
+      case PreVoteTimeoutTask _ -> set(task, upToTwice(ELECTION_MS), () -> true, () -> {});
+      case LeaderElectionTimeoutTask _ -> awaitVotes(task);
+      case LeaderBackoffResetTask _, RaftStateSummaryPublishTask _ -> {}
+      default -> set(task, unit.toMillis(delay) / LibraryClock.SPEED, () -> true, () -> {});
+    }
+  }
+
+  void runReady() {
+    for (Runnable task = ready.poll(); task != null; task = ready.poll()) {
+      task.run();
+    }
+  }
+
+  void leaderKnown() {
+    failedElections = 0;
+  }
+
+  void cancelTimers() {
+    timers.values().forEach(Loop.Timer::cancel);
+  }
+
+  private void watch(Runnable task) {
+    set(task, upToTwice(PULSE_MS * 2 / 3), mayWatch, () -> watch(task));
+  }
+
+  private void awaitVotes(Runnable task) {
+    long delayMs = upToTwice(ELECTION_MS << Math.min(failedElections++, MOST_DOUBLINGS));
+    set(task, delayMs, voteSynced, () -> awaitVotes(task));
+  }
+
+  private void set(Runnable task, long delayMs, BooleanSupplier condition, Runnable otherwise) {
+    Runnable fire =
+        () -> {
+          if (condition.getAsBoolean()) {
+            ready.add(task);
+            afterTimer.run();
+          } else {
+            otherwise.run();
+          }
+        };
+    Loop.Timer older = timers.put(task.getClass(), loop.schedule(delayMs, fire));
+    if (older != null) {
+      older.cancel();
+    }
+  }
+
+  private long upToTwice(long ms) {
+    return loop.random().nextLong(ms, 2 * ms);
+  }
+}

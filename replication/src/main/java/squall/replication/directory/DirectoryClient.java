@@ -1,0 +1,185 @@
+package squall.replication.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Server;
+import squall.replication.peers.Gossip;
+import squall.replication.peers.Roster;
+import squall.replication.routing.Groups;
+import squall.replication.wire.Directory;
+import squall.replication.wire.DirectoryChange;
+import squall.replication.wire.DirectoryOutcome;
+import squall.replication.wire.Listing;
+import squall.replication.wire.Report;
+
+/** Reads and changes the directory. Calls are made, and answered, on the control loop. */
+public final class DirectoryClient {
+  private static final long TIMEOUT_MS = 10_000;
+  private static final Answer DONE = new Answer.Value(ByteString.EMPTY);
+
+  private final Loop loop;
+  private final Roster roster;
+  private final Gossip gossip;
+  private final Groups groups;
+  private final int group;
+
+  public DirectoryClient(Loop loop, Roster roster, Gossip gossip, Groups groups) {
+    this.loop = loop;
+    this.roster = roster;
+    this.gossip = gossip;
+    this.groups = groups;
+    this.group = roster.directory().getPartitions();
+  }
+
+  public void refresh(long timeoutMs, Consumer<Answer> callback) {
+    Directory known = Directory.newBuilder().setVersion(roster.directory().getVersion()).build();
+    call(
+        true,
+        known.toByteString(),
+        timeoutMs,
+        callback,
+        bytes -> {
+          gossip.learn(DirectoryMachine.parse(Directory.parser(), bytes));
+          boolean heard = roster.directory().getVersion() > 0;
+          callback.accept(heard ? DONE : new Answer.Refused("The directory is not known yet."));
+        });
+  }
+
+  public void changeSetting(
+      String key,
+      @Nullable ByteString expected,
+      @Nullable ByteString value,
+      Consumer<Answer> callback) {
+    DirectoryChange.Setting.Builder setting = DirectoryChange.Setting.newBuilder().setKey(key);
+    Optional.ofNullable(expected).ifPresent(setting::setExpected);
+    Optional.ofNullable(value).ifPresent(setting::setValue);
+    change(DirectoryChange.newBuilder().setSetting(setting), callback);
+  }
+
+  public void add(Server server, Consumer<Answer> callback) {
+    if (server.name().isEmpty() || server.peerAddress().isEmpty()) {
+      callback.accept(new Answer.Refused("A server needs a name and a peer address."));
+      return;
+    }
+    int losses = roster.losses().getOrDefault(server.name(), 0);
+    Listing.Builder listing = Directories.listing(server).setEarlierLosses(losses);
+    change(DirectoryChange.newBuilder().setAdd(listing), callback);
+  }
+
+  /** Its replicas move away one by one, and no group ever has fewer because of it. */
+  public void remove(String name, Consumer<Answer> callback) {
+    List<String> away =
+        roster.names().stream().filter(s -> !s.equals(name) && !roster.reachable(s)).toList();
+    long left =
+        roster.directory().getServersList().stream()
+            .filter(server -> !server.getLeaving() && !server.getName().equals(name))
+            .filter(server -> roster.reachable(server.getName()))
+            .count();
+    if (roster.listing(name) != null
+        && !away.isEmpty()
+        && left < roster.directory().getReplicas()) {
+      callback.accept(
+          new Answer.Refused(
+              "Removing %s is unsafe while %s cannot be reached: %d servers would be left for %d replicas."
+                  .formatted(
+                      name, String.join(", ", away), left, roster.directory().getReplicas())));
+    } else {
+      change(DirectoryChange.newBuilder().setLeave(name), callback);
+    }
+  }
+
+  /** Needs no majority: the news spreads with the pulses. */
+  public void declareLost(String name, Consumer<Answer> callback) {
+    Optional<String> objection = objectionToLoss(name);
+    if (objection.isPresent()) {
+      callback.accept(new Answer.Refused(objection.get()));
+      return;
+    }
+    int count = roster.losses().getOrDefault(name, 0) + (roster.lost(name) ? 0 : 1);
+    gossip.learnLosses(Map.of(name, count));
+    gossip.whenSpread(
+        pulse -> pulse.getLossesOrDefault(name, 0) >= count, () -> callback.accept(DONE));
+  }
+
+  /** Answers once every server within reach has the change. */
+  public void change(DirectoryChange.Builder change, Consumer<Answer> callback) {
+    call(
+        false,
+        change.setKnown(roster.directory()).build().toByteString(),
+        TIMEOUT_MS,
+        callback,
+        bytes -> {
+          DirectoryOutcome outcome = DirectoryMachine.parse(DirectoryOutcome.parser(), bytes);
+          if (outcome.getRefusal().isEmpty()) {
+            gossip.whenSpread(
+                pulse -> pulse.getDirectoryVersion() >= outcome.getVersion(),
+                () -> callback.accept(DONE));
+          } else {
+            callback.accept(new Answer.Refused(outcome.getRefusal()));
+          }
+        });
+  }
+
+  private Optional<String> objectionToLoss(String name) {
+    List<Report> reports =
+        roster.names().stream().flatMap(s -> roster.pulse(s).getReportsList().stream()).toList();
+    if (roster.lost(name)) {
+      return Optional.empty();
+    } else if (roster.listing(name) == null
+        && reports.stream().noneMatch(report -> report.getWaitsForList().contains(name))) {
+      return Optional.of("The cluster has no server named " + name + ".");
+    } else if (roster.reachable(name)
+        && reports.stream().noneMatch(report -> report.getEmptiedList().contains(name))) {
+      return Optional.of(
+          "Server " + name + " is running. Remove it without --lost, or stop it first.");
+    }
+    return IntStream.range(0, group)
+        .filter(partition -> holdsOnlyCopy(name, partition))
+        .mapToObj(
+            partition ->
+                "Server %s has the only copy of partition %d. Bring it back, from a backup if need be."
+                    .formatted(name, partition))
+        .findFirst();
+  }
+
+  private boolean holdsOnlyCopy(String name, int partition) {
+    List<String> placed = roster.placement(partition).getServersList();
+    return placed.contains(name)
+        && roster.names().stream()
+            .filter(other -> !other.equals(name) && !roster.lost(other))
+            .noneMatch(
+                other ->
+                    roster.reachable(other)
+                        ? roster.report(other, partition).getHoldsData()
+                        : placed.contains(other));
+  }
+
+  private void call(
+      boolean query,
+      ByteString body,
+      long timeoutMs,
+      Consumer<Answer> onFailure,
+      Consumer<ByteString> onValue) {
+    groups.call(
+        group,
+        query,
+        body,
+        timeoutMs,
+        answer ->
+            loop.execute(
+                () -> {
+                  if (answer instanceof Answer.Value(ByteString bytes)) {
+                    onValue.accept(bytes);
+                  } else {
+                    onFailure.accept(answer);
+                  }
+                }));
+  }
+}

@@ -1,0 +1,157 @@
+package squall.replication.directory;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.Objects;
+import java.util.function.Consumer;
+import squall.replication.Keyspace;
+import squall.replication.Machine;
+import squall.replication.wire.Directory;
+import squall.replication.wire.DirectoryChange;
+import squall.replication.wire.DirectoryOutcome;
+import squall.replication.wire.Listing;
+
+/**
+ * The directory group's state: one document, which starts empty and takes the founding directory
+ * from its first steward. Each new version is passed to the server around it.
+ */
+public final class DirectoryMachine implements Machine {
+  private static final byte[] KEY = {0};
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_SERVERS = 64;
+
+  /** Why a change is not made. */
+  private static final class Refusal extends Exception {
+    Refusal(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  private final Keyspace state;
+  private final Consumer<Directory> publish;
+  private Directory directory;
+
+  public DirectoryMachine(Keyspace state, Consumer<Directory> publish) {
+    this.state = state;
+    this.publish = publish;
+    byte[] saved = state.get(KEY);
+    directory =
+        parse(Directory.parser(), saved == null ? ByteString.EMPTY : ByteString.copyFrom(saved));
+    publish.accept(directory);
+  }
+
+  static <T> T parse(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the directory group holds what it cannot parse", e);
+    }
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+    DirectoryOutcome.Builder outcome = DirectoryOutcome.newBuilder();
+    try {
+      Directory changed = change(parse(DirectoryChange.parser(), command));
+      require(
+          changed.getSerializedSize() <= Math.max(MAX_BYTES, directory.getSerializedSize()),
+          "The cluster's settings would be over their limit of " + MAX_BYTES + " bytes.");
+      directory = changed;
+      publish.accept(directory);
+    } catch (Refusal refusal) {
+      outcome.setRefusal(String.valueOf(refusal.getMessage()));
+    }
+    return outcome.setVersion(directory.getVersion()).build().toByteString();
+  }
+
+  /** The query is a directory with only a version. The answer is empty unless this one is newer. */
+  @Override
+  public void query(ByteString query, Consumer<ByteString> answer) {
+    boolean newer = directory.getVersion() > parse(Directory.parser(), query).getVersion();
+    answer.accept(newer ? directory.toByteString() : ByteString.EMPTY);
+  }
+
+  @Override
+  public boolean wantsSave() {
+    return false;
+  }
+
+  @Override
+  public void save(long releaseThrough) {
+    state.put(KEY, directory.toByteArray());
+  }
+
+  @Override
+  public void lead(Leadership leadership) {}
+
+  @Override
+  public void follow() {}
+
+  private Directory change(DirectoryChange change) throws Refusal {
+    // The sender's cache is ahead only before the first change, or after a majority was lost.
+    boolean adopts = change.getKnown().getVersion() > directory.getVersion();
+    Directory base = adopts ? change.getKnown() : directory;
+    require(base.getVersion() > 0, "This server has not heard the directory yet. Try again.");
+    Directory.Builder next = base.toBuilder().setVersion(base.getVersion() + 1);
+    switch (change.getChangeCase()) {
+      case SETTING -> set(next, change.getSetting());
+      case ADD -> add(next, change.getAdd());
+      case LEAVE -> leave(next, change.getLeave());
+      case PLAN, CHANGE_NOT_SET -> {
+        require(change.getKnown().getVersion() == base.getVersion(), "The plan is out of date.");
+        next.clearServers().addAllServers(change.getPlan().getServersList());
+        next.clearPlacements().addAllPlacements(change.getPlan().getPlacementsList());
+        next.setVersion(next.getVersion() + change.getPlan().getVersionsSkipped());
+      }
+    }
+    return next.build();
+  }
+
+  private static void set(Directory.Builder next, DirectoryChange.Setting setting) throws Refusal {
+    ByteString expected = setting.hasExpected() ? setting.getExpected() : null;
+    require(
+        Objects.equals(next.getSettingsMap().get(setting.getKey()), expected),
+        "The setting " + setting.getKey() + " has changed meanwhile.");
+    if (setting.hasValue()) {
+      next.putSettings(setting.getKey(), setting.getValue());
+    } else {
+      next.removeSettings(setting.getKey());
+    }
+  }
+
+  private static void add(Directory.Builder next, Listing server) throws Refusal {
+    for (Listing other : next.getServersList()) {
+      require(
+          !other.getName().equals(server.getName()),
+          "The cluster already has a server named " + server.getName() + ".");
+      require(
+          !other.getPeerAddress().equals(server.getPeerAddress()),
+          "Server "
+              + other.getName()
+              + " already has the address "
+              + server.getPeerAddress()
+              + ".");
+    }
+    require(
+        next.getServersCount() < MAX_SERVERS, "A cluster has at most " + MAX_SERVERS + " servers.");
+    next.addServers(server);
+  }
+
+  private static void leave(Directory.Builder next, String name) throws Refusal {
+    int at = next.getServersList().stream().map(Listing::getName).toList().indexOf(name);
+    require(at >= 0, "The cluster has no server named " + name + ".");
+    next.getServersBuilder(at).setLeaving(true);
+    long staying = next.getServersList().stream().filter(server -> !server.getLeaving()).count();
+    require(
+        staying >= next.getReplicas(),
+        "Without %s, %d servers would be left for %d replicas of each partition. Add a server first."
+            .formatted(name, staying, next.getReplicas()));
+  }
+
+  private static void require(boolean condition, String otherwise) throws Refusal {
+    if (!condition) {
+      throw new Refusal(otherwise);
+    }
+  }
+}

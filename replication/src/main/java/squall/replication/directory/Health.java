@@ -1,0 +1,214 @@
+package squall.replication.directory;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import squall.replication.ClusterView;
+import squall.replication.ClusterView.PartitionView;
+import squall.replication.ClusterView.ServerView;
+import squall.replication.peers.Roster;
+import squall.replication.replica.Memberships;
+import squall.replication.wire.Listing;
+import squall.replication.wire.Report;
+
+/** Judges this server and the cluster from the last pulses. It belongs to the control loop. */
+public final class Health {
+  private final String clusterId;
+  private final Roster roster;
+  private final int partitions;
+
+  /** The groups that this server has been a current voter of, since they were placed here. */
+  private final BitSet served = new BitSet();
+
+  private boolean caughtUpOnce;
+
+  public Health(String clusterId, Roster roster) {
+    this.clusterId = clusterId;
+    this.roster = roster;
+    this.partitions = roster.directory().getPartitions();
+  }
+
+  /** Once it has caught up, neither an election nor a replica moving in makes it unready. */
+  public boolean caughtUp() {
+    String self = roster.self();
+    boolean all = true;
+    boolean fellBehind = false;
+    for (int group = 0; group <= partitions; group++) {
+      boolean placed = roster.placement(group).getServersList().contains(self);
+      boolean led = roster.leaderReport(group) != null;
+      boolean current = current(self, group);
+      served.set(group, placed && (served.get(group) || current));
+      all &= led && (current || !placed);
+      fellBehind |= served.get(group) && led && !current;
+    }
+    caughtUpOnce |= all && roster.directory().getVersion() > 0 && roster.admitted(self);
+    return caughtUpOnce && !fellBehind && roster.admitted(self) && leaderless() < partitions;
+  }
+
+  /** Any thread may call. */
+  public int leaderless() {
+    return (int) partitions().filter(group -> roster.leaderReport(group) == null).count();
+  }
+
+  public ClusterView view() {
+    List<String> problems = problems();
+    boolean healthy =
+        roster.directory().getVersion() > 0
+            && groups()
+                .allMatch(
+                    g ->
+                        roster.placement(g).getServersList().stream().allMatch(s -> current(s, g)));
+    return new ClusterView(
+        clusterId,
+        roster.directory().getServersList().stream().map(this::server).toList(),
+        partitions().mapToObj(this::partition).toList(),
+        healthy,
+        healthy && balanced(),
+        problems);
+  }
+
+  private boolean current(String server, int group) {
+    Report leader = roster.leaderReport(group);
+    return leader != null
+        && leader.getMembership().getVotersList().contains(server)
+        && roster.reachable(server)
+        && roster.report(server, group).getKeepingUp();
+  }
+
+  private boolean balanced() {
+    Layout layout = new Layout(roster.directory());
+    List<String> up = roster.names().stream().filter(roster::reachable).toList();
+    return roster.directory().getServersList().stream().noneMatch(Listing::getLeaving)
+        && groups().allMatch(g -> Steward.settled(roster, g) && leader(g).equals(layout.leader(g)))
+        && groups().allMatch(g -> layout.servers(g).size() >= layout.wanted(g, up.size()))
+        && !layout.moveLeader((_, _) -> true)
+        && layout.moveReplica(up, _ -> true) < 0;
+  }
+
+  private ServerView server(Listing listing) {
+    String name = listing.getName();
+    return new ServerView(
+        Directories.server(listing),
+        state(listing),
+        (int) partitions().filter(group -> members(group).contains(name)).count(),
+        (int) partitions().filter(group -> leader(group).equals(name)).count(),
+        roster.pulse(name).getFreeDiskBytes());
+  }
+
+  private String state(Listing listing) {
+    String name = listing.getName();
+    if (!roster.reachable(name)) {
+      return "unreachable";
+    } else if (listing.getLeaving()) {
+      return "leaving";
+    } else if (roster.pulse(name).getReportsList().stream()
+        .anyMatch(report -> report.getWaitsForCount() + report.getEmptiedCount() > 0)) {
+      return "waiting";
+    }
+    return roster.pulse(name).getCaughtUp() ? "up" : "catching up";
+  }
+
+  private PartitionView partition(int group) {
+    Report leader = roster.leaderReport(group);
+    List<String> voters =
+        leader == null
+            ? roster.placement(group).getServersList()
+            : leader.getMembership().getVotersList();
+    List<String> catchingUp =
+        members(group).stream()
+            .filter(server -> leader != null && roster.reachable(server) && !current(server, group))
+            .toList();
+    return new PartitionView(group, leader(group), List.copyOf(voters), catchingUp);
+  }
+
+  private List<String> problems() {
+    List<String> problems = new ArrayList<>();
+    if (roster.directory().getVersion() == 0) {
+      problems.add("This server has an empty disk, and has not heard from a server that has data.");
+    } else if (!roster.admitted(roster.self())) {
+      problems.add("This server is not in the cluster. Add it with `squall cluster add`.");
+    }
+    for (String name : roster.names()) {
+      if (!roster.reachable(name) && !roster.lost(name)) {
+        problems.add(
+            "Server %s cannot be reached. If it is gone for good: %s".formatted(name, lose(name)));
+      } else if (roster.pulse(name).getDiskFull()) {
+        problems.add(
+            "The disk of server %s is full. It carries on once there is room.".formatted(name));
+      }
+    }
+    blamed(Report::getWaitsForList)
+        .forEach(
+            (name, groups) ->
+                problems.add(
+                    "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it, or if it is gone for good: %s"
+                        .formatted(describe(groups), name, lose(name))));
+    blamed(Report::getEmptiedList)
+        .forEach(
+            (name, groups) ->
+                problems.add(
+                    "Most copies of %s are gone, that of server %s among them. Restore its disk, or to go on from what is left: %s"
+                        .formatted(describe(groups), name, lose(name))));
+    BitSet leaderless = new BitSet();
+    groups().filter(group -> roster.leaderReport(group) == null).forEach(leaderless::set);
+    if (!leaderless.isEmpty()) {
+      problems.add("There is no leader for %s.".formatted(describe(leaderless)));
+    }
+    return problems;
+  }
+
+  /** For each server that polling replicas name, their groups. */
+  private Map<String, BitSet> blamed(Function<Report, List<String>> names) {
+    Map<String, BitSet> blamed = new TreeMap<>();
+    roster.names().stream()
+        .filter(roster::reachable)
+        .flatMap(server -> roster.pulse(server).getReportsList().stream())
+        .forEach(
+            report ->
+                names
+                    .apply(report)
+                    .forEach(
+                        n -> blamed.computeIfAbsent(n, _ -> new BitSet()).set(report.getGroup())));
+    return blamed;
+  }
+
+  private String describe(BitSet groups) {
+    List<String> parts = new ArrayList<>();
+    int count = groups.get(0, partitions).cardinality();
+    if (count > 0) {
+      parts.add(count == 1 ? "partition " + groups.nextSetBit(0) : count + " partitions");
+    }
+    if (groups.get(partitions)) {
+      parts.add("the directory");
+    }
+    return String.join(" and ", parts);
+  }
+
+  private static String lose(String name) {
+    return "`squall cluster remove " + name + " --lost`";
+  }
+
+  private String leader(int group) {
+    Report leader = roster.leaderReport(group);
+    return leader == null ? "" : leader.getLeader();
+  }
+
+  private List<String> members(int group) {
+    Report leader = roster.leaderReport(group);
+    return leader == null
+        ? roster.placement(group).getServersList()
+        : Memberships.members(leader.getMembership());
+  }
+
+  private IntStream partitions() {
+    return IntStream.range(0, partitions);
+  }
+
+  private IntStream groups() {
+    return IntStream.rangeClosed(0, partitions);
+  }
+}

@@ -1,0 +1,198 @@
+package squall.replication.directory;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import squall.replication.wire.Directory;
+import squall.replication.wire.Listing;
+import squall.replication.wire.Placement;
+
+/**
+ * Where replicas and leaders should be, and the moves that spread them. Zones come before even
+ * counts. The directory's own group is small, and counts toward nobody's load.
+ */
+final class Layout {
+  private static final int DIRECTORY_REPLICAS = 5;
+
+  private final int partitions;
+  private final int replicas;
+  private final Map<String, String> zones = new HashMap<>();
+  private final List<List<String>> servers = new ArrayList<>();
+  private final List<String> leaders = new ArrayList<>();
+  private final Map<String, Integer> loads = new HashMap<>();
+
+  Layout(Directory directory) {
+    partitions = directory.getPartitions();
+    replicas = directory.getReplicas();
+    for (Listing server : directory.getServersList()) {
+      zones.put(server.getName(), server.getZone());
+    }
+    for (int group = 0; group <= partitions; group++) {
+      Placement placement =
+          group < directory.getPlacementsCount()
+              ? directory.getPlacements(group)
+              : Placement.getDefaultInstance();
+      servers.add(new ArrayList<>());
+      leaders.add(placement.getLeader());
+      for (String server : placement.getServersList()) {
+        add(group, server);
+      }
+    }
+  }
+
+  List<Placement> placements() {
+    return IntStream.rangeClosed(0, partitions)
+        .mapToObj(
+            g ->
+                Placement.newBuilder()
+                    .addAllServers(servers.get(g))
+                    .setLeader(leaders.get(g))
+                    .build())
+        .toList();
+  }
+
+  List<String> servers(int group) {
+    return List.copyOf(servers.get(group));
+  }
+
+  String leader(int group) {
+    return leaders.get(group);
+  }
+
+  /** How many replicas a group should have in a cluster of some size. */
+  int wanted(int group, int clusterSize) {
+    int odd = clusterSize > 2 && clusterSize % 2 == 0 ? clusterSize - 1 : clusterSize;
+    return group < partitions ? Math.min(replicas, clusterSize) : Math.min(DIRECTORY_REPLICAS, odd);
+  }
+
+  void remove(int group, String server) {
+    servers.get(group).remove(server);
+    loads.merge(server, group < partitions ? -1 : 0, Integer::sum);
+  }
+
+  /** Adds a replica: in a new zone, then on the least loaded, then beside unfamiliar servers. */
+  boolean addBest(int group, List<String> candidates) {
+    Optional<String> best =
+        candidates.stream()
+            .filter(server -> !servers.get(group).contains(server))
+            .min(
+                Comparator.<String>comparingLong(server -> zoneMates(group, server))
+                    .thenComparingInt(this::load)
+                    .thenComparingLong(server -> groupsShared(group, server)));
+    best.ifPresent(server -> add(group, server));
+    return best.isPresent();
+  }
+
+  /** Makes the one move among some servers that helps most, and returns its group, or -1. */
+  int moveReplica(List<String> among, IntPredicate movable) {
+    record Move(int group, String from, String to, long zoneGain, int loadGain) {}
+    List<Move> moves = new ArrayList<>();
+    for (int group = 0; group <= partitions; group++) {
+      List<String> held = movable.test(group) ? servers(group) : List.of();
+      for (String from : held.stream().filter(among::contains).toList()) {
+        for (String to : among.stream().filter(server -> !held.contains(server)).toList()) {
+          long matesAfter = zoneMates(group, to) - (sameZone(from, to) ? 1 : 0);
+          int loadGain = group < partitions ? load(from) - load(to) - 1 : 0;
+          moves.add(new Move(group, from, to, zoneMates(group, from) - matesAfter, loadGain));
+        }
+      }
+    }
+    Optional<Move> best =
+        moves.stream()
+            .filter(move -> move.zoneGain() > 0 || (move.zoneGain() == 0 && move.loadGain() > 0))
+            .max(Comparator.comparingLong(Move::zoneGain).thenComparingInt(Move::loadGain));
+    best.ifPresent(
+        move -> {
+          remove(move.group(), move.from());
+          add(move.group(), move.to());
+        });
+    return best.map(Move::group).orElse(-1);
+  }
+
+  /** Prefers the first of a group's replicas that qualifies and leads least. */
+  void chooseLeader(int group, Predicate<String> qualifies) {
+    servers.get(group).stream()
+        .filter(qualifies)
+        .min(Comparator.comparingInt(this::leading))
+        .ifPresent(server -> leaders.set(group, server));
+  }
+
+  /** Takes one leadership from a server that has two more than another, by a chain of moves. */
+  boolean moveLeader(BiPredicate<Integer, String> mayLead) {
+    List<String> busiestFirst =
+        leaders.subList(0, partitions).stream()
+            .distinct()
+            .sorted(Comparator.comparingInt(this::leading).reversed())
+            .toList();
+    return busiestFirst.stream().anyMatch(from -> relieve(from, mayLead));
+  }
+
+  private boolean relieve(String from, BiPredicate<Integer, String> mayLead) {
+    // A search, breadth first. Each server reached maps to the group that it would take.
+    Map<String, Integer> takes = new LinkedHashMap<>(Map.of(from, -1));
+    List<String> reached = new ArrayList<>(List.of(from));
+    for (int next = 0; next < reached.size(); next++) {
+      String giver = reached.get(next);
+      if (leading(giver) <= leading(from) - 2) {
+        passAlong(giver, takes);
+        return true;
+      }
+      for (int group = 0; group < partitions; group++) {
+        for (String taker : leaders.get(group).equals(giver) ? servers(group) : List.<String>of()) {
+          if (mayLead.test(group, taker) && takes.putIfAbsent(taker, group) == null) {
+            reached.add(taker);
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private void passAlong(String last, Map<String, Integer> takes) {
+    for (String taker = last; takes.getOrDefault(taker, -1) >= 0; ) {
+      taker = leaders.set(takes.getOrDefault(taker, -1), taker);
+    }
+  }
+
+  private void add(int group, String server) {
+    servers.get(group).add(server);
+    loads.merge(server, group < partitions ? 1 : 0, Integer::sum);
+  }
+
+  private int load(String server) {
+    return loads.getOrDefault(server, 0);
+  }
+
+  private int leading(String server) {
+    return Collections.frequency(leaders.subList(0, partitions), server);
+  }
+
+  private long zoneMates(int group, String server) {
+    return servers.get(group).stream()
+        .filter(other -> !other.equals(server) && sameZone(other, server))
+        .count();
+  }
+
+  private boolean sameZone(String one, String other) {
+    String zone = zones.getOrDefault(one, "");
+    return !zone.isEmpty() && zone.equals(zones.get(other));
+  }
+
+  /** Mixing the sets spreads a dead server's work over all the others. */
+  private long groupsShared(int group, String server) {
+    return servers.stream()
+        .filter(held -> held.contains(server))
+        .flatMap(List::stream)
+        .filter(servers.get(group)::contains)
+        .count();
+  }
+}

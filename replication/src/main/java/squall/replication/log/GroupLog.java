@@ -1,0 +1,306 @@
+package squall.replication.log;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import squall.platform.Loop;
+import squall.replication.log.Segment.Place;
+import squall.replication.wire.Membership;
+import squall.replication.wire.Saved;
+
+/**
+ * One group's view of the shared log: its term, its entries after a base, and how far they are
+ * synced and committed. It belongs to the replica's loop, and no call waits for a write.
+ */
+public final class GroupLog {
+  /** Synced entries that wait to be applied stay on the heap up to these limits. */
+  private static final long CACHE_BYTES = 16 << 20;
+
+  private static final int CACHE_ENTRIES = 512;
+
+  private final int group;
+  private final SharedLog shared;
+  private final Loop loop;
+  private final Function<String, RuntimeException> damaged;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Membership> memberships = new ArrayList<>();
+  private Runnable onSynced = () -> {};
+  private long lineage;
+  private long baseIndex;
+  private int baseTerm;
+  private long baseBytes;
+  private long commit;
+  private long synced;
+  private long evicted;
+  private int term;
+  private int syncedTerm;
+
+  /** {@code damaged} is told of a failed read, and stops the server. */
+  public GroupLog(
+      Remains remains, SharedLog shared, Loop loop, Function<String, RuntimeException> damaged) {
+    this.group = remains.group();
+    this.shared = shared;
+    this.loop = loop;
+    this.damaged = damaged;
+    term = syncedTerm = remains.term;
+    reset(remains.saved());
+    for (Entry entry : remains.entries) {
+      if (entry == remains.entries.getFirst() && entry.index() <= baseIndex) {
+        baseIndex = entry.index();
+        baseTerm = entry.term();
+      } else {
+        add(entry);
+      }
+    }
+    commit = remains.commit;
+    synced = evicted = lastIndex();
+    if (memberships.size() > 1) {
+      // A change is made only once the one before it is committed.
+      commit = Math.max(commit, memberships.get(memberships.size() - 2).getIndex());
+    }
+  }
+
+  /** Starts afresh from a snapshot, or from nothing. */
+  public void reset(Saved saved) {
+    entries.clear();
+    memberships.clear();
+    memberships.add(saved.getIndex() > 0 ? saved.getMembership() : Membership.getDefaultInstance());
+    lineage = saved.getLineage();
+    baseIndex = saved.getReleased();
+    baseTerm = saved.getReleasedTerm();
+    commit = synced = evicted = saved.getIndex();
+  }
+
+  /** Says what to run each time that the term or more entries have been synced. */
+  public void onSynced(Runnable listener) {
+    onSynced = listener;
+  }
+
+  public int term() {
+    return term;
+  }
+
+  public boolean termSynced() {
+    return syncedTerm == term;
+  }
+
+  public void raiseTerm(int newTerm) {
+    if (newTerm > term) {
+      term = newTerm;
+      shared.append(
+          List.of(LogRecord.ofTerm(group, newTerm)),
+          loop,
+          _ -> {
+            syncedTerm = newTerm;
+            onSynced.run();
+          });
+    }
+  }
+
+  /** A blank replica holds nothing, not even the group's first state. */
+  public boolean blank() {
+    return lastIndex() == 0;
+  }
+
+  /** The entry before the first that can be read. Its term is known. */
+  public long baseIndex() {
+    return baseIndex;
+  }
+
+  public long lastIndex() {
+    return baseIndex + entries.size();
+  }
+
+  public int lastTerm() {
+    return termAt(lastIndex());
+  }
+
+  public int era() {
+    return membership().getEra();
+  }
+
+  public Rank rank() {
+    return new Rank(era(), lastTerm(), lastIndex());
+  }
+
+  public long synced() {
+    return synced;
+  }
+
+  public long commit() {
+    return commit;
+  }
+
+  public Entry entry(long index) {
+    return entries.get(Math.toIntExact(index - baseIndex - 1));
+  }
+
+  public int termAt(long index) {
+    return index == baseIndex ? baseTerm : entry(index).term();
+  }
+
+  public boolean holds(long index, int entryTerm) {
+    return index >= baseIndex && index <= lastIndex() && termAt(index) == entryTerm;
+  }
+
+  /** The size of the entries after one index, up to another. Trimmed ones count for nothing. */
+  public long bytesBetween(long after, long through) {
+    return bytesThrough(through) - bytesThrough(after);
+  }
+
+  /** The one in force, which may not be committed. */
+  public Membership membership() {
+    return memberships.getLast();
+  }
+
+  public Membership membershipAt(long index) {
+    int at = memberships.size() - 1;
+    while (at > 0 && memberships.get(at).getIndex() > index) {
+      at--;
+    }
+    return memberships.get(at);
+  }
+
+  /** The one in force at an index, and all later ones. */
+  public List<Membership> membershipsFrom(long index) {
+    long first = membershipAt(index).getIndex();
+    return memberships.stream().filter(membership -> membership.getIndex() >= first).toList();
+  }
+
+  public ByteString body(Entry entry) {
+    try {
+      return entry.body();
+    } catch (IOException e) {
+      throw unreadable(entry, e);
+    }
+  }
+
+  public byte[] read(long index, int offset, int length) {
+    try {
+      return entry(index).read(offset, length);
+    } catch (IOException e) {
+      throw unreadable(entry(index), e);
+    }
+  }
+
+  /** Appends entries, in place of any from the first one's index on. */
+  public void append(List<Entry> fresh) {
+    long first = fresh.getFirst().index();
+    checkState(first > commit, "entry %s of group %s is committed", first, group);
+    if (first <= lastIndex()) {
+      entries.subList((int) (first - baseIndex - 1), entries.size()).clear();
+      memberships.removeIf(membership -> membership.getIndex() >= first);
+      synced = Math.min(synced, first - 1);
+      evicted = Math.min(evicted, first - 1);
+    }
+    fresh.forEach(this::add);
+    write(fresh);
+  }
+
+  /** Writes the uncommitted entries again, so that they hold no old segment in place. */
+  public void rewriteUncommitted() {
+    write(List.copyOf(entries.subList((int) (commit - baseIndex), entries.size())));
+  }
+
+  public void commitThrough(long index) {
+    if (index > commit) {
+      boolean settles = membershipAt(index).getIndex() > commit;
+      commit = index;
+      if (settles) {
+        // After a restart, a removed server must not be waited for.
+        var record = new LogRecord(LogRecord.COMMIT, group, lineage, 0, 0, index, ByteString.EMPTY);
+        shared.append(List.of(record), loop, _ -> {});
+      }
+    }
+  }
+
+  /** Runs a task once all that was appended before it is synced. */
+  public void afterSync(Runnable task) {
+    shared.append(List.of(), loop, _ -> task.run());
+  }
+
+  /** Lets go of the bodies that can be read from disk, except the newest of those not applied. */
+  public void evictBodies(long applied) {
+    long last = lastIndex();
+    while (evicted < synced
+        && (evicted < applied
+            || last - evicted > CACHE_ENTRIES
+            || bytesBetween(evicted, last) > CACHE_BYTES)) {
+      entry(++evicted).evictBody();
+    }
+  }
+
+  /** The number of the segment that holds an entry, or the largest number if none does. */
+  public long segmentOf(long index) {
+    Place place = index > baseIndex && index <= lastIndex() ? entry(index).place : null;
+    return place == null ? Long.MAX_VALUE : place.segment().number();
+  }
+
+  /** The last entry in the segments up to a given one, or the base if they hold none. */
+  public long lastIndexIn(long segment) {
+    long index = baseIndex;
+    while (segmentOf(index + 1) <= segment) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Forgets entries that have been applied and released. */
+  public void trimThrough(long index) {
+    if (index > baseIndex) {
+      long inForce = membershipAt(index).getIndex();
+      memberships.removeIf(membership -> membership.getIndex() < inForce);
+      baseTerm = termAt(index);
+      baseBytes = bytesThrough(index);
+      entries.subList(0, (int) (index - baseIndex)).clear();
+      baseIndex = index;
+      evicted = Math.max(evicted, index);
+    }
+  }
+
+  private long bytesThrough(long index) {
+    return index <= baseIndex ? baseBytes : entry(index).bytesThrough;
+  }
+
+  private void add(Entry entry) {
+    checkState(entry.index() == lastIndex() + 1, "a gap before entry %s", entry.index());
+    entry.bytesThrough = bytesThrough(lastIndex()) + entry.bytes();
+    entries.add(entry);
+    Membership membership = entry.membership();
+    if (membership != null && entry.index() > membership().getIndex()) {
+      memberships.add(membership);
+    }
+  }
+
+  private void write(List<Entry> batch) {
+    List<LogRecord> records = new ArrayList<>(batch.size());
+    for (Entry entry : batch) {
+      int type = entry.kind().getNumber();
+      records.add(
+          new LogRecord(type, group, lineage, entry.index(), entry.term(), commit, body(entry)));
+    }
+    shared.append(records, loop, places -> written(batch, places));
+  }
+
+  private void written(List<Entry> batch, List<Place> places) {
+    for (int i = 0; i < batch.size(); i++) {
+      Entry entry = batch.get(i);
+      entry.place = places.get(i);
+      long index = entry.index();
+      // It may have been replaced while it was being written.
+      if (index > synced && index <= lastIndex() && entry(index) == entry) {
+        synced = index;
+      }
+    }
+    onSynced.run();
+  }
+
+  private RuntimeException unreadable(Entry entry, IOException cause) {
+    return damaged.apply(
+        "entry %d of group %d cannot be read: %s".formatted(entry.index(), group, cause));
+  }
+}

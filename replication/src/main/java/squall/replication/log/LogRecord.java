@@ -1,0 +1,52 @@
+package squall.replication.log;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import squall.replication.wire.EntryKind;
+
+/**
+ * One record of the shared log. On disk it is a header, the body, and a CRC-32C of both.
+ *
+ * @param type an {@link EntryKind}'s number, {@link #TERM} or {@link #COMMIT}
+ * @param commit an index of its group known committed when it was written
+ */
+public record LogRecord(
+    int type, int group, long lineage, long index, int term, long commit, ByteString body) {
+  /** The group has seen this term. Whom it voted for is not kept: a restart spends the vote. */
+  static final int TERM = 100;
+
+  /** Says only what is committed. */
+  static final int COMMIT = 101;
+
+  static final int HEADER_BYTES = 35;
+  static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
+
+  static LogRecord ofTerm(int group, int term) {
+    return new LogRecord(TERM, group, 0, 0, term, 0, ByteString.EMPTY);
+  }
+
+  int sizeOnDisk() {
+    return OVERHEAD_BYTES + body.size();
+  }
+
+  void putHeader(ByteBuffer out) {
+    out.putInt(body.size()).put((byte) type).putShort((short) group);
+    out.putLong(lineage).putLong(index).putInt(term).putLong(commit);
+  }
+
+  /** Reads a whole record. Only a membership's body is kept, since the others stay on disk. */
+  static LogRecord parse(ByteBuffer in) {
+    int length = in.getInt();
+    int type = in.get();
+    int group = in.getShort();
+    long lineage = in.getLong();
+    long index = in.getLong();
+    int term = in.getInt();
+    long commit = in.getLong();
+    ByteString body =
+        type == EntryKind.ENTRY_KIND_MEMBERSHIP_VALUE
+            ? ByteString.copyFrom(in, length)
+            : ByteString.EMPTY;
+    return new LogRecord(type, group, lineage, index, term, commit, body);
+  }
+}

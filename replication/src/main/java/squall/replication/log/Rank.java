@@ -1,0 +1,22 @@
+package squall.replication.log;
+
+import java.util.Comparator;
+
+/** How up to date a log is: by era, then by its last entry's term and index. */
+public record Rank(int era, int term, long index) implements Comparable<Rank> {
+  public static final Rank NONE = new Rank(0, 0, 0);
+
+  private static final Comparator<Rank> ORDER =
+      Comparator.comparingInt(Rank::era)
+          .thenComparingInt(Rank::term)
+          .thenComparingLong(Rank::index);
+
+  @Override
+  public int compareTo(Rank other) {
+    return ORDER.compare(this, other);
+  }
+
+  public boolean below(Rank other) {
+    return compareTo(other) < 0;
+  }
+}

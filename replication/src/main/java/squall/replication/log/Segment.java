@@ -1,0 +1,101 @@
+package squall.replication.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import squall.platform.Disk;
+
+/**
+ * One file of the shared log: a header, then frames. A frame is the records of one sync. The log's
+ * loop writes it; any loop may read what has been written.
+ */
+public final class Segment {
+  static final String PREFIX = "log-";
+  static final int FORMAT = 1;
+  static final int MAGIC = 0x53514c47;
+  static final int HEADER_BYTES = 36;
+  static final int FRAME_MAGIC = 0x46524d45;
+  static final int FRAME_HEADER_BYTES = 12;
+
+  /** What an entry costs on the heap, so that a log of tiny entries is trimmed too. */
+  private static final int RECORD_WEIGHT = 128;
+
+  final Disk.File file;
+  final long salt;
+  private final long number;
+  private volatile long length = HEADER_BYTES;
+  private volatile long weight = HEADER_BYTES;
+  private volatile long writtenAtMs;
+
+  Segment(long number, long salt, Disk.File file) {
+    this.number = number;
+    this.salt = salt;
+    this.file = file;
+  }
+
+  static String name(long number) {
+    return String.format(Locale.ROOT, "%s%012d", PREFIX, number);
+  }
+
+  public long number() {
+    return number;
+  }
+
+  long length() {
+    return length;
+  }
+
+  /** Its bytes, plus a charge for each record. */
+  public long weight() {
+    return weight;
+  }
+
+  /** When it was last written, or else read back at a start. */
+  public long writtenAtMs() {
+    return writtenAtMs;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One writer.
+  void grow(long bytes, int records, long nowMs) {
+    length += bytes;
+    weight += bytes + (long) records * RECORD_WEIGHT;
+    writtenAtMs = nowMs;
+  }
+
+  /** The length of the segment before it exposes one that was cut short. */
+  ByteBuffer header(long previousLength) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(FORMAT);
+    return Checksums.seal(header.putLong(number).putLong(salt).putLong(previousLength));
+  }
+
+  /** Tied to its place and to a secret, so that no command's bytes can pass for a frame. */
+  int frameChecksum(long offset, int frameLength) {
+    ByteBuffer covered = ByteBuffer.allocate(20).putLong(salt).putLong(offset).putInt(frameLength);
+    return Checksums.of(covered.flip());
+  }
+
+  /** Where one record is. */
+  public record Place(Segment segment, long offset, int bodyLength) {
+    ByteString readBody() throws IOException {
+      ByteBuffer bytes = ByteBuffer.allocate(LogRecord.OVERHEAD_BYTES + bodyLength);
+      segment.file.read(offset, bytes);
+      if (!Checksums.intact(bytes.flip())) {
+        throw new DamageException(this + " fails its checksum");
+      }
+      return UnsafeByteOperations.unsafeWrap(bytes.array(), LogRecord.HEADER_BYTES, bodyLength);
+    }
+
+    byte[] readUnchecked(int from, int length) throws IOException {
+      byte[] bytes = new byte[length];
+      segment.file.read(offset + LogRecord.HEADER_BYTES + from, ByteBuffer.wrap(bytes));
+      return bytes;
+    }
+
+    @Override
+    public String toString() {
+      return "the record at byte " + offset + " of " + name(segment.number);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package squall.replication.log;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Disk;
+import squall.platform.Loop;
+import squall.replication.log.Segment.Place;
+
+/**
+ * The one log that all of a server's groups write to. Whatever arrives during a sync shares the
+ * next. Any loop may append; one disk loop writes. The groups bound what they leave waiting.
+ */
+public final class SharedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+  private static final String UNFINISHED = "next-log";
+  private static final int FRAME_BYTES = 16 << 20;
+  private static final long RETRY_MS = 250;
+
+  private record Write(
+      List<LogRecord> records, Loop caller, long queuedAtMs, Consumer<List<Place>> done) {}
+
+  private final Disk disk;
+  private final Loop loop;
+  private final long segmentBytes;
+  private final FrameWriter writer;
+  private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final LongAdder bytesWritten = new LongAdder();
+  private final LongAdder syncs = new LongAdder();
+
+  /** Each segment opens with these, so that dropping older ones forgets no term. */
+  private final Map<Integer, Integer> terms = new TreeMap<>();
+
+  private volatile ImmutableList<Segment> segments = ImmutableList.of();
+  private volatile boolean failing;
+
+  public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
+    this.disk = disk;
+    this.loop = diskLoop;
+    this.segmentBytes = segmentBytes;
+    this.writer = new FrameWriter(Math.clamp(segmentBytes, 1 << 10, 1 << 20));
+  }
+
+  /** The log's files, oldest first. */
+  public static List<String> segmentNames(Disk disk) throws IOException {
+    return disk.list().stream().filter(name -> name.matches(Segment.PREFIX + "\\d+")).toList();
+  }
+
+  /** Called once, before any append. Throws {@link DamageException} unless the log is whole. */
+  public void recover(BiConsumer<LogRecord, Place> replay) throws IOException {
+    BiConsumer<LogRecord, Place> noting = replay.andThen((record, _) -> noteTerm(record));
+    segments = ImmutableList.copyOf(new LogRecovery(disk, loop.nowMs(), noting).run());
+  }
+
+  /** The records last together or not at all. With none, this only waits for earlier appends. */
+  void append(List<LogRecord> records, Loop caller, Consumer<List<Place>> done) {
+    queue.add(new Write(records, caller, caller.nowMs(), done));
+    wake();
+  }
+
+  /** Oldest first. All but the last are finished. */
+  public List<Segment> segments() {
+    return segments;
+  }
+
+  /** Deletes the oldest segment. It blocks, and a disk loop other than the log's may call it. */
+  public void dropOldest() throws IOException {
+    Segment oldest = segments.getFirst();
+    disk.delete(Segment.name(oldest.number()));
+    synchronized (this) {
+      segments = segments.subList(1, segments.size());
+    }
+    oldest.file.close();
+    // One at a time, or a power loss could bring back an older one and leave a gap.
+    disk.syncNames();
+  }
+
+  /** How long the oldest unsynced append has waited. */
+  public long waitingMs() {
+    Write oldest = queue.peek();
+    return oldest == null ? 0 : loop.nowMs() - oldest.queuedAtMs();
+  }
+
+  /** Whether the last write failed. It is tried again until it works. */
+  public boolean failing() {
+    return failing;
+  }
+
+  public long bytes() {
+    return segments.stream().mapToLong(Segment::length).sum();
+  }
+
+  public long bytesWritten() {
+    return bytesWritten.sum();
+  }
+
+  public long syncs() {
+    return syncs.sum();
+  }
+
+  private void wake() {
+    if (scheduled.compareAndSet(false, true)) {
+      loop.execute(() -> write(nextBatch()));
+    }
+  }
+
+  private List<Write> nextBatch() {
+    List<Write> batch = new ArrayList<>();
+    long bytes = 0;
+    for (Write write : queue) {
+      batch.add(write);
+      bytes += write.records().stream().mapToLong(LogRecord::sizeOnDisk).sum();
+      if (bytes >= FRAME_BYTES) {
+        break;
+      }
+    }
+    return batch;
+  }
+
+  private void write(List<Write> batch) {
+    List<LogRecord> records = batch.stream().flatMap(write -> write.records().stream()).toList();
+    List<Place> places;
+    try {
+      places = records.isEmpty() ? List.of() : writeFrame(records);
+    } catch (IOException e) {
+      // The whole frame is written again, since a failed sync may have dropped its pages.
+      setFailing(true, e.toString());
+      loop.schedule(RETRY_MS, () -> write(batch));
+      return;
+    }
+    setFailing(false, "");
+    int from = 0;
+    for (Write write : batch) {
+      List<Place> own = places.subList(from, from + write.records().size());
+      from += own.size();
+      queue.remove();
+      write.caller().execute(() -> write.done().accept(own));
+    }
+    scheduled.set(false);
+    if (!queue.isEmpty()) {
+      wake();
+    }
+  }
+
+  private List<Place> writeFrame(List<LogRecord> records) throws IOException {
+    if (segments.isEmpty() || segments.getLast().weight() >= segmentBytes) {
+      startSegment();
+    }
+    Segment segment = segments.getLast();
+    long before = segment.length();
+    List<Place> places = writer.write(segment, records, loop.nowMs());
+    records.forEach(this::noteTerm);
+    bytesWritten.add(segment.length() - before);
+    syncs.increment();
+    return places;
+  }
+
+  /** It gets its name only once its header is synced, so a bad header is always damage. */
+  private void startSegment() throws IOException {
+    List<Segment> before = segments;
+    long number = before.isEmpty() ? 1 : before.getLast().number() + 1;
+    Segment segment = new Segment(number, loop.random().nextLong(), disk.open(UNFINISHED));
+    try {
+      segment.file.truncate(0);
+      segment.file.write(0, segment.header(before.isEmpty() ? 0 : before.getLast().length()));
+      List<LogRecord> opening = new ArrayList<>();
+      terms.forEach((group, term) -> opening.add(LogRecord.ofTerm(group, term)));
+      writer.write(segment, opening, loop.nowMs());
+      disk.rename(UNFINISHED, Segment.name(number));
+      disk.syncNames();
+    } catch (IOException e) {
+      segment.file.close();
+      throw e;
+    }
+    synchronized (this) {
+      segments = ImmutableList.<Segment>builder().addAll(segments).add(segment).build();
+    }
+  }
+
+  private void noteTerm(LogRecord record) {
+    if (record.type() == LogRecord.TERM) {
+      terms.merge(record.group(), record.term(), Math::max);
+    }
+  }
+
+  private void setFailing(boolean now, String cause) {
+    if (now && !failing) {
+      LOG.warn("The log cannot be written ({}). Trying again until it can.", cause);
+    } else if (failing && !now) {
+      LOG.info("The log can be written again.");
+    }
+    failing = now;
+  }
+}

@@ -1,0 +1,161 @@
+package squall.replication.peers;
+
+import static squall.replication.Tuning.PULSE_MS;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import squall.platform.Loop;
+import squall.platform.Network;
+import squall.platform.Network.Traffic;
+import squall.replication.wire.Directory;
+import squall.replication.wire.Frame;
+import squall.replication.wire.Listing;
+import squall.replication.wire.Pulse;
+
+/**
+ * Sends this server's pulse to all others, and keeps the roster. It has a loop with nothing heavy
+ * on it, so that a busy replica is not taken for a dead one.
+ */
+public final class Gossip {
+  private static final long RESEND_MS = 500;
+  private static final long SPREAD_LIMIT_MS = 5000;
+
+  /** The server around it. Calls are made on the control loop. */
+  public interface Owner {
+    /** How this server and its replicas are. */
+    Pulse.Builder describe();
+
+    void heardPulse(String from);
+
+    /** The directory or the losses have changed. */
+    void rosterChanged();
+  }
+
+  private record Spread(Predicate<Pulse> arrived, long deadlineMs, Runnable done) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final Roster roster;
+  private final Owner owner;
+  private final AtomicBoolean pulseDue = new AtomicBoolean();
+  private final Map<String, Long> informedAtMs = new HashMap<>();
+  private final List<Spread> spreads = new ArrayList<>();
+
+  public Gossip(Loop loop, Network network, Roster roster, Owner owner) {
+    this.loop = loop;
+    this.network = network;
+    this.roster = roster;
+    this.owner = owner;
+  }
+
+  public void tick() {
+    roster.tick();
+    pulse();
+    checkSpreads();
+    informedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs >= RESEND_MS);
+    loop.schedule(PULSE_MS, this::tick);
+  }
+
+  /** For news that should not wait for the next tick. Any thread may call. */
+  public void pulseSoon() {
+    if (pulseDue.compareAndSet(false, true)) {
+      loop.execute(this::pulse);
+    }
+  }
+
+  /** Takes a committed directory, unless a newer one is known. */
+  public void learn(Directory directory) {
+    if (roster.learn(directory)) {
+      informedAtMs.clear();
+      changed();
+    }
+  }
+
+  public void learnLosses(Map<String, Integer> losses) {
+    if (!losses.isEmpty() && roster.learnLosses(losses)) {
+      changed();
+    }
+  }
+
+  /** Runs a task once the pulse of every server within reach shows some news. */
+  public void whenSpread(Predicate<Pulse> arrived, Runnable done) {
+    spreads.add(new Spread(arrived, loop.nowMs() + SPREAD_LIMIT_MS, done));
+    checkSpreads();
+  }
+
+  /** Even a server that is not admitted is told the directory, or it could never learn that. */
+  public void receive(String address, Frame frame) {
+    Pulse pulse = frame.getPulse();
+    if (frame.hasDirectory()) {
+      learn(frame.getDirectory());
+    }
+    learnLosses(pulse.getLossesMap());
+    String from = frame.getFrom();
+    if (roster.admitted(from) && !from.equals(roster.self())) {
+      boolean returned = !roster.reachable(from);
+      roster.heard(from, pulse);
+      owner.heardPulse(from);
+      checkSpreads();
+      if (returned && roster.reachable(from)) {
+        pulseSoon();
+      }
+    }
+    if (pulse.getDirectoryVersion() < roster.directory().getVersion()
+        && informedAtMs.putIfAbsent(from, loop.nowMs()) == null) {
+      Listing listing = roster.listing(from);
+      Frame news = describe().setDirectory(roster.directory()).build();
+      String to = listing == null ? address : listing.getPeerAddress();
+      network.send(to, Traffic.CONTROL, news.toByteString());
+    }
+  }
+
+  public void disconnected(String name) {
+    roster.disconnected(name);
+  }
+
+  private void changed() {
+    owner.rosterChanged();
+    pulseSoon();
+  }
+
+  private void pulse() {
+    pulseDue.set(false);
+    Frame frame = describe().build();
+    roster.heard(roster.self(), frame.getPulse());
+    ByteString bytes = frame.toByteString();
+    for (Listing server : roster.directory().getServersList()) {
+      if (!server.getName().equals(roster.self())) {
+        network.send(server.getPeerAddress(), Traffic.CONTROL, bytes);
+      }
+    }
+    checkSpreads();
+  }
+
+  private Frame.Builder describe() {
+    Pulse.Builder pulse =
+        owner
+            .describe()
+            .setDirectoryVersion(roster.directory().getVersion())
+            .putAllLosses(roster.losses())
+            .addAllUnheard(roster.unheard());
+    return Frame.newBuilder().setFrom(roster.self()).setPulse(pulse);
+  }
+
+  private void checkSpreads() {
+    List<Spread> ended = spreads.stream().filter(this::ended).toList();
+    spreads.removeAll(ended);
+    ended.forEach(spread -> spread.done().run());
+  }
+
+  private boolean ended(Spread spread) {
+    return loop.nowMs() >= spread.deadlineMs()
+        || roster.names().stream()
+            .filter(name -> roster.admitted(name) && roster.reachable(name))
+            .allMatch(name -> spread.arrived().test(roster.pulse(name)));
+  }
+}

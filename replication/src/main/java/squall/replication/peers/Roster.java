@@ -1,0 +1,184 @@
+package squall.replication.peers;
+
+import static squall.replication.Tuning.PULSE_MS;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import squall.replication.wire.Directory;
+import squall.replication.wire.Listing;
+import squall.replication.wire.Placement;
+import squall.replication.wire.Pulse;
+import squall.replication.wire.Report;
+
+/**
+ * What this server has heard: the directory, who is lost, and each server's last pulse, its own
+ * included. The control loop writes it and any thread may read. Silence is counted in that loop's
+ * ticks, so a pause here is never taken for silence elsewhere.
+ */
+public final class Roster {
+  private static final long PROMPT_MS = 400;
+  private static final long REACHABLE_MS = 2000;
+
+  /**
+   * @param apartMs since its last pulse that said it hears this server
+   */
+  private record Peer(Pulse pulse, Map<Integer, Report> reports, long silentMs, long apartMs) {
+    static final Peer UNHEARD =
+        new Peer(Pulse.getDefaultInstance(), Map.of(), REACHABLE_MS, REACHABLE_MS);
+  }
+
+  private record Listed(Directory directory, ImmutableMap<String, Listing> byName) {}
+
+  private final String self;
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private volatile Listed listed;
+  private volatile ImmutableSortedMap<String, Integer> losses;
+
+  public Roster(String self, Directory directory, Map<String, Integer> losses) {
+    this.self = self;
+    this.listed = index(directory);
+    this.losses = ImmutableSortedMap.copyOf(losses);
+  }
+
+  public String self() {
+    return self;
+  }
+
+  public Directory directory() {
+    return listed.directory();
+  }
+
+  /** In the directory's order. */
+  public List<String> names() {
+    return listed.byName().keySet().asList();
+  }
+
+  public @Nullable Listing listing(String name) {
+    return listed.byName().get(name);
+  }
+
+  /** Empty until a directory has been heard. */
+  public Placement placement(int group) {
+    Directory directory = directory();
+    return group < directory.getPlacementsCount()
+        ? directory.getPlacements(group)
+        : Placement.getDefaultInstance();
+  }
+
+  /** How often each name has been declared lost. It spreads by gossip and needs no majority. */
+  public Map<String, Integer> losses() {
+    return losses;
+  }
+
+  /** Declared lost, and not added again since. */
+  public boolean lost(String name) {
+    Listing listing = listing(name);
+    return losses.getOrDefault(name, 0) > (listing == null ? 0 : listing.getEarlierLosses());
+  }
+
+  /** Listed and not lost. Only such servers' groups talk to each other. */
+  public boolean admitted(String name) {
+    return listing(name) != null && !lost(name);
+  }
+
+  /** Has missed no more than a few pulses. */
+  public boolean prompt(String name) {
+    return apartMs(name) < PROMPT_MS;
+  }
+
+  public boolean reachable(String name) {
+    return apartMs(name) < REACHABLE_MS;
+  }
+
+  /** Prompt, and able to lead. */
+  public boolean fit(String name) {
+    return prompt(name) && pulse(name).getFit();
+  }
+
+  /** For how long the two servers have not both heard each other. */
+  public long apartMs(String name) {
+    return peer(name).apartMs();
+  }
+
+  public Pulse pulse(String name) {
+    return peer(name).pulse();
+  }
+
+  /** The default instance if its replica is dormant. */
+  public Report report(String name, int group) {
+    return peer(name).reports().getOrDefault(group, Report.getDefaultInstance());
+  }
+
+  /** The report of the reachable server that claims to lead in the highest term, if any. */
+  public @Nullable Report leaderReport(int group) {
+    Report best = null;
+    for (String name : names()) {
+      Report report = report(name, group);
+      if (report.getLeader().equals(name)
+          && reachable(name)
+          && (best == null || report.getTerm() > best.getTerm())) {
+        best = report;
+      }
+    }
+    return best;
+  }
+
+  List<String> unheard() {
+    return names().stream().filter(name -> peer(name).silentMs() >= REACHABLE_MS).toList();
+  }
+
+  /** Takes a directory if it is newer, and says whether it was. */
+  boolean learn(Directory directory) {
+    boolean newer = directory.getVersion() > directory().getVersion();
+    if (newer) {
+      listed = index(directory);
+      peers.keySet().retainAll(names());
+    }
+    return newer;
+  }
+
+  boolean learnLosses(Map<String, Integer> heard) {
+    Map<String, Integer> merged = new TreeMap<>(losses);
+    heard.forEach((name, count) -> merged.merge(name, count, Math::max));
+    boolean changed = !merged.equals(losses);
+    losses = ImmutableSortedMap.copyOf(merged);
+    return changed;
+  }
+
+  void heard(String name, Pulse pulse) {
+    var reports = ImmutableMap.<Integer, Report>builder();
+    pulse.getReportsList().forEach(report -> reports.put(report.getGroup(), report));
+    boolean deaf = !name.equals(self) && pulse.getUnheardList().contains(self);
+    peers.put(name, new Peer(pulse, reports.buildKeepingLast(), 0, deaf ? apartMs(name) : 0));
+  }
+
+  void tick() {
+    names().forEach(name -> age(name, PULSE_MS));
+  }
+
+  void disconnected(String name) {
+    age(name, Math.max(0, REACHABLE_MS - apartMs(name)));
+  }
+
+  private void age(String name, long byMs) {
+    Peer peer = peer(name);
+    peers.put(
+        name,
+        new Peer(peer.pulse(), peer.reports(), peer.silentMs() + byMs, peer.apartMs() + byMs));
+  }
+
+  private Peer peer(String name) {
+    return peers.getOrDefault(name, Peer.UNHEARD);
+  }
+
+  private static Listed index(Directory directory) {
+    var byName = ImmutableMap.<String, Listing>builder();
+    directory.getServersList().forEach(listing -> byName.put(listing.getName(), listing));
+    return new Listed(directory, byName.buildOrThrow());
+  }
+}

@@ -1,0 +1,203 @@
+package squall.replication.replica;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import squall.platform.KeyValueStore;
+import squall.platform.KeyValueStore.Change;
+import squall.replication.Machine;
+import squall.replication.log.Entry;
+import squall.replication.log.GroupLog;
+import squall.replication.store.BufferedKeyspace;
+import squall.replication.store.SharedStore;
+import squall.replication.store.StoreKeys;
+import squall.replication.wire.EntryKind;
+import squall.replication.wire.Saved;
+
+/** Applies committed entries to a machine, a slice at a time, and saves its state. */
+final class Applier implements Machine.CommandLog {
+  private static final int SLICE_BYTES = 1 << 20;
+  private static final int SLICE_ENTRIES = 64;
+
+  /** In buffers: how much may gather during a save, and how much a restart may have to replay. */
+  private static final int BUFFERS_BEFORE_WAITING = 4;
+
+  private static final int BUFFERS_OF_LOG_BETWEEN_SAVES = 16;
+
+  /** The leader, which waits for entries. */
+  interface Audience {
+    boolean wantsAnswer(long index);
+
+    void applied(long index, ByteString answer);
+  }
+
+  private final Seat seat;
+  private final GroupLog log;
+  private final SharedStore store;
+  private final BufferedKeyspace keyspace;
+  private final Machine machine;
+  private @Nullable Audience audience;
+
+  /** The last save begun. */
+  private Saved saved;
+
+  private long applied;
+  private long bytesSinceSave;
+  private boolean due;
+  private boolean closed;
+
+  Applier(Seat seat, Saved saved) {
+    this.seat = seat;
+    this.log = seat.log;
+    this.store = seat.site.store;
+    this.saved = saved;
+    this.applied = saved.getIndex();
+    this.keyspace = new BufferedKeyspace(store, new StoreKeys(seat.group, saved.getSlot()));
+    this.machine = seat.site.machines.open(seat.group, seat.loop, keyspace, this);
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  long backlogBytes() {
+    return log.bytesBetween(applied, log.commit());
+  }
+
+  void setAudience(@Nullable Audience audience) {
+    this.audience = audience;
+  }
+
+  /** No save is begun or written after this, so that none can undo a snapshot. */
+  void close() {
+    closed = true;
+  }
+
+  void wake() {
+    if (!due && applied < log.commit()) {
+      due = true;
+      seat.loop.execute(this::applySlice);
+    }
+  }
+
+  void saveIfDue() {
+    long limit = seat.site.tuning.saveBytes();
+    if (!keyspace.saving()
+        && (keyspace.bufferedBytes() >= limit
+            || bytesSinceSave >= limit * BUFFERS_OF_LOG_BETWEEN_SAVES
+            || machine.wantsSave())) {
+      save(0, () -> {});
+    }
+  }
+
+  /**
+   * Says when the store holds a state that needs no entry up to an index, or that it never will.
+   */
+  void release(long through, Consumer<Boolean> done) {
+    if (through > saved.getReleased()) {
+      save(through, () -> {});
+    }
+    // Saves pass through the log and then the store in order, so this comes after the last.
+    log.afterSync(() -> store.then(seat.loop, () -> done.accept(!closed)));
+  }
+
+  /** Gives a view of the store in which this replica's state stands without the log. */
+  void snapshot(BiConsumer<Saved, KeyValueStore.Snapshot> callback) {
+    Saved whole = describe(applied);
+    save(applied, () -> store.snapshot(seat.loop, view -> callback.accept(whole, view)));
+  }
+
+  @Override
+  public byte[] read(long index, int offset, int length) {
+    return log.read(index, offset, length);
+  }
+
+  @Override
+  public RuntimeException damaged(long index) {
+    throw seat.site.storage.damaged(
+        "entry %d of group %d fails its checksum".formatted(index, seat.group));
+  }
+
+  private void applySlice() {
+    due = false;
+    if (closed) {
+      return;
+    }
+    long from = applied;
+    long waitAt = (long) seat.site.tuning.saveBytes() * BUFFERS_BEFORE_WAITING;
+    while (applied < log.commit() && !(keyspace.saving() && keyspace.bufferedBytes() >= waitAt)) {
+      if (applied - from >= SLICE_ENTRIES || log.bytesBetween(from, applied) >= SLICE_BYTES) {
+        wake();
+        break;
+      }
+      apply(log.entry(applied + 1));
+      saveIfDue();
+    }
+    log.evictBodies(applied);
+  }
+
+  private void apply(Entry entry) {
+    long index = entry.index();
+    ByteString answer = ByteString.EMPTY;
+    if (entry.kind() == EntryKind.ENTRY_KIND_COMMAND) {
+      boolean wanted = audience != null && audience.wantsAnswer(index);
+      answer = machine.apply(index, log.body(entry), wanted);
+    }
+    applied = index;
+    bytesSinceSave += entry.bytes();
+    if (audience != null) {
+      audience.applied(index, answer);
+    }
+  }
+
+  private void save(long releaseThrough, Runnable rightAfterWrite) {
+    Saved record = describe(releaseThrough);
+    saved = record;
+    machine.save(record.getReleased());
+    Supplier<List<Change>> frozen = keyspace.freeze();
+    bytesSinceSave = 0;
+    seat.site.saves.increment();
+    // An entry may be applied before it is synced here, and the saved state may refer to it.
+    log.afterSync(
+        () -> {
+          if (!closed) {
+            write(frozen, record);
+            rightAfterWrite.run();
+          }
+        });
+  }
+
+  private void write(Supplier<List<Change>> frozen, Saved record) {
+    store.write(
+        () -> {
+          List<Change> changes = frozen.get();
+          changes.add(StoreKeys.writeSaved(seat.group, record));
+          return changes;
+        });
+    store.then(
+        seat.loop,
+        () -> {
+          keyspace.thaw();
+          wake();
+        });
+  }
+
+  private Saved describe(long releaseThrough) {
+    Saved.Builder next =
+        saved.toBuilder()
+            .setIndex(applied)
+            .setTerm(log.termAt(applied))
+            .setMembership(log.membershipAt(applied));
+    if (releaseThrough > saved.getReleased()) {
+      next.setReleased(releaseThrough).setReleasedTerm(log.termAt(releaseThrough));
+    }
+    return next.build();
+  }
+}

@@ -1,0 +1,210 @@
+package squall.replication.replica;
+
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Network.Traffic;
+import squall.replication.consensus.Consensus;
+import squall.replication.log.Entry;
+import squall.replication.log.GroupLog;
+import squall.replication.wire.Ack;
+import squall.replication.wire.Append;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Reject;
+import squall.replication.wire.Report;
+import squall.replication.wire.SentEntry;
+
+/**
+ * Keeps one follower's log up with the leader's. Entries go out as they come, before the leader has
+ * synced them, within a window of bytes. Nothing is sent again on a timer: an empty append behind
+ * the others finds any gap, and the follower's rejection says where to go back to.
+ */
+final class Feed {
+  private static final long WINDOW_BYTES = 16 << 20;
+  private static final long BATCH_BYTES = 1 << 20;
+
+  private final Seat seat;
+  private final GroupLog log;
+  private final Applier applier;
+  private final String server;
+  private final IntSupplier transferIds;
+  private long start;
+  private int attempt;
+  private long sent;
+  private long windowFrom;
+  private long acknowledged;
+  private long round;
+  private boolean sentThisTick;
+  private boolean needsSnapshot;
+  private boolean afterSnapshot;
+  private @Nullable SnapshotSender snapshot;
+
+  Feed(Seat seat, Applier applier, String server, IntSupplier transferIds) {
+    this.seat = seat;
+    this.log = seat.log;
+    this.applier = applier;
+    this.server = server;
+    this.transferIds = transferIds;
+    this.start = seat.reportOf(server).getStart();
+    goBackTo(Math.min(limit(), log.lastIndex() - 1));
+  }
+
+  String server() {
+    return server;
+  }
+
+  /** How far the follower's log matches and is synced. */
+  long acknowledged() {
+    return acknowledged;
+  }
+
+  /** The last check before reads that it has confirmed. */
+  long round() {
+    return round;
+  }
+
+  /** It is heard from, and applies what is committed. */
+  boolean keepingUp() {
+    return seat.site.roster.prompt(server) && seat.reportOf(server).getKeepingUp();
+  }
+
+  boolean sendingSnapshot() {
+    return snapshot != null;
+  }
+
+  /** A follower that lost the log behind its snapshot would need another, and so on for ever. */
+  long pinnedSegment() {
+    long needed = snapshot != null ? snapshot.index() : Math.max(windowFrom, acknowledged);
+    return snapshot != null || afterSnapshot ? log.segmentOf(needed + 1) : Long.MAX_VALUE;
+  }
+
+  void receive(Envelope message) {
+    if (message.getStart() != start) {
+      // Its disk may be older than what it acknowledged before.
+      start = message.getStart();
+      acknowledged = 0;
+      endSnapshot(sent);
+    }
+    if (message.hasAck()) {
+      acknowledged(message.getAck());
+    } else if (message.hasReject() && message.getReject().getAttempt() == attempt) {
+      rejected(message.getReject());
+    } else if (message.hasChunkAck() && snapshot != null && snapshot.over(message.getChunkAck())) {
+      endSnapshot(snapshot.index());
+      afterSnapshot = true;
+      send(sent);
+    }
+  }
+
+  void pump() {
+    if (needsSnapshot && snapshot == null && seat.site.roster.prompt(server)) {
+      snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
+    }
+    while (!needsSnapshot
+        && sent >= log.baseIndex()
+        && sent < limit()
+        && log.bytesBetween(Math.max(windowFrom, acknowledged), sent) < WINDOW_BYTES) {
+      send(endOfBatch());
+    }
+  }
+
+  void tick() {
+    Report report = seat.reportOf(server);
+    boolean reachable = seat.site.roster.reachable(server);
+    afterSnapshot &= reachable && !report.getKeepingUp();
+    if (snapshot != null && (!reachable || report.getPolling() || !snapshot.tick())) {
+      endSnapshot(limit());
+    }
+    boolean behind =
+        acknowledged < limit() || report.getCommit() < log.commit() || report.getStart() != start;
+    if (behind && !sentThisTick && !needsSnapshot) {
+      if (sent < log.baseIndex()) {
+        goBackTo(limit());
+      }
+      send(sent);
+    }
+    sentThisTick = false;
+  }
+
+  /** Asks the follower to confirm that this term is not over. */
+  void confirm(long newRound) {
+    Append.Builder append = Append.newBuilder().setRound(newRound);
+    seat.send(server, Traffic.CONTROL, seat.envelope().setAppend(append));
+  }
+
+  void close() {
+    endSnapshot(sent);
+  }
+
+  private void acknowledged(Ack ack) {
+    round = Math.max(round, ack.getRound());
+    acknowledged = Math.max(acknowledged, ack.getIndex());
+    sent = Math.max(sent, acknowledged);
+  }
+
+  private void rejected(Reject reject) {
+    if (snapshot == null) {
+      boolean lastMatches = log.holds(reject.getLastIndex(), reject.getLastTerm());
+      long matches = lastMatches ? reject.getLastIndex() : reject.getCommit();
+      needsSnapshot = reject.getWantsSnapshot() || matches < log.baseIndex();
+      acknowledged = Math.min(acknowledged, matches);
+      goBackTo(needsSnapshot ? limit() : matches);
+    }
+  }
+
+  private void endSnapshot(long resumeAfter) {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+    if (needsSnapshot) {
+      needsSnapshot = false;
+      goBackTo(Math.max(resumeAfter, log.baseIndex()));
+    }
+  }
+
+  private void goBackTo(long index) {
+    attempt++;
+    sent = windowFrom = index;
+  }
+
+  /**
+   * A non-voter gets only committed entries, or it could hold the best log and not be electable.
+   */
+  private long limit() {
+    return Memberships.votes(log.membership(), server) ? log.lastIndex() : log.commit();
+  }
+
+  private long endOfBatch() {
+    long end = sent + 1;
+    while (end < limit()
+        && end - sent < Consensus.MAX_ENTRIES
+        && log.bytesBetween(sent, end + 1) <= BATCH_BYTES) {
+      end++;
+    }
+    boolean beforePromotion =
+        end > log.commit() && !Memberships.votes(log.membershipAt(end), server);
+    if (beforePromotion) {
+      return sent < log.commit() ? log.commit() : log.membership().getIndex();
+    }
+    return end;
+  }
+
+  private void send(long through) {
+    Append.Builder append =
+        Append.newBuilder()
+            .setPreviousIndex(sent)
+            .setPreviousTerm(log.termAt(sent))
+            .setCommit(log.commit())
+            .setAttempt(attempt);
+    while (sent < through) {
+      Entry entry = log.entry(++sent);
+      append.addEntries(
+          SentEntry.newBuilder()
+              .setTerm(entry.term())
+              .setKind(entry.kind())
+              .setBody(log.body(entry)));
+    }
+    sentThisTick |= append.getEntriesCount() > 0;
+    seat.send(server, Traffic.DATA, seat.envelope().setAppend(append));
+  }
+}

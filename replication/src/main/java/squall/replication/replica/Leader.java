@@ -1,0 +1,205 @@
+package squall.replication.replica;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.replication.Answer;
+import squall.replication.Machine;
+import squall.replication.consensus.Consensus;
+import squall.replication.log.GroupLog;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Report;
+
+/**
+ * One term of leadership. What arrives together is appended and sent together, in {@link #work}.
+ */
+final class Leader implements Applier.Audience {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  private final Seat seat;
+  private final GroupLog log;
+  private final Consensus consensus;
+  private final Applier applier;
+  private final Runnable changed;
+  private final int term;
+  private final long firstIndex;
+  private final Feeds feeds;
+  private final Proposals proposals;
+  private final Reads reads;
+  private final Steering steering;
+  private final Handover handover;
+  private boolean ready;
+  private boolean due;
+  private boolean closed;
+
+  /** {@code changed} follows up a step of consensus, and may close this leader. */
+  Leader(Seat seat, Consensus consensus, Applier applier, Runnable changed) {
+    this.seat = seat;
+    this.log = seat.log;
+    this.consensus = consensus;
+    this.applier = applier;
+    this.changed = changed;
+    term = log.term();
+    firstIndex = log.lastIndex();
+    feeds = new Feeds(seat, applier);
+    proposals = new Proposals(seat, consensus, applier);
+    reads = new Reads(seat, feeds, applier.machine());
+    steering = new Steering(seat, consensus, feeds);
+    handover = new Handover(seat, consensus, feeds);
+    applier.setAudience(this);
+    seat.site.elections.increment();
+    LOG.debug("Leading group {} in term {}.", seat.group, term);
+    wake();
+  }
+
+  int term() {
+    return term;
+  }
+
+  /** It has applied its own first entry, and so all that earlier leaders committed. */
+  boolean ready() {
+    return ready;
+  }
+
+  long pinnedSegment() {
+    return feeds.pinnedSegment();
+  }
+
+  void submit(Request request) {
+    if (request.query()) {
+      reads.add(request);
+    } else if (seat.site.diskFull() && handover.successor().isEmpty()) {
+      request.answer(new Answer.Refused("The disk of " + seat.site.self + " is full."));
+    } else {
+      proposals.add(request);
+    }
+    wake();
+  }
+
+  void receive(String from, Envelope message) {
+    Feed feed = feeds.of(from);
+    if (feed != null && message.getTerm() > term) {
+      consensus.observeTerm(message.getTerm());
+    } else if (feed != null && message.getTerm() == term) {
+      feed.receive(message);
+      countAcknowledgements();
+      wake();
+    }
+  }
+
+  void heardPulse(String from, Report report) {
+    if (feeds.of(from) != null && report.getTerm() > term && !report.getPolling()) {
+      consensus.observeTerm(report.getTerm());
+    } else if (report.getTerm() == term
+        && report.getLeader().equals(seat.site.self)
+        // The library would count a learner toward the majority that keeps a leader in office.
+        && Memberships.votes(log.membership(), from)) {
+      consensus.acknowledge(from, 0);
+    }
+  }
+
+  void synced() {
+    countAcknowledgements();
+    wake();
+  }
+
+  void tick() {
+    feeds.tick();
+    reads.tick();
+    proposals.dropExpired();
+    if (log.commit() >= firstIndex) {
+      handover.tick();
+      if (!handover.underWay() && steering.step()) {
+        feeds.followMembership();
+        countAcknowledgements();
+      }
+    }
+    changed.run();
+    wake();
+  }
+
+  void wake() {
+    if (!due) {
+      due = true;
+      seat.loop.execute(this::work);
+    }
+  }
+
+  void close() {
+    closed = true;
+    applier.setAudience(null);
+    feeds.close();
+    if (ready) {
+      applier.machine().follow();
+    }
+    proposals.close();
+    reads.close();
+  }
+
+  @Override
+  public boolean wantsAnswer(long index) {
+    return proposals.awaits(index);
+  }
+
+  @Override
+  public void applied(long index, ByteString answer) {
+    proposals.applied(index, answer);
+    if (index == firstIndex) {
+      ready = true;
+      applier.machine().lead(new Term());
+    }
+    wake();
+  }
+
+  private void work() {
+    due = false;
+    if (closed) {
+      return;
+    }
+    if (handover.underWay()) {
+      handover.advance(proposals.allAnswered());
+    } else {
+      proposals.append();
+    }
+    feeds.pump();
+    if (ready) {
+      reads.advance();
+    }
+    changed.run();
+  }
+
+  /**
+   * The library commits with two of four voters, and takes the leader's own log as synced. So it
+   * hears of an entry only when a true majority has synced it, which need not include this leader.
+   */
+  private void countAcknowledgements() {
+    long synced = feeds.majority(log.synced(), Feed::acknowledged);
+    for (Feed feed : feeds.voters()) {
+      if (synced > consensus.commit() && feed.acknowledged() >= synced) {
+        consensus.acknowledge(feed.server(), synced);
+      }
+    }
+  }
+
+  /** What the machine may do as the leader. */
+  private final class Term implements Machine.Leadership {
+    @Override
+    public long term() {
+      return term;
+    }
+
+    @Override
+    public void propose(ByteString command, Consumer<Answer> callback) {
+      Consumer<Answer> later = answer -> seat.loop.execute(() -> callback.accept(answer));
+      Consumer<Answer> soonest =
+          answer -> (answer instanceof Answer.Value ? callback : later).accept(answer);
+      Runnable over = () -> later.accept(new Answer.Refused("The term of leadership is over."));
+      if (closed) {
+        over.run();
+      } else {
+        submit(new Request(false, command, Long.MAX_VALUE, soonest, over));
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package squall.replication.replica;
+
+import java.util.List;
+import java.util.stream.Stream;
+import squall.replication.log.Rank;
+import squall.replication.peers.Roster;
+import squall.replication.wire.Membership;
+
+/** Questions about a membership. */
+public final class Memberships {
+  private Memberships() {}
+
+  /** Voters, then learners. */
+  public static List<String> members(Membership membership) {
+    return Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
+        .toList();
+  }
+
+  static boolean votes(Membership membership, String server) {
+    return membership.getVotersList().contains(server);
+  }
+
+  static Rank rank(Membership membership) {
+    return new Rank(membership.getEra(), membership.getTerm(), membership.getIndex());
+  }
+
+  /** So many voters have been declared lost that the rest can never be a majority. */
+  static boolean stranded(Membership membership, Roster roster) {
+    long lost = membership.getVotersList().stream().filter(roster::lost).count();
+    return lost > 0 && 2 * lost >= membership.getVotersCount();
+  }
+}

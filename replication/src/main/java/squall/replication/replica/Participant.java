@@ -1,0 +1,253 @@
+package squall.replication.replica;
+
+import static java.util.Objects.requireNonNull;
+import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Network.Traffic;
+import squall.replication.consensus.Consensus;
+import squall.replication.log.GroupLog;
+import squall.replication.log.Rank;
+import squall.replication.store.StoreKeys;
+import squall.replication.wire.Ballot;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Membership;
+import squall.replication.wire.Report;
+import squall.replication.wire.Saved;
+
+/**
+ * A replica while it takes part in Raft. It holds elections to the restart rule: no vote and no
+ * campaign for a log below the floor, and a vote counts only for the start that asked for it.
+ */
+final class Participant implements Consensus.Owner {
+  /** After a start, how long the others leave the first election to the preferred leader. */
+  private static final long DEFER_MS = 600;
+
+  /** The replica around it. */
+  interface Owner {
+    long nowMs();
+
+    /** {@link Rank#NONE} once the log has reached it. */
+    Rank floor();
+
+    /** Where to put the keys of a snapshot. */
+    StoreKeys staging();
+
+    /** Replaces the replica's state with the staged keys. This participant is closed at once. */
+    void install(Saved snapshot, Runnable done);
+
+    void leadershipChanged();
+  }
+
+  private final Seat seat;
+  private final GroupLog log;
+  private final Owner owner;
+  private final @Nullable Applier applier;
+  private final Consensus consensus;
+  private final Follower follower;
+  private final SnapshotReceiver snapshots;
+  private @Nullable Leader leader;
+
+  /** Added to the clock, to make a leader's timeout pass at once. */
+  private long skippedMs;
+
+  /** When it last heard a leader, or gave a vote. */
+  private long contactAtMs;
+
+  /** The start whose ballot is being answered. */
+  private long asker;
+
+  private boolean closed;
+
+  /** The applier is null if the replica is blank. */
+  Participant(Seat seat, @Nullable Applier applier, Owner owner) {
+    this.seat = seat;
+    this.log = seat.log;
+    this.owner = owner;
+    this.applier = applier;
+    this.consensus = new Consensus(seat.group, seat.site.self, log, seat.loop, this);
+    this.follower = new Follower(seat, consensus, applier, this::heardLeader);
+    this.snapshots = new SnapshotReceiver(seat, owner);
+  }
+
+  void start() {
+    boolean preferred = seat.placement().getLeader().equals(seat.site.self);
+    contactAtMs = nowMs() - LEADER_TIMEOUT_MS + (preferred ? 0 : DEFER_MS);
+    consensus.start();
+    changed();
+  }
+
+  void close() {
+    closed = true;
+    consensus.stop();
+    snapshots.abandon();
+    stepDown();
+  }
+
+  @Nullable Leader leader() {
+    return leader;
+  }
+
+  long leaderlessMs() {
+    return leader != null ? 0 : nowMs() - contactAtMs;
+  }
+
+  void describe(Report.Builder report) {
+    if (leader != null) {
+      report.setLeader(seat.site.self).setMembership(log.membershipAt(log.commit()));
+    } else if (leaderlessMs() < LEADER_TIMEOUT_MS) {
+      report.setLeader(consensus.leader());
+    }
+    report.setKeepingUp(
+        leader != null ? leader.ready() : follower.keepingUp() && owner.floor().equals(Rank.NONE));
+  }
+
+  void tick() {
+    snapshots.tick();
+    follower.tick();
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  void synced() {
+    follower.synced();
+    if (leader != null) {
+      leader.synced();
+    }
+    changed();
+  }
+
+  void receive(String from, Envelope message) {
+    if (message.hasAck() || message.hasReject() || message.hasChunkAck()) {
+      if (leader != null) {
+        leader.receive(from, message);
+      }
+    } else if (message.hasVote()) {
+      if (message.getVote().getForStart() == seat.start()) {
+        consensus.receive(from, message);
+      }
+    } else if (message.getEra() >= log.era()) {
+      receiveRequest(from, message);
+    }
+    changed();
+  }
+
+  void heardPulse(String from, Report report) {
+    if (report.getLeader().equals(from)
+        && report.getEra() >= log.era()
+        && follower.acceptLeader(from, report.getTerm())) {
+      follower.leaderCommitted(report.getEra(), report.getCommit());
+    } else if (leader != null) {
+      leader.heardPulse(from, report);
+    }
+    changed();
+  }
+
+  /** If only this link broke, the other voters still hear the leader and refuse the pre-vote. */
+  void disconnected(String server) {
+    if (leader == null && server.equals(consensus.leader())) {
+      skippedMs += LEADER_TIMEOUT_MS;
+    }
+  }
+
+  @Override
+  public long nowMs() {
+    return owner.nowMs() + skippedMs;
+  }
+
+  @Override
+  public boolean mayCampaign() {
+    long patienceMs = seat.site.fit() ? LEADER_TIMEOUT_MS : 3 * LEADER_TIMEOUT_MS;
+    return mayLead() && log.termSynced() && leaderlessMs() >= patienceMs;
+  }
+
+  @Override
+  public void send(String to, Envelope.Builder message) {
+    if (message.hasVote()) {
+      message.getVoteBuilder().setForStart(asker);
+      if (message.getVote().getGranted() && !message.getVote().getPre()) {
+        contactAtMs = nowMs();
+      }
+    } else if (message.getBallot().getPre() && !mayCampaign()) {
+      return;
+    }
+    seat.send(to, Traffic.CONTROL, message);
+  }
+
+  /** Follows up whatever the last step of consensus changed. */
+  @Override
+  public void changed() {
+    if (closed) {
+      return;
+    }
+    if (leader != null && !(consensus.leads() && leader.term() == log.term())) {
+      stepDown();
+    }
+    if (leader == null && consensus.leads()) {
+      leader = new Leader(seat, consensus, requireNonNull(applier), this::changed);
+      owner.leadershipChanged();
+    }
+    long commit = consensus.commit();
+    if (commit > log.commit()) {
+      boolean alone = alone(log.membership()) || alone(log.membershipAt(log.commit()));
+      log.commitThrough(alone ? Math.min(commit, log.synced()) : commit);
+      if (leader != null) {
+        leader.wake();
+      }
+    }
+    if (applier != null) {
+      applier.wake();
+    }
+  }
+
+  private void receiveRequest(String from, Envelope message) {
+    switch (message.getBodyCase()) {
+      case APPEND -> follower.append(from, message);
+      case CHUNK -> {
+        if (follower.acceptLeader(from, message.getTerm())) {
+          snapshots.receive(from, message);
+        }
+      }
+      case BALLOT -> {
+        Ballot ballot = message.getBallot();
+        Rank theirs = new Rank(message.getEra(), ballot.getLastTerm(), ballot.getLastIndex());
+        if (!theirs.below(owner.floor())) {
+          asker = message.getStart();
+          consensus.receive(from, message);
+        }
+      }
+      case TAKE_OVER -> {
+        if (mayLead()) {
+          consensus.receive(from, message);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private boolean mayLead() {
+    return Memberships.votes(log.membership(), seat.site.self) && owner.floor().equals(Rank.NONE);
+  }
+
+  private boolean alone(Membership membership) {
+    return membership.getVotersList().equals(List.of(seat.site.self));
+  }
+
+  private void heardLeader() {
+    contactAtMs = nowMs();
+    changed();
+  }
+
+  private void stepDown() {
+    Leader ending = leader;
+    if (ending != null) {
+      leader = null;
+      contactAtMs = nowMs();
+      follower.assumeKeepingUp(ending.ready());
+      owner.leadershipChanged();
+      ending.close();
+    }
+  }
+}

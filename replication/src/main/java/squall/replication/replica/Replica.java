@@ -1,0 +1,386 @@
+package squall.replication.replica;
+
+import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Loop;
+import squall.replication.log.Entry;
+import squall.replication.log.GroupLog;
+import squall.replication.log.Rank;
+import squall.replication.log.Remains;
+import squall.replication.peers.Outbox;
+import squall.replication.store.StoreKeys;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Membership;
+import squall.replication.wire.PollAnswer;
+import squall.replication.wire.Report;
+import squall.replication.wire.Saved;
+
+/**
+ * One server's replica of one group, through its life. Every server has one for every group. It is
+ * dormant until the group needs it, polls until the restart rule lets it take part, and switches
+ * when a snapshot or its removal replaces all that it holds. In every phase it answers polls.
+ */
+public final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private enum Phase {
+    DORMANT,
+    POLLING,
+    TAKING_PART,
+    SWITCHING
+  }
+
+  private final Seat seat;
+  private final GroupLog log;
+  private final LongSupplier clockMs;
+  private final Runnable onNewLeader;
+  private Phase phase = Phase.DORMANT;
+
+  /** The state that the log's lineage began from, or that this start found. */
+  private Saved origin;
+
+  private Rank floor = Rank.NONE;
+  private @Nullable Applier applier;
+  private @Nullable RestartPoll poll;
+  private @Nullable Participant participant;
+  private volatile @Nullable Report report;
+  private volatile long pinnedSegment = Long.MAX_VALUE;
+
+  /**
+   * @param clockMs time that stands still while the loop does
+   * @param onNewLeader runs when this replica starts or stops leading
+   */
+  public Replica(
+      Site site,
+      Remains remains,
+      Loop loop,
+      Outbox outbox,
+      LongSupplier clockMs,
+      Runnable onNewLeader) {
+    this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
+    this.seat = new Seat(remains.group(), site, loop, outbox, log);
+    this.origin = remains.saved();
+    this.clockMs = clockMs;
+    this.onNewLeader = onNewLeader;
+  }
+
+  public void start() {
+    seat.drawStart();
+    log.onSynced(this::synced);
+    openMachine();
+    if (!log.blank()) {
+      beginPolling();
+    }
+  }
+
+  /** Null while it is dormant. Any thread may call. */
+  public @Nullable Report report() {
+    return report;
+  }
+
+  /** The term in which it leads, or 0. */
+  public int leadingTerm() {
+    return participant != null && participant.leader() != null ? log.term() : 0;
+  }
+
+  public void submit(Request request) {
+    Leader leader = participant == null ? null : participant.leader();
+    if (leader == null) {
+      request.redirect().run();
+    } else {
+      leader.submit(request);
+    }
+  }
+
+  public void tick() {
+    if (phase == Phase.DORMANT && seat.placement().getServersList().contains(seat.site.self)) {
+      beginPolling();
+    }
+    if (applier != null) {
+      applier.saveIfDue();
+    }
+    if (participant != null) {
+      participant.tick();
+      watchFloor(participant);
+    }
+    if (poll != null) {
+      poll.tick();
+    }
+    publish();
+  }
+
+  public void receive(String from, Envelope message) {
+    if (message.hasPoll()) {
+      answerPoll(from, message);
+    } else if (message.hasPollAnswer() && poll != null) {
+      poll.hear(from, message);
+    } else if (participant != null) {
+      participant.receive(from, message);
+    } else if (phase == Phase.DORMANT && (message.hasAppend() || message.hasBallot())) {
+      beginPolling();
+    }
+  }
+
+  /** A server's pulse has come, and is in the roster. */
+  public void heardPulse(String from) {
+    Report theirs = seat.reportOf(from);
+    if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
+      LOG.info("Group {} has moved on. Deleting this server's copy.", seat.group);
+      // What made it leave stays, so that it never answers a poll as if it knew nothing.
+      switchTo(Saved.newBuilder().setMembership(theirs.getMembership()), this::fallDormant);
+    } else if (participant != null) {
+      participant.heardPulse(from, theirs);
+    } else if (poll != null) {
+      poll.noticed(from);
+    }
+  }
+
+  public void disconnected(String server) {
+    if (participant != null) {
+      participant.disconnected(server);
+    }
+  }
+
+  Loop loop() {
+    return seat.loop;
+  }
+
+  /** The oldest segment that a follower will need after its snapshot. Any thread may call. */
+  long pinnedSegment() {
+    return pinnedSegment;
+  }
+
+  /** Stops needing the segments up to a given one, once the store is flushed; or says not yet. */
+  void release(long segment, Consumer<Boolean> done) {
+    Applier current = applier;
+    long through = log.lastIndexIn(segment);
+    if (current == null) {
+      done.accept(phase != Phase.SWITCHING);
+    } else if (through <= current.applied()) {
+      current.release(through, done);
+      log.trimThrough(through);
+    } else if (current.applied() == log.commit()) {
+      log.rewriteUncommitted();
+      log.afterSync(() -> release(segment, done));
+    } else {
+      done.accept(false);
+    }
+  }
+
+  private void beginPolling() {
+    leave();
+    phase = Phase.POLLING;
+    poll = new RestartPoll(seat, this::describe, this::polled);
+    poll.begin();
+  }
+
+  private void polled(RestartPoll.Outcome outcome) {
+    poll = null;
+    switch (outcome) {
+      case RestartPoll.Floor(int term, Rank rank) -> {
+        log.raiseTerm(term);
+        floor = rank;
+      }
+      case RestartPoll.Survivor(int term, int era) -> beginEra(term, era);
+    }
+    takePart();
+  }
+
+  private void beginEra(int term, int era) {
+    LOG.warn(
+        "Too many voters of group {} are lost. It carries on from this server's copy.", seat.group);
+    long index = log.lastIndex() + 1;
+    Membership.Builder alone = Membership.newBuilder().addVoters(seat.site.self);
+    log.raiseTerm(term);
+    log.append(List.of(Entry.of(alone.setIndex(index).setTerm(term).setEra(era).build())));
+    log.commitThrough(index);
+    floor = Rank.NONE;
+  }
+
+  private void takePart() {
+    phase = Phase.TAKING_PART;
+    participant = new Participant(seat, applier, new Surroundings());
+    participant.start();
+  }
+
+  /** The floor may be an unsynced tail that no log holds any more, so polls go on to lower it. */
+  private void watchFloor(Participant current) {
+    if (Memberships.stranded(log.membership(), seat.site.roster)
+        && current.leaderlessMs() > 2 * LEADER_TIMEOUT_MS) {
+      beginPolling();
+    } else if (floor().equals(Rank.NONE)) {
+      poll = null;
+    } else if (poll == null) {
+      poll = new RestartPoll(seat, this::describe, this::polledAgain);
+      poll.begin();
+    }
+  }
+
+  private void polledAgain(RestartPoll.Outcome outcome) {
+    poll = null;
+    if (outcome instanceof RestartPoll.Floor(_, Rank rank) && rank.below(floor)) {
+      floor = rank;
+    }
+  }
+
+  private Rank floor() {
+    if (!log.rank().below(floor)) {
+      floor = Rank.NONE;
+    }
+    return floor;
+  }
+
+  private void answerPoll(String from, Envelope message) {
+    if (message.getPoll().getFreeze() && phase == Phase.TAKING_PART) {
+      beginPolling();
+    }
+    PollAnswer.Builder answer = describe().toBuilder().setNonce(message.getPoll().getNonce());
+    seat.sendNow(from, seat.envelope().setPollAnswer(answer));
+  }
+
+  /** It counts entries that are not yet synced, since a leader sends those too. */
+  private PollAnswer describe() {
+    PollAnswer.Builder answer = PollAnswer.newBuilder().setStill(phase == Phase.POLLING);
+    if (!log.blank()) {
+      answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
+      answer.addAllMemberships(log.membershipsFrom(log.commit()));
+    } else if (origin.hasMembership()) {
+      Membership left = origin.getMembership();
+      answer.setLastIndex(left.getIndex()).setLastTerm(left.getTerm()).addMemberships(left);
+    }
+    return answer.build();
+  }
+
+  /** A replica that was only voted out keeps its copy, to be taken back from the log. */
+  private boolean unwanted(Report leader) {
+    List<String> placed = seat.placement().getServersList();
+    return leader.hasMembership()
+        && !placed.isEmpty()
+        && !placed.contains(seat.site.self)
+        && !Memberships.members(leader.getMembership()).contains(seat.site.self)
+        && !Memberships.rank(leader.getMembership()).below(Memberships.rank(log.membership()));
+  }
+
+  private void fallDormant() {
+    phase = Phase.DORMANT;
+    seat.drawStart();
+  }
+
+  /** One flushed write replaces the state, and with its new lineage disowns the old log. */
+  private void switchTo(Saved.Builder next, Runnable then) {
+    leave();
+    phase = Phase.SWITCHING;
+    if (applier != null) {
+      applier.close();
+      applier = null;
+    }
+    StoreKeys old = keys();
+    Saved saved = next.setLineage(seat.loop.random().nextLong()).setSlot(old.next().slot()).build();
+    seat.site.store.write(
+        () ->
+            old.slot() == 0
+                ? List.of(StoreKeys.writeSaved(seat.group, saved))
+                : List.of(StoreKeys.writeSaved(seat.group, saved), old.deleteAll()));
+    seat.site.store.flush();
+    seat.site.store.then(
+        seat.loop,
+        () -> {
+          origin = saved;
+          log.reset(saved);
+          openMachine();
+          then.run();
+        });
+  }
+
+  private StoreKeys keys() {
+    return new StoreKeys(seat.group, origin.getSlot());
+  }
+
+  private void openMachine() {
+    if (!log.blank()) {
+      applier = new Applier(seat, origin);
+      applier.wake();
+    }
+  }
+
+  private void leave() {
+    Participant leaving = participant;
+    participant = null;
+    poll = null;
+    if (leaving != null) {
+      leaving.close();
+    }
+  }
+
+  private void synced() {
+    seat.releaseHeld();
+    if (applier != null) {
+      log.evictBodies(applier.applied());
+    }
+    if (participant != null) {
+      participant.synced();
+    }
+  }
+
+  private void publish() {
+    Report.Builder next =
+        Report.newBuilder()
+            .setGroup(seat.group)
+            .setStart(seat.start())
+            .setEra(log.era())
+            .setTerm(log.term())
+            .setCommit(log.commit())
+            .setHoldsData(!log.blank())
+            .setPolling(phase == Phase.POLLING);
+    if (poll != null && phase == Phase.POLLING) {
+      next.addAllWaitsFor(poll.waitsFor()).addAllEmptied(poll.emptied());
+    }
+    Leader leader = participant == null ? null : participant.leader();
+    if (participant != null) {
+      participant.describe(next);
+    }
+    pinnedSegment = leader == null ? Long.MAX_VALUE : leader.pinnedSegment();
+    report = phase == Phase.DORMANT ? null : next.build();
+  }
+
+  private final class Surroundings implements Participant.Owner {
+    @Override
+    public long nowMs() {
+      return clockMs.getAsLong();
+    }
+
+    @Override
+    public Rank floor() {
+      return Replica.this.floor();
+    }
+
+    @Override
+    public StoreKeys staging() {
+      return keys().next();
+    }
+
+    @Override
+    public void install(Saved snapshot, Runnable done) {
+      switchTo(
+          snapshot.toBuilder(),
+          () -> {
+            LOG.info("Group {} has installed a snapshot at {}.", seat.group, snapshot.getIndex());
+            seat.site.snapshotsInstalled.increment();
+            takePart();
+            done.run();
+          });
+    }
+
+    @Override
+    public void leadershipChanged() {
+      publish();
+      onNewLeader.run();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package squall.replication.replica;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import squall.replication.Answer;
+
+/**
+ * A command or query in a leader's hands. At most one of its two callbacks runs, on the leader's
+ * loop.
+ *
+ * @param redirect the replica no longer leads, and did nothing with it
+ */
+public record Request(
+    boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback, Runnable redirect) {
+  /** With the entries that may be uncommitted before it, one still fits in a network message. */
+  public static final int MAX_BYTES = 24 << 20;
+
+  public static Answer tooLarge(ByteString body) {
+    return new Answer.Refused(
+        "A call of %d bytes is over the limit of %d.".formatted(body.size(), MAX_BYTES));
+  }
+
+  void answer(Answer answer) {
+    callback.accept(answer);
+  }
+}

@@ -1,0 +1,116 @@
+package squall.replication.replica;
+
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Disk;
+import squall.platform.Loop;
+import squall.replication.Tuning;
+import squall.replication.log.Segment;
+
+/**
+ * Trims the log, on a disk loop of its own. When the oldest segment is due, a round takes it and
+ * those that soon will be: each replica in turn saves without them, the store is flushed, and only
+ * then are they deleted.
+ */
+public final class Retention {
+  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
+  private static final long CHECK_MS = 250;
+
+  /** The log shrinks to leave this much of the disk free, or a quarter of a small one. */
+  private static final long SPARE_BYTES = 2L << 30;
+
+  /** How many times its cap the log may grow to, while a follower needs it after a snapshot. */
+  private static final int PINNED_CAPS = 4;
+
+  private final Site site;
+  private final Tuning tuning;
+  private final Disk disk;
+  private final Loop loop;
+  private final List<Replica> replicas;
+  private volatile long freeBytes;
+  private boolean trimming;
+
+  public Retention(Site site, Disk disk, Loop diskLoop, List<Replica> replicas) {
+    this.site = site;
+    this.tuning = site.tuning;
+    this.disk = disk;
+    this.loop = diskLoop;
+    this.replicas = replicas;
+    this.freeBytes = disk.freeBytes();
+  }
+
+  /** Any thread may call. */
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  public void tick() {
+    freeBytes = disk.freeBytes();
+    // A round starts at the full age or near the cap, and goes well below, so that rounds are few.
+    if (!trimming && lastSegmentPast(1, 0.9) > 0) {
+      trimming = true;
+      release(0, lastSegmentPast(0.8, 0.7));
+    }
+    loop.schedule(CHECK_MS, this::tick);
+  }
+
+  /** The newest segment beyond a share of the age or of the cap, or 0. */
+  private long lastSegmentPast(double shareOfAge, double shareOfCap) {
+    List<Segment> segments = site.log.segments();
+    long weight = segments.stream().mapToLong(Segment::weight).sum();
+    long quarter = disk.totalBytes() / 4;
+    long affordable = weight + freeBytes - Math.min(SPARE_BYTES, quarter);
+    long cap = Math.min(Math.min(tuning.logCapBytes(), quarter), affordable);
+    long pinned = replicas.stream().mapToLong(Replica::pinnedSegment).min().orElseThrow();
+    long last = 0;
+    for (Segment segment : segments.subList(0, Math.max(0, segments.size() - 1))) {
+      boolean old = loop.nowMs() - segment.writtenAtMs() > shareOfAge * tuning.logKeepMs();
+      boolean past =
+          segment.number() < pinned
+              ? old || weight > shareOfCap * cap
+              : weight > shareOfCap * Math.min(PINNED_CAPS * cap, affordable);
+      if (!past || weight <= tuning.logFloorBytes()) {
+        break;
+      }
+      last = segment.number();
+      weight -= segment.weight();
+    }
+    return last;
+  }
+
+  private void release(int next, long through) {
+    if (next == replicas.size()) {
+      site.store.flush();
+      site.store.then(loop, () -> drop(through));
+      return;
+    }
+    Replica replica = replicas.get(next);
+    replica
+        .loop()
+        .execute(
+            () ->
+                replica.release(
+                    through, done -> loop.execute(() -> released(next, through, done))));
+  }
+
+  private void released(int replica, long through, boolean done) {
+    if (done) {
+      release(replica + 1, through);
+    } else {
+      trimming = false;
+    }
+  }
+
+  private void drop(long through) {
+    try {
+      while (site.log.segments().getFirst().number() <= through) {
+        site.log.dropOldest();
+      }
+    } catch (IOException e) {
+      LOG.warn("An old part of the log cannot be deleted ({}). Trying again.", e.toString());
+    }
+    trimming = false;
+  }
+}

@@ -1,0 +1,79 @@
+package squall.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import squall.platform.Loop;
+import squall.platform.Network.Traffic;
+import squall.replication.log.GroupLog;
+import squall.replication.peers.Outbox;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Placement;
+import squall.replication.wire.Report;
+
+/** One server's place in one group: what the parts of a replica share. It belongs to one loop. */
+final class Seat {
+  private static final int MAX_HELD = 64;
+
+  final int group;
+  final Site site;
+  final Loop loop;
+  final GroupLog log;
+  private final Outbox outbox;
+  private final List<Runnable> held = new ArrayList<>();
+  private long start;
+
+  Seat(int group, Site site, Loop loop, Outbox outbox, GroupLog log) {
+    this.group = group;
+    this.site = site;
+    this.loop = loop;
+    this.outbox = outbox;
+    this.log = log;
+  }
+
+  /** The random ID of this start. */
+  long start() {
+    return start;
+  }
+
+  void drawStart() {
+    start = loop.random().nextLong();
+  }
+
+  Placement placement() {
+    return site.roster.placement(group);
+  }
+
+  Report reportOf(String server) {
+    return site.roster.report(server, group);
+  }
+
+  Envelope.Builder envelope() {
+    return Envelope.newBuilder().setTerm(log.term());
+  }
+
+  /** Sends a Raft message, once the term that it speaks for cannot be forgotten. */
+  void send(String to, Traffic traffic, Envelope.Builder message) {
+    Envelope sealed = seal(message);
+    if (log.termSynced()) {
+      outbox.send(to, traffic, sealed);
+    } else if (held.size() < MAX_HELD) {
+      held.add(() -> outbox.send(to, traffic, sealed));
+    }
+  }
+
+  /** Sends a poll or its answer, which promise nothing and so wait for nothing. */
+  void sendNow(String to, Envelope.Builder message) {
+    outbox.send(to, Traffic.CONTROL, seal(message));
+  }
+
+  void releaseHeld() {
+    if (log.termSynced()) {
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+  }
+
+  private Envelope seal(Envelope.Builder message) {
+    return message.setGroup(group).setEra(log.era()).setStart(start).build();
+  }
+}

@@ -1,0 +1,112 @@
+package squall.replication.replica;
+
+import static squall.replication.Tuning.PULSE_MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import squall.platform.KeyValueStore.Change;
+import squall.platform.KeyValueStore.Put;
+import squall.platform.Network.Traffic;
+import squall.replication.log.GroupLog;
+import squall.replication.store.StoreKeys;
+import squall.replication.wire.Chunk;
+import squall.replication.wire.ChunkAck;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Saved;
+
+/** Stores a snapshot's chunks beside the replica's state, which stays in use until the last. */
+final class SnapshotReceiver {
+  private static final long GIVE_UP_MS = 30_000;
+
+  private final Seat seat;
+  private final Participant.Owner replica;
+
+  // The newest transfer seen, and whether it is still being received.
+  private int term;
+  private int transfer;
+  private boolean receiving;
+  private int expected;
+  private long idleMs;
+
+  SnapshotReceiver(Seat seat, Participant.Owner replica) {
+    this.seat = seat;
+    this.replica = replica;
+  }
+
+  /** The sender leads in the current term. */
+  void receive(String from, Envelope message) {
+    Chunk chunk = message.getChunk();
+    if (chunk.getSequence() == 0 && (message.getTerm() > term || chunk.getTransfer() > transfer)) {
+      abandon();
+      term = message.getTerm();
+      transfer = chunk.getTransfer();
+      receiving = true;
+      expected = 0;
+    }
+    ChunkAck.Builder ack = ChunkAck.newBuilder().setTransfer(chunk.getTransfer());
+    Envelope.Builder reply = seat.envelope();
+    Runnable answer = () -> seat.send(from, Traffic.CONTROL, reply.setChunkAck(ack));
+    if (!receiving || message.getTerm() != term || chunk.getTransfer() != transfer) {
+      ack.setOver(true);
+      answer.run();
+      return;
+    }
+    idleMs = 0;
+    boolean next = chunk.getSequence() == expected;
+    if (next) {
+      stage(chunk);
+    }
+    if (next && chunk.hasSaved()) {
+      ack.setOver(true);
+      finish(chunk.getSaved(), answer);
+    } else {
+      ack.setNext(expected);
+      seat.site.store.then(seat.loop, answer);
+    }
+  }
+
+  void tick() {
+    idleMs += PULSE_MS;
+    if (idleMs > GIVE_UP_MS) {
+      abandon();
+    }
+  }
+
+  void abandon() {
+    if (receiving) {
+      receiving = false;
+      Change delete = replica.staging().deleteAll();
+      seat.site.store.write(() -> List.of(delete));
+    }
+  }
+
+  private void stage(Chunk chunk) {
+    expected++;
+    StoreKeys keys = replica.staging();
+    seat.site.store.write(
+        () -> {
+          List<Change> puts = new ArrayList<>(chunk.getKeysCount());
+          for (int i = 0; i < chunk.getKeysCount(); i++) {
+            byte[] key = keys.wrap(chunk.getKeys(i).toByteArray());
+            puts.add(new Put(key, chunk.getValues(i).toByteArray()));
+          }
+          return puts;
+        });
+  }
+
+  /** A log that has reached the snapshot meanwhile may hold later entries that it acknowledged. */
+  private void finish(Saved snapshot, Runnable answer) {
+    GroupLog log = seat.log;
+    boolean reached =
+        snapshot.getMembership().getEra() <= log.era()
+            && (log.commit() >= snapshot.getIndex()
+                || log.holds(snapshot.getIndex(), snapshot.getTerm()));
+    if (reached) {
+      abandon();
+      answer.run();
+    } else {
+      receiving = false;
+      replica.install(snapshot, answer);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package squall.replication.routing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Loop;
+import squall.platform.Network;
+import squall.replication.peers.Gossip;
+import squall.replication.peers.Roster;
+import squall.replication.wire.Frame;
+
+/**
+ * Sorts frames onto the loops that want them, on the network's threads. What waits there is bounded
+ * by the senders' windows.
+ */
+public final class Inbox implements Network.Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+
+  private final Loop control;
+  private final Roster roster;
+  private final Gossip gossip;
+  private final Groups groups;
+  private final Services services;
+  private final Map<String, String> namesByAddress = new ConcurrentHashMap<>();
+
+  public Inbox(Loop control, Roster roster, Gossip gossip, Groups groups, Services services) {
+    this.control = control;
+    this.roster = roster;
+    this.gossip = gossip;
+    this.groups = groups;
+    this.services = services;
+  }
+
+  @Override
+  public void receive(String address, ByteString message) {
+    Frame frame;
+    try {
+      frame = parse(message);
+    } catch (IOException e) {
+      LOG.warn("Dropping a message from {} that cannot be parsed: {}", address, e.toString());
+      return;
+    }
+    String from = frame.getFrom();
+    if (frame.hasPulse()) {
+      namesByAddress.put(address, from);
+      control.execute(() -> gossip.receive(address, frame));
+    } else if (roster.admitted(from) && !roster.lost(roster.self())) {
+      groups.receive(from, frame.getEnvelopesList());
+      services.receive(from, frame.getEnvelopesList());
+    }
+  }
+
+  @Override
+  public void disconnected(String address) {
+    String name = namesByAddress.remove(address);
+    if (name != null) {
+      // By way of the control loop, so that it comes after the server's last pulse.
+      control.execute(
+          () -> {
+            gossip.disconnected(name);
+            groups.disconnected(name);
+            services.disconnected(name);
+          });
+    }
+  }
+
+  /** Commands and answers are slices of the message, not copies. */
+  private static Frame parse(ByteString message) throws IOException {
+    CodedInputStream input = message.newCodedInput();
+    input.enableAliasing(true);
+    return Frame.parseFrom(input);
+  }
+}

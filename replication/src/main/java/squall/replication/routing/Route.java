@@ -1,0 +1,251 @@
+package squall.replication.routing;
+
+import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
+import static squall.replication.Tuning.PULSE_MS;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Loop;
+import squall.platform.Network.Traffic;
+import squall.replication.Answer;
+import squall.replication.peers.Outbox;
+import squall.replication.peers.Roster;
+import squall.replication.replica.Replica;
+import squall.replication.replica.Request;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Forward;
+import squall.replication.wire.Reply;
+
+/**
+ * Takes one group's calls to its leader, wherever that is, on the group's loop. It learns the
+ * leader from pulses, so it works as well on a server that holds no copy. Calls wait here while no
+ * leader has been heard lately, where a command is still sure not to have run.
+ */
+final class Route {
+  private static final long FRESH_MS = 4 * PULSE_MS;
+
+  /** How long a leader that handed over may take to answer what it was sent. */
+  private static final long GRACE_MS = 1000;
+
+  private static final long WAITING_BYTES = 64 << 20;
+  private static final int HEAP_BYTES_FOR_A_CALL = 256;
+
+  private static final class Call {
+    final boolean query;
+    final ByteString body;
+    final long deadlineMs;
+    final Consumer<Answer> callback;
+    Loop.@Nullable Timer timer;
+    long id;
+    String server = "";
+    int term;
+
+    Call(boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback) {
+      this.query = query;
+      this.body = body;
+      this.deadlineMs = deadlineMs;
+      this.callback = callback;
+    }
+  }
+
+  private final int group;
+  private final Loop loop;
+  private final Outbox outbox;
+  private final Roster roster;
+  private final Replica replica;
+  private final Set<Call> waiting = new LinkedHashSet<>();
+  private final Map<Long, Call> sent = new LinkedHashMap<>();
+  private long waitingBytes;
+  private String leader = "";
+  private int term;
+  private long claimAgeMs = LEADER_TIMEOUT_MS;
+  private long termAgeMs;
+
+  Route(int group, Loop loop, Outbox outbox, Roster roster, Replica replica) {
+    this.group = group;
+    this.loop = loop;
+    this.outbox = outbox;
+    this.roster = roster;
+    this.replica = replica;
+  }
+
+  void call(boolean query, ByteString body, long deadlineMs, Consumer<Answer> callback) {
+    if (body.size() > Request.MAX_BYTES) {
+      callback.accept(Request.tooLarge(body));
+    } else if (waitingBytes >= WAITING_BYTES) {
+      callback.accept(noLeader());
+    } else {
+      Call call = new Call(query, body, deadlineMs, callback);
+      call.timer = loop.schedule(deadlineMs - loop.nowMs(), () -> expire(call));
+      dispatch(call);
+    }
+  }
+
+  /** A server says that it leads. A lower term is believed only once the higher has gone quiet. */
+  void claim(String server, int itsTerm) {
+    if (itsTerm >= term || claimAgeMs >= LEADER_TIMEOUT_MS) {
+      boolean news = itsTerm != term;
+      leader = server;
+      term = itsTerm;
+      claimAgeMs = 0;
+      if (news) {
+        termAgeMs = 0;
+        endSuperseded();
+      }
+      dispatchWaiting();
+    }
+  }
+
+  void checkLocalLeader() {
+    if (replica.leadingTerm() > 0) {
+      claim(roster.self(), replica.leadingTerm());
+    } else {
+      doubt(roster.self());
+    }
+  }
+
+  void tick() {
+    claimAgeMs += PULSE_MS;
+    termAgeMs += PULSE_MS;
+    checkLocalLeader();
+    if (termAgeMs <= GRACE_MS) {
+      endSuperseded();
+    }
+  }
+
+  void disconnected(String server) {
+    doubt(server);
+    end(call -> call.server.equals(server));
+  }
+
+  void receive(String from, Envelope message) {
+    if (message.hasForward()) {
+      serve(from, message.getForward());
+      return;
+    }
+    Reply reply = message.getReply();
+    if (Replies.isRedirect(reply)) {
+      redirected(reply.getId());
+    } else {
+      answered(reply.getId(), Replies.answer(reply));
+    }
+  }
+
+  private void serve(String from, Forward forward) {
+    long id = forward.getId();
+    replica.submit(
+        new Request(
+            forward.getQuery(),
+            forward.getBody(),
+            loop.nowMs() + forward.getTimeoutMs(),
+            answer -> outbox.send(from, Traffic.DATA, Replies.of(group, id, answer)),
+            () -> outbox.send(from, Traffic.DATA, Replies.redirect(group, id))));
+  }
+
+  private void dispatch(Call call) {
+    if (claimAgeMs >= FRESH_MS) {
+      waiting.add(call);
+      waitingBytes += weight(call);
+      return;
+    }
+    // Random, so that an answer meant for an earlier start or attempt fits nothing.
+    long id = loop.random().nextLong();
+    call.id = id;
+    call.server = leader;
+    call.term = term;
+    sent.put(id, call);
+    if (leader.equals(roster.self())) {
+      replica.submit(
+          new Request(
+              call.query, call.body, call.deadlineMs, a -> answered(id, a), () -> redirected(id)));
+    } else {
+      Forward.Builder forward = Forward.newBuilder().setId(id).setQuery(call.query);
+      forward.setBody(call.body).setTimeoutMs(Math.max(0, call.deadlineMs - loop.nowMs()));
+      outbox.send(
+          leader, Traffic.DATA, Envelope.newBuilder().setGroup(group).setForward(forward).build());
+    }
+  }
+
+  private void dispatchWaiting() {
+    if (!waiting.isEmpty()) {
+      List<Call> calls = List.copyOf(waiting);
+      waiting.clear();
+      waitingBytes = 0;
+      calls.forEach(this::dispatch);
+    }
+  }
+
+  private void answered(long id, Answer answer) {
+    Call call = sent.remove(id);
+    if (call != null) {
+      finish(call, answer);
+    }
+  }
+
+  private void redirected(long id) {
+    Call call = sent.remove(id);
+    if (call != null) {
+      if (call.term == term) {
+        doubt(call.server);
+      }
+      dispatch(call);
+    }
+  }
+
+  private void doubt(String server) {
+    if (leader.equals(server)) {
+      claimAgeMs = Math.max(claimAgeMs, FRESH_MS);
+    }
+  }
+
+  private void endSuperseded() {
+    end(
+        call ->
+            call.term != term
+                && (call.query || termAgeMs >= GRACE_MS || !roster.prompt(call.server)));
+  }
+
+  private void end(Predicate<Call> abandoned) {
+    for (Call call : sent.values().stream().filter(abandoned).toList()) {
+      sent.remove(call.id);
+      if (call.query) {
+        dispatch(call);
+      } else {
+        finish(call, new Answer.Unknown("The leader of partition " + group + " changed."));
+      }
+    }
+  }
+
+  private void expire(Call call) {
+    if (waiting.remove(call)) {
+      waitingBytes -= weight(call);
+      call.callback.accept(noLeader());
+    } else if (sent.remove(call.id) != null) {
+      call.callback.accept(
+          new Answer.Unknown(
+              "%s did not answer for partition %d in time.".formatted(call.server, group)));
+    }
+  }
+
+  private static void finish(Call call, Answer answer) {
+    if (call.timer != null) {
+      call.timer.cancel();
+    }
+    call.callback.accept(answer);
+  }
+
+  private static long weight(Call call) {
+    return (long) call.body.size() + HEAP_BYTES_FOR_A_CALL;
+  }
+
+  private Answer noLeader() {
+    return new Answer.Refused("Partition " + group + " has no leader within reach.");
+  }
+}

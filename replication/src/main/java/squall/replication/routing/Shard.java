@@ -1,0 +1,129 @@
+package squall.replication.routing;
+
+import static java.util.Objects.requireNonNull;
+import static squall.replication.Tuning.PULSE_MS;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import squall.platform.Loop;
+import squall.platform.Network;
+import squall.replication.Answer;
+import squall.replication.log.Remains;
+import squall.replication.peers.Outbox;
+import squall.replication.peers.Roster;
+import squall.replication.replica.Replica;
+import squall.replication.replica.Site;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Report;
+
+/** One loop, and the groups that run on it. Any thread may call; the work is done on the loop. */
+final class Shard {
+  /** The most that its clock moves between two ticks, so that its own stall starts no election. */
+  private static final long MAX_STEP_MS = 3 * PULSE_MS;
+
+  /** After this long without a tick, its leaders are no longer spoken for, and are replaced. */
+  private static final long STUCK_MS = 5000;
+
+  private record Group(Replica replica, Route route) {}
+
+  private final Loop loop;
+  private final Outbox outbox;
+  private final Roster roster;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private volatile long tickedAtMs;
+  private long clockAtTickMs;
+
+  Shard(Loop loop, Network network, Roster roster) {
+    this.loop = loop;
+    this.outbox = new Outbox(loop, network, roster);
+    this.roster = roster;
+    this.tickedAtMs = loop.nowMs();
+  }
+
+  /** Only before {@link #start}. */
+  Replica add(Site site, Remains remains, Runnable onNewLeader) {
+    int number = remains.group();
+    Runnable changed =
+        () -> {
+          group(number).route().checkLocalLeader();
+          onNewLeader.run();
+        };
+    Replica replica = new Replica(site, remains, loop, outbox, this::clockMs, changed);
+    groups.put(number, new Group(replica, new Route(number, loop, outbox, roster, replica)));
+    return replica;
+  }
+
+  void start() {
+    loop.execute(
+        () -> {
+          groups.values().forEach(group -> group.replica().start());
+          tick();
+        });
+  }
+
+  boolean stuck() {
+    return loop.nowMs() - tickedAtMs > STUCK_MS;
+  }
+
+  void call(int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
+    long deadlineMs = loop.nowMs() + Math.min(timeoutMs, Integer.MAX_VALUE);
+    loop.execute(() -> group(group).route().call(query, body, deadlineMs, callback));
+  }
+
+  void receive(String from, List<Envelope> messages) {
+    loop.execute(() -> messages.forEach(message -> deliver(from, message)));
+  }
+
+  void heardPulse(String from) {
+    loop.execute(
+        () ->
+            groups.forEach(
+                (number, group) -> {
+                  group.replica().heardPulse(from);
+                  Report report = roster.report(from, number);
+                  if (report.getLeader().equals(from)) {
+                    group.route().claim(from, report.getTerm());
+                  }
+                }));
+  }
+
+  void disconnected(String server) {
+    loop.execute(
+        () -> {
+          for (Group group : groups.values()) {
+            group.replica().disconnected(server);
+            group.route().disconnected(server);
+          }
+        });
+  }
+
+  private void deliver(String from, Envelope message) {
+    Group group = group(message.getGroup());
+    if (message.hasForward() || message.hasReply()) {
+      group.route().receive(from, message);
+    } else {
+      group.replica().receive(from, message);
+    }
+  }
+
+  private void tick() {
+    clockAtTickMs = clockMs();
+    tickedAtMs = loop.nowMs();
+    for (Group group : groups.values()) {
+      group.replica().tick();
+      group.route().tick();
+    }
+    loop.schedule(PULSE_MS, this::tick);
+  }
+
+  private long clockMs() {
+    return clockAtTickMs + Math.min(loop.nowMs() - tickedAtMs, MAX_STEP_MS);
+  }
+
+  private Group group(int number) {
+    return requireNonNull(groups.get(number));
+  }
+}

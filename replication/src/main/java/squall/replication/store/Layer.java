@@ -1,0 +1,141 @@
+package squall.replication.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import squall.platform.KeyValueStore.Change;
+import squall.platform.KeyValueStore.DeleteRange;
+import squall.platform.KeyValueStore.Put;
+import squall.platform.OrderedReads;
+
+/** Writes held in memory, over an older layer or the store. */
+final class Layer implements OrderedReads {
+  /** Stands for a deleted key, and is told from an empty value by identity. */
+  private static final byte[] DELETED = new byte[0];
+
+  private static final int HEAP_BYTES_FOR_A_KEY = 80;
+
+  private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Disjoint ranges that hide what is below, from each start to its end. */
+  private final TreeMap<byte[], byte[]> cleared = new TreeMap<>(Arrays::compareUnsigned);
+
+  private long bytes;
+  OrderedReads below;
+
+  Layer(OrderedReads below) {
+    this.below = below;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void put(byte[] key, byte[] value) {
+    byte[] old = writes.put(key, value);
+    bytes += value.length + (old == null ? key.length + HEAP_BYTES_FOR_A_KEY : -old.length);
+  }
+
+  void delete(byte[] key) {
+    put(key, DELETED);
+  }
+
+  void deleteRange(byte[] from, byte[] to) {
+    if (!before(from, to)) {
+      return;
+    }
+    writes.subMap(from, to).clear();
+    Map.Entry<byte[], byte[]> left = cleared.floorEntry(from);
+    Map.Entry<byte[], byte[]> right = cleared.floorEntry(to);
+    byte[] start = left != null && !before(left.getValue(), from) ? left.getKey() : from;
+    byte[] end = right != null && before(to, right.getValue()) ? right.getValue() : to;
+    cleared.subMap(start, end).clear();
+    cleared.put(start, end);
+    bytes += from.length + to.length + HEAP_BYTES_FOR_A_KEY;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = writes.get(key);
+    if (value != null) {
+      return orNull(value);
+    }
+    return clearedUntil(key) != null ? null : below.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    Merge merge = new Merge(from, visitor);
+    for (byte[] at = from; before(at, to) && !merge.stopped; ) {
+      byte[] hiddenUntil = clearedUntil(at);
+      byte[] edge = hiddenUntil != null ? hiddenUntil : cleared.higherKey(at);
+      byte[] end = edge != null && before(edge, to) ? edge : to;
+      if (hiddenUntil == null) {
+        below.scan(at, end, merge);
+      }
+      merge.visitOwnBefore(end);
+      at = end;
+    }
+  }
+
+  /** In the order in which the store must make them. The layer must no longer be written to. */
+  List<Change> changes(StoreKeys keys) {
+    List<Change> changes = new ArrayList<>(cleared.size() + writes.size() + 1);
+    cleared.forEach((from, to) -> changes.add(new DeleteRange(keys.wrap(from), keys.wrap(to))));
+    writes.forEach((key, value) -> changes.add(new Put(keys.wrap(key), orNull(value))));
+    return changes;
+  }
+
+  private byte @Nullable [] clearedUntil(byte[] key) {
+    Map.Entry<byte[], byte[]> range = cleared.floorEntry(key);
+    return range != null && before(key, range.getValue()) ? range.getValue() : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static byte @Nullable [] orNull(byte @Nullable [] value) {
+    return value == DELETED ? null : value;
+  }
+
+  private static boolean before(byte[] a, byte[] b) {
+    return Arrays.compareUnsigned(a, b) < 0;
+  }
+
+  /** Visits the keys from below, with this layer's among them. The visitor may write as it goes. */
+  private final class Merge implements BiPredicate<byte[], byte[]> {
+    private final BiPredicate<byte[], byte[]> visitor;
+    private byte @Nullable [] own;
+    boolean stopped;
+
+    Merge(byte[] from, BiPredicate<byte[], byte[]> visitor) {
+      this.visitor = visitor;
+      this.own = writes.ceilingKey(from);
+    }
+
+    @Override
+    public boolean test(byte[] key, byte[] value) {
+      visitOwnBefore(key);
+      if (!stopped && own != null && Arrays.equals(own, key)) {
+        visitOwn(own);
+      } else if (!stopped) {
+        stopped = !visitor.test(key, value);
+      }
+      return !stopped;
+    }
+
+    void visitOwnBefore(byte[] end) {
+      while (!stopped && own != null && before(own, end)) {
+        visitOwn(own);
+      }
+    }
+
+    private void visitOwn(byte[] key) {
+      byte[] value = orNull(writes.get(key));
+      stopped = value != null && !visitor.test(key, value);
+      own = writes.higherKey(key);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package squall.replication.store;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.KeyValueStore;
+import squall.platform.KeyValueStore.Change;
+import squall.platform.Loop;
+import squall.platform.OrderedReads;
+import squall.platform.StoreException;
+
+/**
+ * The store that all groups share. Any loop may read it. Writes and flushes are made on a disk loop
+ * in the order asked for, and wait there while the disk is full.
+ */
+public final class SharedStore implements OrderedReads {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedStore.class);
+  private static final long RETRY_MS = 500;
+
+  private final KeyValueStore store;
+  private final Loop loop;
+  private final Function<String, RuntimeException> damaged;
+  private final Queue<Runnable> steps = new ArrayDeque<>();
+  private volatile boolean full;
+
+  /** {@code damaged} is told of a failed checksum, and stops the server. */
+  public SharedStore(
+      KeyValueStore store, Loop diskLoop, Function<String, RuntimeException> damaged) {
+    this.store = store;
+    this.loop = diskLoop;
+    this.damaged = damaged;
+  }
+
+  public boolean full() {
+    return full;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    try {
+      return store.get(key);
+    } catch (StoreException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    scan(store, from, to, visitor);
+  }
+
+  /** Scans the store or a snapshot of it. */
+  public void scan(OrderedReads view, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    try {
+      view.scan(from, to, visitor);
+    } catch (StoreException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The changes are listed on the disk loop, perhaps more than once. */
+  public void write(Supplier<List<Change>> changes) {
+    enqueue(() -> store.write(changes.get()));
+  }
+
+  public void flush() {
+    enqueue(store::flush);
+  }
+
+  /** Runs a task once the writes and flushes asked for so far are made. */
+  public void then(Executor on, Runnable task) {
+    enqueue(() -> on.execute(task));
+  }
+
+  /** Gives a view that holds the writes asked for so far, and no later ones. */
+  public void snapshot(Executor on, Consumer<KeyValueStore.Snapshot> callback) {
+    enqueue(
+        () -> {
+          KeyValueStore.Snapshot snapshot = store.snapshot();
+          on.execute(() -> callback.accept(snapshot));
+        });
+  }
+
+  private void enqueue(Runnable step) {
+    loop.execute(
+        () -> {
+          steps.add(step);
+          if (!full) {
+            drain();
+          }
+        });
+  }
+
+  private void drain() {
+    try {
+      for (; !steps.isEmpty(); steps.remove()) {
+        steps.element().run();
+      }
+      full = false;
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.DISK_FULL) {
+        throw failure(e);
+      }
+      if (!full) {
+        LOG.warn("The store cannot be written ({}). Trying again until it can.", e.getMessage());
+      }
+      full = true;
+      loop.schedule(RETRY_MS, this::drain);
+    }
+  }
+
+  private RuntimeException failure(StoreException e) {
+    return e.kind() == StoreException.Kind.DAMAGED
+        ? damaged.apply("the store is damaged: " + e.getMessage())
+        : e;
+  }
+}

@@ -1,0 +1,143 @@
+package squall.replication;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * A machine that numbers its commands and chains their hashes. Like a partition's, it leaves the
+ * newest commands in the log until it is told to release them, and keeps older ones in its keys.
+ */
+final class Ledger implements Machine {
+  private static final byte[] HEAD = {0};
+  private static final int DROP_EVERY = 32;
+
+  /** How many commands a ledger has applied, and the hash of them all. */
+  record Head(long count, long hash) {
+    static Head parse(ByteString bytes) {
+      ByteBuffer in = bytes.asReadOnlyByteBuffer();
+      return new Head(in.getLong(), in.getLong());
+    }
+
+    Head after(byte[] command) {
+      return new Head(count + 1, hash * 1_000_003 + Arrays.hashCode(command));
+    }
+
+    ByteString bytes() {
+      return ByteString.copyFrom(ByteBuffer.allocate(16).putLong(count).putLong(hash).flip());
+    }
+  }
+
+  /** Is told what the machine does. */
+  interface Witness {
+    Witness NONE = new Witness() {};
+
+    default void applied(long index, ByteString command, Head head) {}
+
+    default void leads(long term, Head head) {}
+  }
+
+  private record InLog(long count, long index, int length, int hash) {}
+
+  private final Keyspace state;
+  private final CommandLog log;
+  private final Witness witness;
+  private final long kept;
+  private final Queue<InLog> inLog = new ArrayDeque<>();
+  private Head head = new Head(0, 0);
+
+  /** It keeps about the last {@code kept} commands. */
+  Ledger(Keyspace state, CommandLog log, long kept, Witness witness) {
+    this.state = state;
+    this.log = log;
+    this.kept = kept;
+    this.witness = witness;
+    byte[] saved = state.get(HEAD);
+    if (saved != null) {
+      ByteBuffer in = ByteBuffer.wrap(saved);
+      head = new Head(in.getLong(), in.getLong());
+      while (in.hasRemaining()) {
+        inLog.add(new InLog(in.getLong(), in.getLong(), in.getInt(), in.getInt()));
+      }
+    }
+  }
+
+  Head head() {
+    return head;
+  }
+
+  /** The count and hash of the commands that it keeps, wherever they are. */
+  Head contents() {
+    Head[] sum = {new Head(0, 0)};
+    state.scan(
+        key(0),
+        key(Long.MAX_VALUE),
+        (_, command) -> {
+          sum[0] = sum[0].after(command);
+          return true;
+        });
+    inLog.forEach(entry -> sum[0] = sum[0].after(read(entry)));
+    return sum[0];
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+    byte[] bytes = command.toByteArray();
+    head = head.after(bytes);
+    inLog.add(new InLog(head.count(), index, bytes.length, Arrays.hashCode(bytes)));
+    if (head.count() % DROP_EVERY == 0 && head.count() > kept) {
+      state.deleteRange(key(0), key(head.count() - kept));
+      inLog.removeIf(entry -> entry.count() < head.count() - kept);
+    }
+    witness.applied(index, command, head);
+    return wantsAnswer ? head.bytes() : ByteString.EMPTY;
+  }
+
+  @Override
+  public void query(ByteString query, Consumer<ByteString> answer) {
+    answer.accept(head.bytes());
+  }
+
+  @Override
+  public boolean wantsSave() {
+    return false;
+  }
+
+  @Override
+  public void save(long releaseThrough) {
+    while (!inLog.isEmpty() && inLog.element().index() <= releaseThrough) {
+      InLog entry = inLog.remove();
+      state.put(key(entry.count()), read(entry));
+    }
+    ByteBuffer out = ByteBuffer.allocate(16 + 24 * inLog.size());
+    out.putLong(head.count()).putLong(head.hash());
+    for (InLog entry : inLog) {
+      out.putLong(entry.count()).putLong(entry.index()).putInt(entry.length()).putInt(entry.hash());
+    }
+    state.put(HEAD, out.array());
+  }
+
+  @Override
+  public void lead(Leadership leadership) {
+    witness.leads(leadership.term(), head);
+  }
+
+  @Override
+  public void follow() {}
+
+  private byte[] read(InLog entry) {
+    byte[] bytes = log.read(entry.index(), 0, entry.length());
+    if (Arrays.hashCode(bytes) != entry.hash()) {
+      throw log.damaged(entry.index());
+    }
+    return bytes;
+  }
+
+  private static byte[] key(long count) {
+    return ByteBuffer.allocate(9).put((byte) 1).put(Longs.toByteArray(count)).array();
+  }
+}
