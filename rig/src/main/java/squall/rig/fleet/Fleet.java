@@ -57,9 +57,10 @@ public final class Fleet implements Actor {
   @Override
   public void stop() throws InterruptedException {
     if (loops != null) {
+      loops.halt();
+      maker.close();
       loops.stop();
     }
-    maker.close();
   }
 
   /** Acts out one machine's life. */

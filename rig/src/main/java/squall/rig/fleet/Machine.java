@@ -43,7 +43,7 @@ interface Machine {
     /** The sockets that its machines have open to the servers. */
     int connections();
 
-    /** Ends all its machines. Their loops have stopped. */
+    /** Ends all its machines. Their loops have halted. */
     void close() throws InterruptedException;
   }
 }

@@ -37,6 +37,7 @@ final class SimulatedMachines implements Machine.Maker {
 
   @Override
   public void close() {
+    sockets.forEach((loop, ofLoop) -> loop.execute(ofLoop::close));
     channels.close();
   }
 }

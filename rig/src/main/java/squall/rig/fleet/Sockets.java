@@ -5,7 +5,9 @@ import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import squall.client.Channels;
@@ -20,6 +22,7 @@ final class Sockets implements GrpcLink.Lender {
   private final EventLoop loop;
   private final int sharedForEachServer;
   private final AtomicInteger connections;
+  private final Set<ManagedChannel> open = new HashSet<>();
   private final Map<ServerUrl, ArrayDeque<ManagedChannel>> shared = new HashMap<>();
 
   Sockets(Channels channels, EventLoop loop, int sharedForEachServer, AtomicInteger connections) {
@@ -46,17 +49,24 @@ final class Sockets implements GrpcLink.Lender {
   @Override
   public void done(ManagedChannel channel) {
     if (sharedForEachServer == 0) {
+      open.remove(channel);
       channel.shutdownNow();
     }
   }
 
+  void close() {
+    open.forEach(ManagedChannel::shutdownNow);
+  }
+
   /** With no pings of its own, or a vanished machine would not be silent. */
   private ManagedChannel connect(ServerUrl server) {
-    return channels
+    ManagedChannel channel = channels
         .builder(server)
         .eventLoopGroup(loop)
         .channelFactory(() -> new CountedSocket(connections))
         .keepAliveTime(Long.MAX_VALUE, TimeUnit.NANOSECONDS)
         .build();
+    open.add(channel);
+    return channel;
   }
 }

@@ -2,6 +2,8 @@ package squall.rig.load;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -17,7 +19,7 @@ import squall.rig.part.Records;
 import squall.rig.part.Script;
 
 /** What the clients of one part share: their loop, their connections' threads and the history. */
-final class Desk implements Executor {
+final class Desk {
   /** After this a call comes back to the rig, which decides whether to go on with it. */
   private static final Duration CLIENT_RETRIES_FOR = Duration.ofSeconds(5);
 
@@ -27,7 +29,7 @@ final class Desk implements Executor {
   private final Loops loops;
   private final EventLoop loop;
   private final Consumer<Event> history;
-  private boolean closed;
+  private final List<SquallClient> clients = new ArrayList<>();
 
   Desk(Script script, Channels channels, Loops loops, EventLoop loop, Consumer<Event> history) {
     this.script = script;
@@ -40,23 +42,17 @@ final class Desk implements Executor {
 
   /** A client of its own, as a user would have. */
   SquallClient connect(int number, AttemptListener listener) {
-    return SquallClient.connect(
-        channels, new ClientOptions(CLIENT_RETRIES_FOR, number, listener, Runnable::run));
+    clients.add(SquallClient.connect(
+        channels, new ClientOptions(CLIENT_RETRIES_FOR, number, listener, Runnable::run)));
+    return clients.getLast();
   }
 
   /** Passes a call's answer to the loop. */
   <R> void when(CompletableFuture<R> call, Consumer<R> answer, Consumer<SquallException> failed) {
-    var _ =
-        call.whenCompleteAsync(
-            (reply, thrown) -> {
-              Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-              if (cause instanceof SquallException failure) {
-                loops.guard(() -> failed.accept(failure));
-              } else {
-                loops.guard(() -> answer.accept(reply));
-              }
-            },
-            this);
+    var _ = call.whenComplete((reply, thrown) -> execute(() -> {
+      Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+      if (cause instanceof SquallException failure) { failed.accept(failure); } else { answer.accept(reply); }
+    }));
   }
 
   long nowMs() {
@@ -64,13 +60,12 @@ final class Desk implements Executor {
   }
 
   void at(long atMs, Runnable task) {
-    loops.at(atMs, loop, () -> unlessClosed(task));
+    loops.at(atMs, loop, task);
   }
 
-  @Override
-  public void execute(Runnable task) {
+  void execute(Runnable task) {
     if (!loop.isShuttingDown()) {
-      loop.execute(() -> loops.guard(() -> unlessClosed(task)));
+      loop.execute(() -> loops.guard(task));
     }
   }
 
@@ -83,19 +78,10 @@ final class Desk implements Executor {
   }
 
   void close(Runnable lastTask) throws InterruptedException {
-    loop.submit(
-            () -> {
-              closed = true;
-              lastTask.run();
-            })
-        .await();
+    loops.halt();
+    lastTask.run();
+    clients.forEach(SquallClient::close);
     channels.close();
     loops.stop();
-  }
-
-  private void unlessClosed(Runnable task) {
-    if (!closed) {
-      task.run();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package squall.rig.part;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -29,6 +30,7 @@ public final class Loops {
   private final Consumer<Event> history;
   private final EventLoopGroup group;
   private final List<EventLoop> loops;
+  private volatile boolean halted;
 
   public Loops(int threads, RunClock clock, Consumer<Event> history) {
     this.clock = clock;
@@ -45,18 +47,27 @@ public final class Loops {
 
   /** Runs a task on a loop at a time of the run. A task that throws spoils the run, and says so. */
   public void at(long atMs, EventLoop loop, Runnable task) {
-    if (!loop.isShuttingDown()) {
+    if (!halted) {
       clock.at(atMs, loop, () -> guard(task));
     }
   }
 
+  /** Runs a task here and now, unless the part has halted. */
   public void guard(Runnable task) {
     try {
-      task.run();
-    } catch (RuntimeException e) {
-      if (!group.isShuttingDown()) {
-        history.accept(Records.trouble(clock, e + " at " + List.of(e.getStackTrace()).getFirst()));
+      if (!halted) {
+        task.run();
       }
+    } catch (RuntimeException e) {
+      history.accept(Records.trouble(clock, Throwables.getStackTraceAsString(e)));
+    }
+  }
+
+  /** Returns once no more of the part's tasks will run. Sockets still work, so they can close. */
+  public void halt() throws InterruptedException {
+    halted = true;
+    for (EventLoop loop : loops) {
+      loop.submit(() -> {}).await();
     }
   }
 

@@ -66,6 +66,7 @@ final class BulkReader implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    clients.forEach(SquallClient::close);
     channels.close();
   }
 

@@ -38,6 +38,10 @@ final class Proxy implements AutoCloseable {
     spawn(this::acceptAll);
   }
 
+  int port() {
+    return listener.getLocalPort();
+  }
+
   private interface Work {
     void run() throws IOException, InterruptedException;
   }
