@@ -60,12 +60,13 @@ final class Sockets implements GrpcLink.Lender {
 
   /** With no pings of its own, or a vanished machine would not be silent. */
   private ManagedChannel connect(ServerUrl server) {
-    ManagedChannel channel = channels
-        .builder(server)
-        .eventLoopGroup(loop)
-        .channelFactory(() -> new CountedSocket(connections))
-        .keepAliveTime(Long.MAX_VALUE, TimeUnit.NANOSECONDS)
-        .build();
+    ManagedChannel channel =
+        channels
+            .builder(server)
+            .eventLoopGroup(loop)
+            .channelFactory(() -> new CountedSocket(connections))
+            .keepAliveTime(Long.MAX_VALUE, TimeUnit.NANOSECONDS)
+            .build();
     open.add(channel);
     return channel;
   }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import squall.client.AttemptListener;
 import squall.client.Channels;
@@ -42,17 +41,27 @@ final class Desk {
 
   /** A client of its own, as a user would have. */
   SquallClient connect(int number, AttemptListener listener) {
-    clients.add(SquallClient.connect(
-        channels, new ClientOptions(CLIENT_RETRIES_FOR, number, listener, Runnable::run)));
+    clients.add(
+        SquallClient.connect(
+            channels, new ClientOptions(CLIENT_RETRIES_FOR, number, listener, Runnable::run)));
     return clients.getLast();
   }
 
   /** Passes a call's answer to the loop. */
   <R> void when(CompletableFuture<R> call, Consumer<R> answer, Consumer<SquallException> failed) {
-    var _ = call.whenComplete((reply, thrown) -> execute(() -> {
-      Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-      if (cause instanceof SquallException failure) { failed.accept(failure); } else { answer.accept(reply); }
-    }));
+    var _ =
+        call.whenComplete(
+            (reply, thrown) ->
+                execute(
+                    () -> {
+                      Throwable cause =
+                          thrown instanceof CompletionException ? thrown.getCause() : thrown;
+                      if (cause instanceof SquallException failure) {
+                        failed.accept(failure);
+                      } else {
+                        answer.accept(reply);
+                      }
+                    }));
   }
 
   long nowMs() {
