@@ -24,6 +24,10 @@ public abstract class ClientCommand implements Callable<Integer> {
     return connection.connect();
   }
 
+  protected final ConnectionOptions connection() {
+    return connection;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (SquallClient client = connect()) {

@@ -84,6 +84,13 @@ public final class ConnectionOptions {
     return resolve(LocalClusterFile::workerToken);
   }
 
+  /** Whether an option or a variable says which cluster is meant. */
+  public boolean namesCluster() {
+    return servers != null
+        || clusterDir != null
+        || variable("SQUALL_SERVERS").or(() -> variable("SQUALL_CLUSTER")).isPresent();
+  }
+
   private ConnectionSettings resolve(Function<LocalClusterFile, String> localToken) {
     List<ServerUrl> urls =
         Optional.ofNullable(servers)

@@ -1,0 +1,141 @@
+package squall.cli.host;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import squall.api.AddServerRequest;
+import squall.api.AdminGrpc;
+import squall.api.ClusterStatus;
+import squall.api.ServerStatus;
+import squall.cli.CliException;
+import squall.cli.ClientCommand;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.client.ClientOptions;
+import squall.client.ConnectionSettings;
+import squall.client.SquallClient;
+import squall.client.SquallException;
+import squall.replication.Server;
+import squall.server.host.config.Addresses;
+import squall.server.host.config.ClusterConfig;
+import squall.server.host.config.ClusterFolder;
+
+@Command(
+    name = "add",
+    description = {
+      "Admit a new server, and write its folder.",
+      "Once it runs, replicas and leaders move to it until they are even. For a server that is"
+          + " listed already, it only writes the folder again, with no data."
+    },
+    footer = "  squall cluster add --dir prod --server d=10.0.1.6:7400@zone-a")
+final class ClusterAddCommand extends ClientCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      required = true,
+      description = "The folder that 'squall cluster init' wrote.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--server",
+      paramLabel = "NAME=HOST:PORT[@ZONE]",
+      required = true,
+      description = "The server, and where clients reach it.")
+  private String address = "";
+
+  @Option(
+      names = "--peer",
+      paramLabel = "[NAME=]HOST:PORT",
+      description = "Where other servers reach it. Default: the next port up.")
+  private @Nullable String peer;
+
+  ClusterAddCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  /** With no cluster named, the folder says where it is and lends its admin's token. */
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (connection().namesCluster()) {
+      return super.call();
+    }
+    ClusterFolder folder = new ClusterFolder(dir);
+    ConnectionSettings settings =
+        ConnectionSettings.of(folder.config().urls(), Files.readString(folder.adminToken()))
+            .withCaFile(folder.hasOutsideAuthority() ? folder.authority() : null);
+    try (SquallClient client =
+        SquallClient.connect(settings, ClientOptions.defaults().withGiveUpAfter(PATIENCE))) {
+      return run(client);
+    }
+  }
+
+  @Override
+  protected int run(SquallClient client) throws IOException {
+    ClusterFolder folder = new ClusterFolder(dir);
+    ClusterConfig config = folder.config();
+    String peerAddress = peer == null ? null : peer.substring(peer.indexOf('=') + 1);
+    Server server = Addresses.server(address, peerAddress, config.tls());
+    List<Server> servers = currentServers(client, config);
+    boolean listed = servers.contains(server);
+    if (!listed) {
+      servers.add(server);
+    }
+    ClusterConfig grown = config.withServers(servers);
+    folder.issue(grown, server);
+    if (!listed) {
+      admit(client, folder, server);
+    }
+    folder.save(grown);
+    terminal.note(
+        """
+        Server %s is listed. Move %s to its machine%s, and there run:
+          squall server --config %s/server.toml\
+        """
+            .formatted(
+                server.name(),
+                folder.root().resolve(server.name()),
+                folder.hasOutsideAuthority() ? ", add its server.pem and server.key" : "",
+                server.name()));
+    return ExitCode.OK;
+  }
+
+  private List<Server> currentServers(SquallClient client, ClusterConfig config) {
+    ClusterStatus status = ClusterStatusCommand.read(client);
+    if (!status.getClusterId().equals(config.id())) {
+      throw CliException.usage(
+          "%s is the folder of cluster %s, but these servers are cluster %s.",
+          dir, config.id(), status.getClusterId());
+    }
+    List<Server> servers = new ArrayList<>();
+    for (ServerStatus it : status.getServersList()) {
+      servers.add(new Server(it.getName(), it.getUrl(), it.getPeerAddress(), it.getZone()));
+    }
+    return servers;
+  }
+
+  /** A failure leaves no folder behind, so that the same command can be given again. */
+  private static void admit(SquallClient client, ClusterFolder folder, Server server)
+      throws IOException {
+    try {
+      client.call(
+          AdminGrpc.getAddServerMethod(),
+          AddServerRequest.newBuilder()
+              .setName(server.name())
+              .setUrl(server.url())
+              .setPeerAddress(server.peerAddress())
+              .setZone(server.zone())
+              .build());
+    } catch (SquallException e) {
+      folder.withdraw(server);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package squall.cli.host;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    description = "Make a cluster, see how it is, and add or remove servers.",
+    subcommands = {
+      ClusterInitCommand.class,
+      ClusterStatusCommand.class,
+      ClusterAddCommand.class,
+      ClusterRemoveCommand.class
+    })
+final class ClusterCommand {}

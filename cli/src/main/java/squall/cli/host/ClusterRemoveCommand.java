@@ -1,0 +1,62 @@
+package squall.cli.host;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import squall.api.AdminGrpc;
+import squall.api.RemoveServerRequest;
+import squall.cli.ClientCommand;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.client.SquallClient;
+
+@Command(
+    name = "remove",
+    description = {
+      "Move a server's replicas to the others, and forget it.",
+      "A change that is not safe is refused, with the reason."
+    },
+    footer = {"  squall cluster remove c --wait", "  squall cluster remove c --lost"})
+final class ClusterRemoveCommand extends ClientCommand {
+  private static final long POLL_MS = 500;
+
+  @Parameters(paramLabel = "NAME", description = "The server.")
+  private String name = "";
+
+  @Option(
+      names = "--lost",
+      description = "It and its disk will never return, so nobody must wait for it.")
+  private boolean lost;
+
+  @Option(names = "--wait", description = "Return only when it holds nothing, and can be stopped.")
+  private boolean wait;
+
+  ClusterRemoveCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected int run(SquallClient client) throws InterruptedException {
+    client.call(
+        AdminGrpc.getRemoveServerMethod(),
+        RemoveServerRequest.newBuilder().setName(name).setLost(lost).build());
+    terminal.note(
+        lost
+            ? "Server " + name + " is declared lost. Never start it on its old disk again."
+            : "Server "
+                + name
+                + " is leaving. Keep it running while 'squall cluster status' lists it.");
+    if (wait) {
+      while (isListed(client)) {
+        Thread.sleep(POLL_MS);
+      }
+      terminal.note("Server " + name + " has left. Stop it, and delete its folder.");
+    }
+    return ExitCode.OK;
+  }
+
+  private boolean isListed(SquallClient client) {
+    return ClusterStatusCommand.read(client).getServersList().stream()
+        .anyMatch(server -> server.getName().equals(name));
+  }
+}

@@ -1,0 +1,171 @@
+package squall.cli.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import squall.cli.CliException;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.replication.Server;
+import squall.server.host.config.Addresses;
+import squall.server.host.config.ClusterFolder;
+import squall.server.host.config.PrivateFiles;
+
+/** One start of a local cluster. It launches the parts that are not running, and waits for them. */
+final class LocalStart {
+  private static final Duration GRACE = Duration.ofSeconds(10);
+
+  private final Terminal terminal;
+  private final ClusterFolder files;
+  private final String launcher = System.getProperty("squall.launcher", "");
+  private final Map<LocalCluster.Part, Process> started = new LinkedHashMap<>();
+
+  LocalStart(Terminal terminal, ClusterFolder files) {
+    this.terminal = terminal;
+    this.files = files;
+  }
+
+  LocalCluster run(int workers, int slots, List<LocalCluster.Worker> earlier)
+      throws IOException, InterruptedException {
+    if (launcher.isEmpty()) {
+      throw CliException.usage(
+          "Run this through the squall launcher, which it needs to start others.");
+    }
+    List<Server> servers = files.presentServers();
+    checkPortsFree(
+        servers.stream().filter(it -> Processes.running(plan(it, 0)).isEmpty()).toList());
+    String urls = servers.stream().map(Server::url).collect(Collectors.joining(","));
+    Processes.stop(unwanted(earlier, workers, slots, urls), GRACE);
+    PrivateFiles.createFolder(files.root().resolve("logs"));
+
+    List<LocalCluster.Server> serverParts = new ArrayList<>();
+    for (Server server : servers) {
+      serverParts.add(plan(server, launch(plan(server, 0))));
+    }
+    // Written at each step, so that `down` finds what an interrupted `up` leaves.
+    LocalCluster cluster = save(serverParts, earlier);
+    Readiness readiness = new Readiness(terminal, this::checkNoneEnded);
+    readiness.awaitServers(cluster);
+
+    List<LocalCluster.Worker> workerParts = new ArrayList<>();
+    for (int number = 1; number <= workers; number++) {
+      workerParts.add(plan(number, slots, urls, launch(plan(number, slots, urls, 0))));
+    }
+    cluster = save(serverParts, workerParts);
+    readiness.awaitWorkers(cluster);
+    return cluster;
+  }
+
+  static void checkPortsFree(List<Server> servers) {
+    for (Server server : servers) {
+      for (HostAndPort address :
+          List.of(Addresses.ofUrl(server), Addresses.hostAndPort(server.peerAddress()))) {
+        try (ServerSocket trial = new ServerSocket()) {
+          trial.setReuseAddress(true);
+          trial.bind(new InetSocketAddress(address.getHost(), address.getPort()));
+        } catch (IOException e) {
+          throw CliException.usage(
+              "Port %d cannot be used: %s. Stop what holds it, or give a new cluster another"
+                  + " --port.",
+              address.getPort(), e.getMessage());
+        }
+      }
+    }
+  }
+
+  private List<LocalCluster.Worker> unwanted(
+      List<LocalCluster.Worker> earlier, int workers, int slots, String urls) {
+    List<LocalCluster.Worker> unwanted = new ArrayList<>(earlier);
+    for (int number = 1; number <= workers; number++) {
+      List<String> wanted = plan(number, slots, urls, 0).command();
+      unwanted.removeIf(worker -> worker.command().equals(wanted));
+    }
+    return unwanted;
+  }
+
+  private LocalCluster.Server plan(Server server, long pid) {
+    String name = server.name();
+    List<String> command =
+        List.of(launcher, "server", "--config", files.serverConfig(name).toString());
+    return new LocalCluster.Server(
+        name, server.url(), pid, files.data(name).toString(), log(name), command);
+  }
+
+  private LocalCluster.Worker plan(int number, int slots, String urls, long pid) {
+    String name = "worker-" + number;
+    List<String> command =
+        List.of(
+            launcher,
+            "worker",
+            "--name",
+            name,
+            "--slots",
+            Integer.toString(slots),
+            "--servers",
+            urls,
+            "--token-file",
+            files.workerToken().toString(),
+            "--work-dir",
+            files.root().resolve(name).toString());
+    return new LocalCluster.Worker(name, pid, slots, log(name), command);
+  }
+
+  private String log(String name) {
+    return files.root().resolve("logs").resolve(name + ".log").toString();
+  }
+
+  /** The pid of the part's process, which is started unless it runs already. */
+  private long launch(LocalCluster.Part part) throws IOException {
+    List<ProcessHandle> running = Processes.running(part);
+    if (!running.isEmpty()) {
+      return running.getFirst().pid();
+    }
+    Process process = Processes.start(part.command(), Path.of(part.log()), terminal.environment());
+    started.put(part, process);
+    return process.pid();
+  }
+
+  private LocalCluster save(List<LocalCluster.Server> servers, List<LocalCluster.Worker> workers)
+      throws IOException {
+    LocalCluster cluster =
+        new LocalCluster(
+            Files.readString(files.adminToken()).strip(),
+            Files.readString(files.workerToken()).strip(),
+            servers,
+            workers);
+    cluster.write(files.root());
+    return cluster;
+  }
+
+  /** If a part that this start launched has ended, stops the others and says why. */
+  private void checkNoneEnded() throws IOException, InterruptedException {
+    for (var entry : started.entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        Processes.stop(List.copyOf(started.keySet()), GRACE);
+        LocalCluster.Part part = entry.getKey();
+        throw new CliException(
+            ExitCode.UNAVAILABLE,
+            "%s ended with exit code %d, so the start was undone. The end of %s:\n%s"
+                .formatted(part.name(), entry.getValue().exitValue(), part.log(), tail(part)));
+      }
+    }
+  }
+
+  private static String tail(LocalCluster.Part part) throws IOException {
+    ByteSource log = MoreFiles.asByteSource(Path.of(part.log()));
+    return log.slice(Math.max(0, log.size() - 2_000), 2_000).asCharSource(UTF_8).read().strip();
+  }
+}

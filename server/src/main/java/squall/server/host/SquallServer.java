@@ -1,0 +1,155 @@
+package squall.server.host;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.ServerServiceDefinition;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.platform.Loop;
+import squall.platform.real.RealPlatform;
+import squall.replication.Node;
+import squall.server.Front;
+import squall.server.FrontConfig;
+import squall.server.host.config.PrivateFiles;
+import squall.server.host.config.ServerConfig;
+import squall.server.host.http.ApiServer;
+import squall.server.host.http.Connections;
+import squall.server.host.security.TlsFiles;
+import squall.server.host.security.Tokens;
+
+/** One server process: its replicas and its front, on real threads, disks and sockets. */
+public final class SquallServer {
+  private static final Logger LOG = LoggerFactory.getLogger(SquallServer.class);
+  private static final long WATCH_MS = 250;
+  private static final Duration HAND_OVER = Duration.ofSeconds(3);
+  private static final Duration LAST_CALLS = Duration.ofSeconds(2);
+
+  private final ServerConfig config;
+  private final RealPlatform platform;
+  private final Loop loop;
+  private final Node node;
+  private final Front front;
+  private final ApiServer api;
+
+  /** Nothing is short of room until the node has measured it. */
+  private volatile boolean diskLow;
+
+  private volatile boolean stopping;
+  private boolean announced;
+
+  private SquallServer(ServerConfig config, @Nullable TlsFiles tls, RealPlatform platform)
+      throws IOException {
+    this.config = config;
+    this.platform = platform;
+    FrontConfig frontConfig =
+        new FrontConfig(
+            Math.toIntExact(config.cluster().lease().toMillis()),
+            config.cluster().backlogLimit(),
+            shareOfHeap(512 << 20));
+    node =
+        Node.start(
+            platform, config.node(), Front.machines(config.cluster().partitions(), () -> diskLow));
+    front = Front.start(platform.newLoop("front"), node, frontConfig).join();
+    loop = platform.newLoop("host");
+    Tokens tokens = new Tokens(node, loop);
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    api = new ApiServer(apiOptions(config, tls, platform.cores()), tokens, registry);
+
+    List<ServerServiceDefinition> services = new ArrayList<>();
+    front.services().forEach(service -> services.add(service.bindService()));
+    services.add(new AdminService(node, tokens, loop, tls != null, api::workers).bindService());
+    new Metrics(registry).addAll(platform, node, front::latestSample, tls);
+    api.start(services, () -> node.caughtUp() && !stopping);
+  }
+
+  /** Returns once the server listens, which is before it has caught up. */
+  public static SquallServer start(ServerConfig config) throws IOException {
+    TlsFiles tls = config.tls() == null ? null : TlsFiles.load(config.tls());
+    RealPlatform platform =
+        new RealPlatform(PrivateFiles.createFolder(config.data()), config.peers());
+    SquallServer server;
+    try {
+      server = new SquallServer(config, tls, platform);
+    } catch (IOException | RuntimeException e) {
+      platform.close();
+      throw e;
+    }
+    LOG.info(
+        "Server {} of cluster {} listens on {}, with its data in {}",
+        config.self().name(),
+        config.cluster().id(),
+        config.listen(),
+        config.data());
+    server.loop.execute(server::watch);
+    return server;
+  }
+
+  /** Sends leadership and workers elsewhere, lets the calls in hand end, and lets go of all. */
+  public void stop() {
+    LOG.info("Stopping");
+    stopping = true;
+    front.moveWorkers();
+    CountDownLatch handedOver = new CountDownLatch(1);
+    node.handOver(HAND_OVER.toMillis(), loop, handedOver::countDown);
+    var _ = Uninterruptibles.awaitUninterruptibly(handedOver, HAND_OVER.plusSeconds(1));
+    api.drain(LAST_CALLS);
+    api.close();
+    try {
+      platform.close();
+    } catch (IOException e) {
+      LOG.warn("Could not let go of {}", config.data(), e);
+    }
+    LOG.info("Stopped");
+  }
+
+  private void watch() {
+    api.expelRevoked();
+    watchDisk();
+    if (!announced && node.caughtUp()) {
+      announced = true;
+      LOG.info("Caught up, and serving at {}", config.self().url());
+    }
+    loop.schedule(WATCH_MS, this::watch);
+  }
+
+  private void watchDisk() {
+    long free = platform.disk().freeBytes();
+    boolean low = node.diskFull() || free < config.diskReserveBytes();
+    if (low && !diskLow) {
+      LOG.warn("Only {} MiB is free in {}: refusing submissions", free >> 20, config.data());
+    } else if (diskLow && !low) {
+      LOG.info("There is room on the disk again");
+    }
+    diskLow = low;
+  }
+
+  private static ApiServer.Options apiOptions(
+      ServerConfig config, @Nullable TlsFiles tls, int cores) {
+    long files = Connections.openFileLimit();
+    int room = Connections.roomUnder(files);
+    if (config.maxConnections() > room) {
+      throw new IllegalArgumentException(
+          "max_connections is %d, but the limit of %d open files leaves room for %d."
+              .formatted(config.maxConnections(), files, room));
+    }
+    return new ApiServer.Options(
+        config.listen(),
+        tls,
+        Math.clamp(cores / 2, 1, 8),
+        config.maxConnections() == 0 ? room : config.maxConnections(),
+        shareOfHeap(1 << 30),
+        config.openMetrics());
+  }
+
+  /** Requests are held several times over on their way in, so each buffer gets a small share. */
+  private static long shareOfHeap(long atMost) {
+    return Math.min(atMost, Runtime.getRuntime().maxMemory() / 10);
+  }
+}

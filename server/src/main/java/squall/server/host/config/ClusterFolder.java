@@ -1,0 +1,192 @@
+package squall.server.host.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import squall.api.Role;
+import squall.api.Token;
+import squall.platform.real.FileDisk;
+import squall.replication.Node;
+import squall.replication.Server;
+import squall.server.host.security.Authority;
+import squall.server.host.security.Pem;
+import squall.server.host.security.TokenTable;
+
+/** The operator's folder: a cluster's secrets, and a folder to hand to each of its servers. */
+public record ClusterFolder(Path root) {
+  private static final String CLUSTER = "cluster.toml";
+  private static final String CA = "ca.pem";
+  private static final String CA_KEY = "ca.key";
+  private static final Set<String> OWN_FILES =
+      Set.of(CLUSTER, CA, CA_KEY, "admin.token", "worker.token", "cluster.json");
+
+  public ClusterFolder {
+    root = root.toAbsolutePath().normalize();
+  }
+
+  public boolean exists() {
+    return Files.exists(root.resolve(CLUSTER));
+  }
+
+  public Path adminToken() {
+    return root.resolve("admin.token");
+  }
+
+  public Path workerToken() {
+    return root.resolve("worker.token");
+  }
+
+  public Path authority() {
+    return root.resolve(CA);
+  }
+
+  public Path serverConfig(String name) {
+    return root.resolve(name).resolve("server.toml");
+  }
+
+  public Path data(String name) {
+    return root.resolve(name).resolve("data");
+  }
+
+  /** Whether certificates come from the operator, rather than from the cluster's own authority. */
+  public boolean hasOutsideAuthority() {
+    return Files.exists(authority()) && !Files.exists(root.resolve(CA_KEY));
+  }
+
+  public ClusterConfig config() throws IOException {
+    checkArgument(exists(), "%s holds no cluster. Name the folder of 'squall cluster init'.", root);
+    return ClusterConfig.read(Settings.read(root.resolve(CLUSTER)));
+  }
+
+  /**
+   * Makes a cluster, once.
+   *
+   * @param outsideAuthority the operator's CA certificate, or null to make an authority if needed
+   */
+  public void found(ClusterConfig config, @Nullable Path outsideAuthority) throws IOException {
+    checkArgument(!exists(), "%s holds a cluster already. Choose another folder.", root);
+    config.servers().forEach(server -> checkFree(server.name()));
+    String trusted =
+        outsideAuthority == null ? null : Pem.write(Pem.certificates(outsideAuthority));
+    PrivateFiles.createFolder(root);
+    String pin = "";
+    if (trusted != null) {
+      PrivateFiles.write(authority(), trusted);
+    } else if (config.tls()) {
+      pin = "." + createAuthority(config.id()).pin();
+    }
+    Map<String, ByteString> settings = createTokens(pin);
+    for (Server server : config.servers()) {
+      writeServer(config, server);
+      Node.found(new FileDisk(data(server.name())), config.node(server.name()), settings);
+    }
+    save(config);
+  }
+
+  /** Writes the folder of a server that will join with an empty disk. */
+  public void issue(ClusterConfig config, Server server) throws IOException {
+    checkFree(server.name());
+    writeServer(config, server);
+  }
+
+  /** Takes back what {@link #issue} wrote. */
+  public void withdraw(Server server) throws IOException {
+    MoreFiles.deleteRecursively(root.resolve(server.name()));
+  }
+
+  public void save(ClusterConfig config) throws IOException {
+    PrivateFiles.write(
+        root.resolve(CLUSTER),
+        "# What 'squall cluster add' gives to new servers. It holds a secret.\n\n"
+            + config.toToml());
+  }
+
+  /** Saves a new lease and backlog limit in the servers' files too, and keeps all else in them. */
+  public void saveLimits(ClusterConfig config) throws IOException {
+    for (Server server : presentServers()) {
+      Path file = serverConfig(server.name());
+      String text = Files.readString(file);
+      for (String line : config.limitsToToml()) {
+        text = text.replaceFirst("(?m)^" + line.substring(0, line.indexOf('=')) + "=.*$", line);
+      }
+      PrivateFiles.write(file, text);
+    }
+    save(config);
+  }
+
+  /** The servers whose folders are here. */
+  public List<Server> presentServers() throws IOException {
+    return config().servers().stream()
+        .filter(server -> Files.exists(serverConfig(server.name())))
+        .toList();
+  }
+
+  private void checkFree(String name) {
+    checkArgument(
+        !Files.exists(root.resolve(name)) && !OWN_FILES.contains(name),
+        "%s is taken. Move it away, or give the server another name.",
+        root.resolve(name));
+  }
+
+  private Authority createAuthority(String clusterId) throws IOException {
+    Authority authority = Authority.create(clusterId);
+    PrivateFiles.write(root.resolve(CA_KEY), Pem.write(authority.key()));
+    PrivateFiles.write(authority(), Pem.write(List.of(authority.certificate())));
+    return authority;
+  }
+
+  private Map<String, ByteString> createTokens(String pin) throws IOException {
+    String admin = TokenTable.newSecret();
+    String worker = TokenTable.newSecret();
+    PrivateFiles.write(adminToken(), admin + pin + "\n");
+    PrivateFiles.write(workerToken(), worker + pin + "\n");
+    Token.Builder token = Token.newBuilder().setCreatedMs(System.currentTimeMillis());
+    TokenTable table =
+        TokenTable.EMPTY
+            .with(token.setName("admin").setRole(Role.ROLE_ADMIN).setSecret(admin).build())
+            .with(token.setName("worker").setRole(Role.ROLE_WORKER).setSecret(worker).build());
+    return Map.of(TokenTable.SETTING, table.stored());
+  }
+
+  private void writeServer(ClusterConfig config, Server server) throws IOException {
+    Path folder = PrivateFiles.createFolder(root.resolve(server.name()));
+    List<String> lines = new ArrayList<>();
+    lines.add("# One server of a Squall cluster. It holds a secret. Paths start from this folder.");
+    lines.add("name = \"" + server.name() + "\"");
+    lines.add("data = \"data\"");
+    if (config.tls()) {
+      writeCertificates(folder, server);
+      lines.add("tls_certificate = \"server.pem\"");
+      lines.add("tls_key = \"server.key\"");
+      lines.add("tls_ca = \"ca.pem\"");
+    } else if (!Addresses.isLocal(server)) {
+      lines.add("allow_plaintext = true");
+    }
+    PrivateFiles.write(
+        serverConfig(server.name()), String.join("\n", lines) + "\n\n" + config.toToml());
+  }
+
+  private void writeCertificates(Path folder, Server server) throws IOException {
+    PrivateFiles.write(folder.resolve(CA), Files.readString(authority()));
+    if (!hasOutsideAuthority()) {
+      Authority.Issued issued =
+          new Authority(Pem.certificates(authority()).getFirst(), Pem.key(root.resolve(CA_KEY)))
+              .issue(
+                  server.name(),
+                  List.of(
+                      Addresses.ofUrl(server).getHost(),
+                      Addresses.hostAndPort(server.peerAddress()).getHost()));
+      PrivateFiles.write(folder.resolve("server.pem"), Pem.write(issued.chain()));
+      PrivateFiles.write(folder.resolve("server.key"), Pem.write(issued.key()));
+    }
+  }
+}

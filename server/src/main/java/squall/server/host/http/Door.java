@@ -1,0 +1,174 @@
+package squall.server.host.http;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.netty.util.AttributeKey;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.api.LeasesGrpc;
+import squall.api.Token;
+import squall.server.call.Caller;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.host.security.Rights;
+import squall.server.host.security.Tokens;
+
+/**
+ * What every call passes before its service sees it: the limit on connections, the token, the role,
+ * and only then the body. A stream passes once, and its messages pay nothing here.
+ */
+final class Door implements ServerInterceptor {
+  private static final Logger LOG = LoggerFactory.getLogger(Door.class);
+  private static final AttributeKey<Token> TOKEN = AttributeKey.valueOf(Door.class, "token");
+
+  private final Tokens tokens;
+  private final Connections connections;
+  private final CallMeters meters;
+
+  /** Workers' reports have room of their own, which no flood of submissions can take. */
+  private final Bodies workersBodies;
+
+  private final Bodies usersBodies;
+  private final Map<ServiceRequestContext, Tokens.Pass> open = new ConcurrentHashMap<>();
+  private final AtomicInteger streams = new AtomicInteger();
+  private volatile boolean shut;
+
+  Door(Tokens tokens, Connections connections, CallMeters meters, long bodyBytes) {
+    this.tokens = tokens;
+    this.connections = connections;
+    this.meters = meters;
+    this.workersBodies = new Bodies(bodyBytes / 2);
+    this.usersBodies = new Bodies(bodyBytes / 2);
+  }
+
+  /** A service for a method that takes one message. */
+  HttpService unary(MethodDescriptor<?, ?> method, Dialect dialect) {
+    Rights rights = Rights.of(method);
+    Bodies bodies =
+        LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) ? workersBodies : usersBodies;
+    return (call, request) -> {
+      meters.watch(call, rights.action(), true);
+      return guard(
+          call,
+          rights,
+          dialect::refuse,
+          () -> bodies.read(call, request).thenCompose(body -> dialect.serve(call, body)));
+    };
+  }
+
+  /** A service for a method that takes a stream. */
+  HttpService streaming(MethodDescriptor<?, ?> method, GrpcDialect dialect) {
+    Rights rights = Rights.of(method);
+    return (call, request) -> {
+      meters.watch(call, rights.action(), false);
+      return guard(call, rights, dialect::refuse, () -> openStream(call, request, dialect));
+    };
+  }
+
+  /** Runs {@code serve} if the call's token has the rights. */
+  HttpResponse guard(
+      ServiceRequestContext call,
+      Rights rights,
+      BiFunction<ServiceRequestContext, StatusRuntimeException, HttpResponse> refuse,
+      Supplier<CompletableFuture<HttpResponse>> serve) {
+    if (shut) {
+      return refuse.apply(call, stopping());
+    }
+    if (connections.isOverLimit(call)) {
+      return refuse.apply(call, connections.refusal().toStatus());
+    }
+    String header = call.request().headers().get(HttpHeaderNames.AUTHORIZATION);
+    return HttpResponse.of(
+        tokens
+            .recognise(header, call.eventLoop())
+            .thenCompose(
+                pass -> {
+                  rights.check(pass.token());
+                  enter(call, pass);
+                  return serve.get();
+                })
+            .exceptionally(failure -> refuse.apply(call, toStatus(call, failure))));
+  }
+
+  /** Tells the service who is calling. */
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Token token = ServiceRequestContext.current().attr(TOKEN);
+    return Contexts.interceptCall(Context.ROOT.withValue(Caller.TOKEN, token), call, headers, next);
+  }
+
+  /** Ends the streams and waiting calls of tokens that were revoked after they came in. */
+  void expelRevoked() {
+    open.forEach(
+        (call, pass) -> {
+          if (tokens.isRevoked(pass)) {
+            call.cancel(Refusal.Kind.UNAUTHENTICATED.because("The token was revoked.").toStatus());
+          }
+        });
+  }
+
+  void shut() {
+    shut = true;
+  }
+
+  void expelAll() {
+    open.keySet().forEach(call -> call.cancel(stopping()));
+  }
+
+  int openCalls() {
+    return open.size();
+  }
+
+  int openStreams() {
+    return streams.get();
+  }
+
+  private CompletableFuture<HttpResponse> openStream(
+      ServiceRequestContext call, HttpRequest request, GrpcDialect dialect) {
+    streams.incrementAndGet();
+    var _ = call.log().whenComplete().thenRun(streams::decrementAndGet);
+    return dialect.serve(call, request);
+  }
+
+  private void enter(ServiceRequestContext call, Tokens.Pass pass) {
+    call.setAttr(TOKEN, pass.token());
+    open.put(call, pass);
+    var _ = call.log().whenComplete().thenRun(() -> open.remove(call));
+  }
+
+  private static StatusRuntimeException stopping() {
+    return Refusal.Kind.UNAVAILABLE.because("This server is stopping. Use another.").toStatus();
+  }
+
+  private static StatusRuntimeException toStatus(ServiceRequestContext call, Throwable failure) {
+    return switch (Calls.cause(failure)) {
+      case Refusal refusal -> refusal.toStatus();
+      case StatusRuntimeException status -> status;
+      default -> {
+        LOG.error("A call to {} failed", call.config().route().patternString(), failure);
+        yield Status.INTERNAL
+            .withDescription("The server's log has the cause.")
+            .asRuntimeException();
+      }
+    };
+  }
+}

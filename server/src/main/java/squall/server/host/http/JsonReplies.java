@@ -1,0 +1,124 @@
+package squall.server.host.http;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.server.RequestTimeoutException;
+import com.linecorp.armeria.server.ServerErrorHandler;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import squall.server.call.Refusal;
+
+/** Replies and errors as JSON, Armeria's own errors included. */
+final class JsonReplies implements ServerErrorHandler {
+  private static final JsonFormat.Printer PRINTER =
+      JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
+
+  static HttpResponse of(Message reply) {
+    try {
+      return respond(ResponseHeaders.builder(HttpStatus.OK), PRINTER.print(reply)).toHttpResponse();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("A reply has no form in JSON.", e);
+    }
+  }
+
+  static HttpResponse refusal(ServiceRequestContext call, StatusRuntimeException refusal) {
+    Status status = refusal.getStatus();
+    CallMeters.noteCode(call, status.getCode());
+    int httpStatus = number(refusal, Refusal.HTTP_STATUS).orElse(httpStatus(status.getCode()));
+    ResponseHeadersBuilder headers = ResponseHeaders.builder(httpStatus);
+    ObjectNode body = error(status.getCode().name(), String.valueOf(status.getDescription()));
+    number(refusal, Refusal.PUSHBACK_MS)
+        .ifPresent(
+            waitMs -> {
+              headers.addInt(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(waitMs, 1000));
+              body.put("retryAfterMs", waitMs);
+            });
+    if (status.getCode() == Status.Code.UNAUTHENTICATED) {
+      headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return respond(headers, body.toString()).toHttpResponse();
+  }
+
+  @Override
+  public @Nullable HttpResponse onServiceException(ServiceRequestContext call, Throwable cause) {
+    return switch (cause) {
+      case StatusRuntimeException status -> refusal(call, status);
+      case RequestTimeoutException _ ->
+          refusal(
+              call,
+              Status.DEADLINE_EXCEEDED
+                  .withDescription("The request did not arrive whole, in time.")
+                  .asRuntimeException());
+      default -> null;
+    };
+  }
+
+  @Override
+  public AggregatedHttpResponse renderStatus(
+      @Nullable ServiceRequestContext call,
+      ServiceConfig config,
+      @Nullable RequestHeaders headers,
+      HttpStatus status,
+      @Nullable String description,
+      @Nullable Throwable cause) {
+    String message =
+        switch (status.code()) {
+          case 404 -> "There is no call at this path. Jobs are submitted with POST /v1/jobs.";
+          case 405 -> "This path takes another HTTP method.";
+          default -> description == null ? status.reasonPhrase() : description;
+        };
+    String code =
+        switch (status.code()) {
+          case 404, 405 -> Status.Code.UNIMPLEMENTED.name();
+          default ->
+              (status.isClientError() ? Status.Code.INVALID_ARGUMENT : Status.Code.UNAVAILABLE)
+                  .name();
+        };
+    return respond(ResponseHeaders.builder(status), error(code, message).toString());
+  }
+
+  private static ObjectNode error(String code, String message) {
+    return JsonNodeFactory.instance.objectNode().put("code", code).put("message", message);
+  }
+
+  private static AggregatedHttpResponse respond(ResponseHeadersBuilder headers, String json) {
+    headers.contentType(MediaType.JSON).add(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
+    return AggregatedHttpResponse.of(headers.build(), HttpData.ofUtf8(json + "\n"));
+  }
+
+  private static Optional<Integer> number(
+      StatusRuntimeException refusal, Metadata.Key<String> key) {
+    return Optional.ofNullable(refusal.getTrailers())
+        .map(trailers -> trailers.get(key))
+        .map(Ints::tryParse);
+  }
+
+  /** For statuses that did not begin as a {@link Refusal}. */
+  private static int httpStatus(Status.Code code) {
+    return switch (code) {
+      case INVALID_ARGUMENT -> 400;
+      case UNIMPLEMENTED -> 501;
+      case UNAVAILABLE, CANCELLED -> 503;
+      case DEADLINE_EXCEEDED -> 504;
+      default -> 500;
+    };
+  }
+}

@@ -1,0 +1,72 @@
+package squall.server.host.security;
+
+import io.grpc.MethodDescriptor;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import squall.api.JobsGrpc;
+import squall.api.LeasesGrpc;
+import squall.api.Role;
+import squall.api.Token;
+import squall.server.call.Refusal;
+
+/** Which roles may make one kind of call. A method that is not named here changes something. */
+public record Rights(String action, Set<Role> roles) {
+  public static final Rights METRICS =
+      new Rights("/metrics", Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY));
+
+  private static final Set<String> READS =
+      Set.of(
+          "GetJob",
+          "GetJobs",
+          "GetLogs",
+          "GetCheckpoint",
+          "GetFiles",
+          "Explain",
+          "GetSweep",
+          "ListSweeps",
+          "ListJobs",
+          "Count",
+          "Follow",
+          "Failures",
+          "ListActions",
+          "GetFleet",
+          "Fit",
+          "ListQueues",
+          "GetTimeline",
+          "GetCluster");
+  private static final Set<String> FOR_WORKERS =
+      Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet");
+
+  public static Rights of(MethodDescriptor<?, ?> method) {
+    String name = String.valueOf(method.getBareMethodName());
+    Set<Role> roles = EnumSet.of(Role.ROLE_ADMIN);
+    if (READS.contains(name)) {
+      roles.addAll(Set.of(Role.ROLE_USER, Role.ROLE_READ_ONLY));
+    }
+    if (JobsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+      roles.add(Role.ROLE_USER);
+    }
+    if (LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) || FOR_WORKERS.contains(name)) {
+      roles.add(Role.ROLE_WORKER);
+    }
+    return new Rights(name, roles);
+  }
+
+  /** Throws a refusal unless the token has the right. */
+  public void check(Token token) {
+    if (!roles.contains(token.getRole())) {
+      throw Refusal.Kind.FORBIDDEN.because(
+          "The token '%s' has the role %s, and %s needs %s."
+              .formatted(
+                  token.getName(),
+                  word(token.getRole()),
+                  action,
+                  String.join(" or ", roles.stream().sorted().map(Rights::word).toList())));
+    }
+  }
+
+  private static String word(Role role) {
+    return role.name().replace("ROLE_", "").replace('_', '-').toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,126 @@
+package squall.server.host.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
+import squall.api.ListTokensReply;
+import squall.api.Role;
+import squall.api.Token;
+import squall.server.call.Refusal;
+import squall.server.call.Refusal.Kind;
+
+/**
+ * All of a cluster's tokens, with a hash in place of each secret. They are one setting, so that one
+ * compare-and-set keeps names unique and an admin in place. Immutable.
+ */
+public final class TokenTable {
+  /** The setting's key, which carries the version of its format. */
+  public static final String SETTING = "tokens.1";
+
+  public static final TokenTable EMPTY = new TokenTable(List.of());
+
+  private static final int MAX_TOKENS = 1_000;
+  private static final String PREFIX = "sq_";
+  private static final int SECRET_CHARS = PREFIX.length() + 43;
+
+  private final List<Token> hashed;
+  private final Map<String, Token> byHash;
+
+  private TokenTable(List<Token> hashed) {
+    this.hashed = List.copyOf(hashed);
+    this.byHash = hashed.stream().collect(toUnmodifiableMap(Token::getSecret, TokenTable::shown));
+  }
+
+  /** 256 random bits, which is why a fast hash with no salt is enough. */
+  public static String newSecret() {
+    byte[] bits = new byte[32];
+    new SecureRandom().nextBytes(bits);
+    return PREFIX + BaseEncoding.base64Url().omitPadding().encode(bits);
+  }
+
+  static boolean couldBeSecret(String text) {
+    return text.length() == SECRET_CHARS && text.startsWith(PREFIX);
+  }
+
+  static String hash(String secret) {
+    return Hashing.sha256().hashString(secret, UTF_8).toString();
+  }
+
+  static TokenTable parse(@Nullable ByteString stored) {
+    try {
+      return stored == null
+          ? EMPTY
+          : new TokenTable(ListTokensReply.parseFrom(stored).getTokensList());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The setting " + SETTING + " is not a list of tokens.", e);
+    }
+  }
+
+  public ByteString stored() {
+    return ListTokensReply.newBuilder().addAllTokens(hashed).build().toByteString();
+  }
+
+  /** Oldest first, without secrets. */
+  public List<Token> list() {
+    return hashed.stream().map(TokenTable::shown).toList();
+  }
+
+  @Nullable Token find(String hash) {
+    return byHash.get(hash);
+  }
+
+  /** Adds a token, given with its secret. */
+  public TokenTable with(Token token) {
+    check(token);
+    if (hashed.stream().anyMatch(other -> other.getName().equals(token.getName()))) {
+      throw Kind.CONFLICT.because(
+          "A token named '" + token.getName() + "' exists. Revoke it, or choose another name.");
+    }
+    if (hashed.size() >= MAX_TOKENS) {
+      throw Kind.CONFLICT.because("There are " + MAX_TOKENS + " tokens, the limit. Revoke some.");
+    }
+    Token entry = token.toBuilder().setSecret(hash(token.getSecret())).build();
+    return new TokenTable(ImmutableList.<Token>builder().addAll(hashed).add(entry).build());
+  }
+
+  public TokenTable without(String name) {
+    List<Token> left = hashed.stream().filter(token -> !token.getName().equals(name)).toList();
+    if (left.size() == hashed.size()) {
+      throw Kind.NOT_FOUND.because("There is no token named '" + Refusal.shorten(name) + "'.");
+    }
+    if (left.stream().noneMatch(token -> token.getRole() == Role.ROLE_ADMIN)) {
+      throw Kind.CONFLICT.because("'" + name + "' is the last admin token. Create another first.");
+    }
+    return new TokenTable(left);
+  }
+
+  private static void check(Token token) {
+    if (!token.getName().matches("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}")) {
+      throw Kind.INVALID.because("A token's name is 1 to 64 letters, digits and any of . _ @ -");
+    }
+    if (token.getRole() == Role.ROLE_UNSPECIFIED || token.getRole() == Role.UNRECOGNIZED) {
+      throw Kind.INVALID.because("A token needs a role: admin, user, read-only or worker.");
+    }
+    if (token.getRole() != Role.ROLE_USER
+        && (token.hasMaxPriority() || !token.getQueuePrefix().isEmpty())) {
+      throw Kind.INVALID.because("Only a user's token can be held to queues or to a priority.");
+    }
+    if (token.getQueuePrefixBytes().size() > Limits.NAME_BYTES) {
+      throw Kind.INVALID.because("A queue prefix is at most " + Limits.NAME_BYTES + " bytes.");
+    }
+  }
+
+  private static Token shown(Token token) {
+    return token.toBuilder().clearSecret().build();
+  }
+}

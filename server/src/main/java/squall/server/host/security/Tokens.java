@@ -1,0 +1,155 @@
+package squall.server.host.security;
+
+import com.google.protobuf.ByteString;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import squall.api.Token;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Cluster;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.call.Refusal.Kind;
+import squall.server.call.SharedRead;
+
+/** Recognises tokens from this server's copy of the cluster's settings, and changes them there. */
+public final class Tokens {
+  private static final long REFRESH_TIMEOUT_MS = 2_000;
+
+  /** Strangers can cause refreshes, so there are at most twenty a second, shared by all. */
+  private static final long REFRESH_GAP_MS = 50;
+
+  private static final int MAX_WAITING = 4_096;
+  private static final int CHANGE_ATTEMPTS = 5;
+  private static final String SCHEME = "Bearer ";
+
+  /** A recognised token. */
+  public record Pass(String hash, Token token) {}
+
+  private record Parsed(@Nullable ByteString stored, TokenTable table) {}
+
+  private final Cluster cluster;
+  private final Loop loop;
+  private final SharedRead<Parsed> refresh = new SharedRead<>(this::refreshOnce);
+  private final Semaphore waiting = new Semaphore(MAX_WAITING);
+  private volatile Parsed parsed = new Parsed(null, TokenTable.EMPTY);
+
+  public Tokens(Cluster cluster, Loop loop) {
+    this.cluster = cluster;
+    this.loop = loop;
+  }
+
+  /**
+   * Checks an Authorization header, from any thread. A known token is answered at once. Any other
+   * may be newer than this server's settings, so it is answered on {@code later}, after a refresh.
+   */
+  public CompletableFuture<Pass> recognise(@Nullable String header, Executor later) {
+    if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      return CompletableFuture.failedFuture(
+          Kind.UNAUTHENTICATED.because(
+              "Send a token, in the header 'Authorization: Bearer TOKEN'."));
+    }
+    int pin = header.indexOf('.');
+    String secret = header.substring(SCHEME.length(), pin < 0 ? header.length() : pin).strip();
+    if (!TokenTable.couldBeSecret(secret)) {
+      return CompletableFuture.failedFuture(unknown());
+    }
+    String hash = TokenTable.hash(secret);
+    Token token = current().table().find(hash);
+    return token != null
+        ? CompletableFuture.completedFuture(new Pass(hash, token))
+        : recogniseAfterRefresh(hash, later);
+  }
+
+  /** Any thread may ask. */
+  public boolean isRevoked(Pass pass) {
+    return current().table().find(pass.hash()) == null;
+  }
+
+  /** The table with every change that was answered before this call. Call it on the loop. */
+  public CompletableFuture<TokenTable> latest() {
+    return refresh.get().thenApply(Parsed::table);
+  }
+
+  /** Edits the latest table, and tries again if another admin got there first. On the loop. */
+  public CompletableFuture<TokenTable> change(UnaryOperator<TokenTable> edit) {
+    return change(edit, CHANGE_ATTEMPTS);
+  }
+
+  private CompletableFuture<TokenTable> change(UnaryOperator<TokenTable> edit, int attempts) {
+    return refresh
+        .get()
+        .thenCompose(
+            old -> {
+              TokenTable edited = edit.apply(old.table());
+              CompletableFuture<Answer> answer = new CompletableFuture<>();
+              cluster.changeSetting(
+                  TokenTable.SETTING, old.stored(), edited.stored(), loop, answer::complete);
+              return answer.thenCompose(
+                  outcome ->
+                      outcome instanceof Answer.Refused && attempts > 1
+                          ? change(edit, attempts - 1)
+                          : CompletableFuture.completedFuture(ifDone(outcome, edited)));
+            });
+  }
+
+  private CompletableFuture<Pass> recogniseAfterRefresh(String hash, Executor later) {
+    if (!waiting.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          Kind.UNAVAILABLE.because("Too many unknown tokens are being checked. Try again."));
+    }
+    return CompletableFuture.completedFuture(hash)
+        .thenComposeAsync(_ -> latest(), loop)
+        .whenCompleteAsync((_, _) -> waiting.release(), later)
+        .thenApply(
+            table -> {
+              Token token = table.find(hash);
+              if (token == null) {
+                throw unknown();
+              }
+              return new Pass(hash, token);
+            });
+  }
+
+  private CompletableFuture<Parsed> refreshOnce() {
+    return Calls.after(loop, REFRESH_GAP_MS)
+        .thenCompose(
+            _ -> {
+              CompletableFuture<Answer> answer = new CompletableFuture<>();
+              cluster.refreshSettings(REFRESH_TIMEOUT_MS, loop, answer::complete);
+              return answer;
+            })
+        .thenApply(outcome -> ifDone(outcome, current()));
+  }
+
+  private Parsed current() {
+    ByteString stored = cluster.settings().get(TokenTable.SETTING);
+    Parsed last = parsed;
+    if (!Objects.equals(stored, last.stored())) {
+      last = new Parsed(stored, TokenTable.parse(stored));
+      parsed = last;
+    }
+    return last;
+  }
+
+  private static <T> T ifDone(Answer outcome, T value) {
+    return switch (outcome) {
+      case Answer.Value _ -> value;
+      case Answer.Refused(String reason) -> throw outOfReach(reason);
+      case Answer.Unknown(String reason) -> throw outOfReach(reason);
+    };
+  }
+
+  private static Refusal outOfReach(String reason) {
+    return Kind.UNAVAILABLE.because("The cluster's list of tokens is out of reach. " + reason);
+  }
+
+  private static Refusal unknown() {
+    return Kind.UNAUTHENTICATED.because(
+        "This cluster does not know the token. It may be cut short, revoked or another cluster's.");
+  }
+}

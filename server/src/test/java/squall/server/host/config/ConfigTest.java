@@ -1,0 +1,167 @@
+package squall.server.host.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.platform.real.PeerSettings;
+import squall.replication.Server;
+import squall.server.host.security.TlsFiles;
+
+class ConfigTest {
+  private final Path parent;
+
+  ConfigTest(@TempDir Path parent) {
+    this.parent = parent;
+  }
+
+  @Test
+  void aServerReadsWhatInitWrote() throws IOException {
+    ClusterFolder folder = found("one", true, "a=a.example.com:7400@east", "b=[fd00::2]:7400");
+    ServerConfig config = read(folder, Map.of(), Map.of());
+
+    assertThat(config.cluster()).isEqualTo(folder.config());
+    assertThat(config.self())
+        .isEqualTo(new Server("a", "https://a.example.com:7400", "a.example.com:7401", "east"));
+    assertThat(config.peerListen()).hasToString("0.0.0.0:7401");
+    assertThat(config.data()).isEqualTo(folder.data("a"));
+    assertThat(config.openMetrics()).isFalse();
+    assertThat(TlsFiles.load(Objects.requireNonNull(config.tls())).chain()).hasSize(2);
+    assertThat(Files.readString(folder.workerToken())).matches("sq_[\\w-]{43}\\.[\\w-]{43}\n");
+    assertThat(config.toString()).doesNotContain(config.cluster().secret());
+  }
+
+  @Test
+  void onlyTheOwnerCanReadSecrets() throws IOException {
+    ClusterFolder folder = found("one", true, "a=127.0.0.1:7400");
+
+    assertThat(List.of("cluster.toml", "ca.key", "admin.token", "a/server.toml", "a/server.key"))
+        .allSatisfy(
+            name ->
+                assertThat(Files.getPosixFilePermissions(folder.root().resolve(name)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  @Test
+  void aFolderIsFoundedOnce() throws IOException {
+    found("one", false, "a=127.0.0.1:7400");
+
+    assertThatThrownBy(() -> found("one", false, "b=127.0.0.1:7500"))
+        .hasMessageContaining("already");
+  }
+
+  @Test
+  void flagsBeatVariablesWhichBeatTheFile() throws IOException {
+    ServerConfig config =
+        read(
+            found("one", false, "a=127.0.0.1:7400"),
+            Map.of(
+                "SQUALL_SERVER_LEASE",
+                "10s",
+                "SQUALL_SERVER_BACKLOG_LIMIT",
+                "5",
+                "SQUALL_SERVERS",
+                "x"),
+            Map.of("lease", "20s"));
+
+    assertThat(config.cluster().lease()).isEqualTo(Duration.ofSeconds(20));
+    assertThat(config.cluster().backlogLimit()).isEqualTo(5);
+  }
+
+  @Test
+  void newLimitsLeaveAnOperatorsOwnLinesAlone() throws IOException {
+    ClusterFolder folder = found("one", false, "a=127.0.0.1:7400");
+    Files.writeString(
+        folder.serverConfig("a"), "log_format = \"json\"\n", StandardOpenOption.APPEND);
+    folder.saveLimits(folder.config().withLimits(Duration.ofMillis(5_500), 9));
+
+    ServerConfig config = read(folder, Map.of(), Map.of());
+    assertThat(config.cluster().lease()).isEqualTo(Duration.ofMillis(5_500));
+    assertThat(config.cluster().backlogLimit()).isEqualTo(9);
+    assertThat(config.logFormat()).isEqualTo("json");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "LEASE | 30 | Check SQUALL_SERVER_LEASE: '30' is not a duration",
+        "LEASE | 1s | from 5s to 1h",
+        "LAESE | 30s | no such setting as SQUALL_SERVER_LAESE",
+        "NAME | z | is not among the servers",
+        "FORMAT | 2 | has format 2",
+        "LISTEN | 7400 | is not HOST:PORT",
+        "LISTEN | 127.0.0.1:7401 | They must differ",
+        "LISTEN | 0.0.0.0:7400 | without TLS",
+        "TLS_KEY | a.key | made without TLS",
+        "REPLACE_AFTER | 5s | replaced no sooner"
+      })
+  void aBadSettingIsRefusedByName(String key, String value, String message) throws IOException {
+    ClusterFolder folder = found("one", false, "a=127.0.0.1:7400");
+
+    assertThatThrownBy(() -> read(folder, Map.of("SQUALL_SERVER_" + key, value), Map.of()))
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "b=127.0.0.1:7401 | Each server needs two ports",
+        "a=127.0.0.1:7500 | share a name",
+        "../b=127.0.0.1:7500 | cannot name a server",
+        "b=0.0.0.0:7500 | not a wildcard",
+        "b=127.0.0.1 | is not HOST:PORT",
+        "ca.key=127.0.0.1:7500 | is taken"
+      })
+  void aBadServerIsRefusedAndNothingIsWritten(String second, String message) {
+    assertThatThrownBy(() -> found("one", false, "a=127.0.0.1:7400", second))
+        .hasMessageContaining(message);
+    assertThat(parent).isEmptyDirectory();
+  }
+
+  @Test
+  void certificatesThatDoNotFitAreRefusedAtTheStart() throws IOException {
+    Path one = found("one", true, "a=127.0.0.1:7400").root().resolve("a");
+    Path two = found("two", true, "a=127.0.0.1:7400").root().resolve("a");
+
+    assertThatThrownBy(() -> load(one, two, one)).hasMessageContaining("is not the EC or RSA key");
+    assertThatThrownBy(() -> load(one, one, two)).hasMessageContaining("chain to");
+  }
+
+  private static void load(Path certificate, Path key, Path authority) throws IOException {
+    TlsFiles.load(
+        new PeerSettings.Tls(
+            certificate.resolve("server.pem"),
+            key.resolve("server.key"),
+            authority.resolve("ca.pem")));
+  }
+
+  private ClusterFolder found(String name, boolean tls, String... servers) throws IOException {
+    ClusterFolder folder = new ClusterFolder(parent.resolve(name));
+    List<Server> parsed =
+        Stream.of(servers).map(text -> Addresses.server(text, null, tls)).toList();
+    folder.found(ClusterConfig.fresh(parsed, 4, 3), null);
+    return folder;
+  }
+
+  private static ServerConfig read(
+      ClusterFolder folder, Map<String, String> environment, Map<String, String> flags)
+      throws IOException {
+    return ServerConfig.read(
+        Settings.read(folder.serverConfig("a")).withEnvironment(environment).withFlags(flags));
+  }
+}

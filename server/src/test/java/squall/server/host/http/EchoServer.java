@@ -1,0 +1,168 @@
+package squall.server.host.http;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.api.LeaseReply;
+import squall.api.LeaseRequest;
+import squall.api.LeasesGrpc;
+import squall.api.Role;
+import squall.api.ServerMessage;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+import squall.api.Token;
+import squall.api.WorkerMessage;
+import squall.platform.real.ThreadLoop;
+import squall.server.call.Caller;
+import squall.server.call.Refusal;
+import squall.server.host.security.TokenTable;
+import squall.server.host.security.Tokens;
+
+/** The real port in front of services that only show what reached them. */
+final class EchoServer implements AutoCloseable {
+  static final String ADMIN = TokenTable.newSecret();
+  static final String USER = TokenTable.newSecret();
+  static final String READER = TokenTable.newSecret();
+  static final String WORKER = TokenTable.newSecret();
+  static final TokenTable FOUNDING =
+      TokenTable.EMPTY
+          .with(token("admin", Role.ROLE_ADMIN, ADMIN))
+          .with(token("user", Role.ROLE_USER, USER))
+          .with(token("reader", Role.ROLE_READ_ONLY, READER))
+          .with(token("worker", Role.ROLE_WORKER, WORKER));
+
+  final SettingsOnlyCluster cluster =
+      new SettingsOnlyCluster(Map.of(TokenTable.SETTING, FOUNDING.stored()));
+  final ThreadLoop loop = new ThreadLoop("host", Throwable::printStackTrace);
+  final Tokens tokens = new Tokens(cluster, loop);
+  final List<String> events = new CopyOnWriteArrayList<>();
+  final CompletableFuture<Boolean> release = new CompletableFuture<>();
+  final ApiServer api;
+  final int port;
+  volatile boolean healthy = true;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  EchoServer(int maxConnections) throws IOException {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    var options =
+        new ApiServer.Options(
+            HostAndPort.fromParts("127.0.0.1", port), null, 1, maxConnections, 0, false);
+    api = new ApiServer(options, tokens, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    api.start(List.of(new Jobs().bindService(), new Leases().bindService()), () -> healthy);
+  }
+
+  static Token token(String name, Role role, String secret) {
+    return Token.newBuilder().setName(name).setRole(role).setSecret(secret).build();
+  }
+
+  HttpResponse<String> get(String token, String path) {
+    return send(request(token, path).GET()).join();
+  }
+
+  HttpResponse<String> post(String token, String path, String body) {
+    return postAsync(token, path, body).join();
+  }
+
+  CompletableFuture<HttpResponse<String>> postAsync(String token, String path, String body) {
+    return send(request(token, path).POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  HttpRequest.Builder request(String token, String path) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    api.close();
+    loop.close();
+  }
+
+  private final class Jobs extends JobsGrpc.JobsImplBase {
+    /** Answers with the caller's name. The key may ask for a refusal, or to be held. */
+    @Override
+    public void submit(SubmitRequest request, StreamObserver<SubmitReply> caller) {
+      SubmitReply reply = SubmitReply.newBuilder().addIds(Caller.TOKEN.get().getName()).build();
+      switch (request.getKey()) {
+        case "overload" ->
+            caller.onError(Refusal.overloaded("Full.", 3_000, new Random(1)).toStatus());
+        case "conflict" -> caller.onError(Refusal.Kind.CONFLICT.because("Übel.").toStatus());
+        case "hold" -> {
+          events.add("held");
+          var _ = release.thenRun(() -> answer(caller, reply));
+        }
+        default -> answer(caller, reply);
+      }
+    }
+
+    @Override
+    public void getJob(JobRequest request, StreamObserver<Job> caller) {
+      answer(caller, Job.newBuilder().setId(request.getId()).build());
+    }
+
+    @Override
+    public void cancelJob(JobRequest request, StreamObserver<Job> caller) {
+      getJob(request, caller);
+    }
+  }
+
+  private final class Leases extends LeasesGrpc.LeasesImplBase {
+    /** Never answers. */
+    @Override
+    public void acquire(LeaseRequest request, StreamObserver<LeaseReply> caller) {
+      ((ServerCallStreamObserver<LeaseReply>) caller).setOnCancelHandler(() -> events.add("left"));
+      events.add("parked");
+    }
+
+    @Override
+    public StreamObserver<WorkerMessage> work(StreamObserver<ServerMessage> worker) {
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(WorkerMessage message) {
+          worker.onNext(ServerMessage.getDefaultInstance());
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+          events.add("broken");
+        }
+
+        @Override
+        public void onCompleted() {
+          worker.onCompleted();
+        }
+      };
+    }
+  }
+
+  private static <T> void answer(StreamObserver<T> caller, T reply) {
+    caller.onNext(reply);
+    caller.onCompleted();
+  }
+}

@@ -1,0 +1,222 @@
+package squall.server.host.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static squall.server.host.http.EchoServer.ADMIN;
+import static squall.server.host.http.EchoServer.READER;
+import static squall.server.host.http.EchoServer.USER;
+import static squall.server.host.http.EchoServer.WORKER;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Limits;
+import squall.api.Role;
+import squall.server.host.security.TokenTable;
+
+class JsonApiTest {
+  @AutoClose private final EchoServer server = new EchoServer(1_000);
+
+  JsonApiTest() throws IOException {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"application/json", "application/x-www-form-urlencoded", "text/plain"})
+  void theContentTypeDoesNotMatter(String type) {
+    var request = server.request(USER, "/v1/jobs").header("Content-Type", type);
+    var reply = server.send(request.POST(BodyPublishers.ofString("{\"key\":\"k\"}"))).join();
+
+    assertReply(reply, 200, "{\"ids\":[\"user\"]}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1:7", "s1%3A7"})
+  void anIdMayHoldAColon(String id) {
+    assertReply(server.get(USER, "/v1/jobs/" + id), 200, "\"id\":\"s1:7\"");
+    assertReply(server.post(USER, "/v1/jobs/" + id + "/cancel", ""), 200, "\"id\":\"s1:7\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{\"jobs\": [ | not valid JSON",
+        "{key: \"k\"} | not valid JSON",
+        "{\"key\": \"a\", \"key\": \"b\"} | Duplicate",
+        "{} {} | goes on after",
+        "[] | must be a JSON object",
+        "{\"jbos\": []} | jbos",
+        "{\"jobs\": 3} | Expected an array",
+        "{\"jobs\": [null]} | null",
+        "{\"jobs\": [{\"slots\": -1}]} | -1",
+        "{\"jobs\": [{\"priority\": 1e99}]} | 1e99"
+      })
+  void badInputIsRefusedWithItsCause(String body, String cause) {
+    assertReply(server.post(USER, "/v1/jobs", body), 400, cause);
+  }
+
+  @Test
+  void unknownPathsMethodsAndParametersAreAnsweredInJson() {
+    assertReply(server.get(USER, "/v1/nothing"), 404, "\"message\":\"There is no call");
+    assertReply(server.get(USER, "/v1/jobs"), 405, "another HTTP method");
+    assertReply(server.get(USER, "/v1/jobs/j1?colour=red"), 400, "colour");
+  }
+
+  @Test
+  void aServicesRefusalKeepsItsStatusMessageAndHint() {
+    assertReply(server.post(USER, "/v1/jobs", "{\"key\":\"conflict\"}"), 409, "Übel.");
+
+    var overload = server.post(USER, "/v1/jobs", "{\"key\":\"overload\"}");
+    assertReply(overload, 429, "\"retryAfterMs\":");
+    assertThat(overload.headers().firstValueAsLong("Retry-After").orElseThrow()).isBetween(2L, 5L);
+  }
+
+  @Test
+  void aBodyOverALimitIsRefusedWhetherOrNotItsLengthIsDeclared() {
+    byte[] huge = padded("k", 3 * Limits.REQUEST_BYTES).getBytes(UTF_8);
+    var declared = server.request(USER, "/v1/jobs").POST(BodyPublishers.ofByteArray(huge));
+    var chunked =
+        server
+            .request(USER, "/v1/jobs")
+            .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(huge)));
+
+    assertReply(server.send(declared).join(), 413, Limits.REQUEST_BYTES + " bytes");
+    assertReply(server.send(chunked).join(), 413, Limits.REQUEST_BYTES + " bytes");
+    assertReply(
+        server.post(USER, "/v1/jobs", "{\"jobs\":[" + "{},".repeat(2_000_000) + "{}]}"),
+        413,
+        "values");
+  }
+
+  @Test
+  void largeBodiesInHandAreBoundedAndDoNotHoldUpSmallOnesOrWorkers() {
+    var held = server.postAsync(USER, "/v1/jobs", padded("hold", 6 << 20));
+    await().until(() -> server.events.contains("held"));
+
+    assertReply(server.post(USER, "/v1/jobs", padded("k", 6 << 20)), 429, "memory for requests");
+    assertReply(server.post(USER, "/v1/jobs", "{}"), 200, "user");
+    var _ = server.postAsync(WORKER, "/v1/leases", "{}" + " ".repeat(6 << 20));
+    await().until(() -> server.events.contains("parked"));
+
+    server.release.complete(true);
+    assertReply(held.join(), 200, "user");
+    assertReply(server.post(USER, "/v1/jobs", padded("k", 6 << 20)), 200, "user");
+  }
+
+  @Test
+  void eachRoleMayDoOnlyItsOwnWork() {
+    assertReply(server.post("", "/v1/jobs", "{}"), 401, "Bearer TOKEN");
+    assertReply(server.post("guess", "/v1/jobs", "{}"), 401, "does not know");
+    assertReply(server.post(WORKER, "/v1/jobs", "{}"), 403, "needs admin or user");
+    assertReply(server.post(WORKER, "/v1/jobs/j1/cancel", "{}"), 403, "role worker");
+    assertReply(server.post(READER, "/v1/jobs/j1/cancel", "{}"), 403, "role read-only");
+    assertReply(server.post(USER, "/v1/leases", "{}"), 403, "needs admin or worker");
+    assertReply(server.get(WORKER, "/v1/jobs/j1"), 200, "j1");
+    assertReply(server.get(READER, "/v1/jobs/j1"), 200, "j1");
+    assertReply(server.post(ADMIN + ".pin", "/v1/jobs", "{}"), 200, "admin");
+  }
+
+  @Test
+  void aTokenMadeAtAnotherServerWorksAtOnce() {
+    String secret = TokenTable.newSecret();
+    TokenTable grown = EchoServer.FOUNDING.with(EchoServer.token("new", Role.ROLE_USER, secret));
+    server.cluster.latest = Map.of(TokenTable.SETTING, grown.stored());
+
+    assertReply(server.post(secret, "/v1/jobs", "{}"), 200, "new");
+  }
+
+  @Test
+  void withoutALeaderKnownTokensWorkAndOthersAreNotCalledWrong() {
+    server.cluster.hasLeader = false;
+
+    assertReply(server.post(USER, "/v1/jobs", "{}"), 200, "user");
+    assertReply(server.post(TokenTable.newSecret(), "/v1/jobs", "{}"), 503, "No leader.");
+  }
+
+  @Test
+  void unknownTokensShareTheirRefreshes() {
+    var answers =
+        IntStream.range(0, 500)
+            .mapToObj(
+                _ -> server.tokens.recognise("Bearer " + TokenTable.newSecret(), Runnable::run))
+            .toList();
+
+    assertThat(answers).allSatisfy(it -> assertThat(it).failsWithin(Duration.ofMinutes(1)));
+    assertThat(server.cluster.refreshes.get()).isLessThan(100);
+  }
+
+  @Test
+  void aLongPollWhoseCallerHangsUpIsCancelled() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
+      String request =
+          String.join(
+              "\r\n",
+              "POST /v1/leases HTTP/1.1",
+              "Host: x",
+              "Authorization: Bearer " + WORKER,
+              "Content-Length: 0",
+              "",
+              "");
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      await().until(() -> server.events.contains("parked"));
+    }
+
+    await().until(() -> server.events.contains("left"));
+  }
+
+  @Test
+  void aStoppingServerEndsLongPollsAndTurnsCallsAway() {
+    var poll = server.postAsync(WORKER, "/v1/leases", "{}");
+    await().until(() -> server.events.contains("parked"));
+    server.api.drain(Duration.ZERO);
+
+    assertReply(poll.join(), 503, "stopping");
+    assertReply(server.get(USER, "/v1/jobs/j1"), 503, "stopping");
+    await().until(() -> server.events.contains("left"));
+  }
+
+  @Test
+  void healthNeedsNoTokenAndMetricsDo() {
+    assertReply(server.get("", "/healthz"), 200, "ok");
+    server.healthy = false;
+    assertReply(server.get("", "/healthz"), 503, "Not caught up");
+    assertReply(server.get("", "/metrics"), 401, "token");
+
+    server.post(WORKER, "/v1/jobs", "{}");
+    assertReply(
+        server.get(READER, "/metrics"),
+        200,
+        "squall_calls_total{code=\"PERMISSION_DENIED\",method=\"Submit\"} 1");
+  }
+
+  @Test
+  void aConnectionOverTheLimitIsToldSo() throws IOException {
+    try (EchoServer small = new EchoServer(1)) {
+      var _ = small.postAsync(WORKER, "/v1/leases", "{}");
+      await().until(() -> small.events.contains("parked"));
+
+      assertReply(small.get(USER, "/v1/jobs/j1"), 503, "1 connections, its limit");
+    }
+  }
+
+  private static String padded(String key, int bytes) {
+    return "{\"key\":\"" + key + "\"}" + " ".repeat(bytes);
+  }
+
+  private static void assertReply(HttpResponse<String> reply, int status, String part) {
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(status);
+    assertThat(reply.body()).contains(part);
+  }
+}
