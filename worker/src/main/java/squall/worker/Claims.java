@@ -30,6 +30,7 @@ final class Claims {
   private final String worker;
   private final Scheduler scheduler;
   private final Runner runner;
+  private final Observer observer;
   private final Runnable onChange;
 
   /** Each job's newest lease, until that is closed and its job is gone. */
@@ -48,6 +49,7 @@ final class Claims {
     this.worker = settings.name();
     this.scheduler = scheduler;
     this.runner = runner;
+    this.observer = observer;
     this.onChange = onChange;
     room = new Room(settings);
     outbox = new Outbox(scheduler, observer, onChange, this::close);
@@ -208,6 +210,10 @@ final class Claims {
   }
 
   private void close(Claim claim, Outcome reason) {
+    if (isInterruptible(claim)) {
+      String why = reason == Outcome.OUTCOME_CANCELLED ? "it was cancelled" : "its lease is lost";
+      observer.onNote("Stopping job " + claim.jobId() + ": " + why + ".");
+    }
     claim.closed = true;
     claim.checkpoint = null;
     neverStart(claim);

@@ -26,6 +26,11 @@ final class ProcessTree {
 
   private static final long LONGEST_SWEEP_MS = 100;
 
+  /** A process may be stuck in the kernel, or have become a user whom we may not kill. */
+  private static final long UNKILLABLE_MS = 30_000;
+
+  private static final int KILLED = 128 + 9;
+
   /** More than a pipe can hold, so that draining ends even if a stranger keeps writing. */
   private static final int DRAIN_CHUNKS = 32;
 
@@ -69,7 +74,7 @@ final class ProcessTree {
   private final List<EventLoop.Timer> timers = new ArrayList<>(2);
   private EventLoop.@Nullable Timer sampler;
   private Outcome outcome = Outcome.OUTCOME_UNSPECIFIED;
-  private int exitCode;
+  private int exitCode = KILLED;
   private long cpuMicros;
   private long peakKib;
   private boolean stopping;
@@ -149,12 +154,20 @@ final class ProcessTree {
   }
 
   private void kill() {
-    killing = true;
+    if (!killing) {
+      killing = true;
+      timers.add(loop.schedule(UNKILLABLE_MS, this::abandon));
+    }
     if (rootLives()) {
       // The whole group in one stroke, which no forking can outrun.
       Signal.KILL.sendTo(-root.pid());
     }
     members().forEach(Signal.KILL::sendTo);
+  }
+
+  private void abandon() {
+    output.note("these processes could not be killed, and were left: " + members() + ".");
+    end();
   }
 
   private void onTimeout(Duration limit) {
@@ -223,6 +236,9 @@ final class ProcessTree {
       return;
     }
     root.exit().close();
+    if (gone) {
+      return;
+    }
     exitCode = remains.exitCode();
     charge(remains);
     listener.onDying();
@@ -232,6 +248,9 @@ final class ProcessTree {
 
   /** Orphans cannot be watched, since new ones appear unannounced, so they are looked for. */
   private void sweep(long nextInMs) {
+    if (gone) {
+      return;
+    }
     if (supervisor.orphansOf(mark).isEmpty()) {
       end();
       return;

@@ -16,6 +16,9 @@ import squall.worker.linux.Spawner;
 
 /** Starts process trees, and says which of them each orphan belongs to. Lives on the event loop. */
 final class Supervisor {
+  /** An orphan that has ended looks alive to its job until we reap it. */
+  private static final long REAP_MS = 1_000;
+
   final EventLoop loop;
   final Duration grace;
 
@@ -25,6 +28,7 @@ final class Supervisor {
   private final Marks marks;
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
+  private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
     this.loop = loop;
@@ -46,6 +50,7 @@ final class Supervisor {
       ProcessTree tree = new ProcessTree(this, mark, root, pipe.reader(), output, listener);
       trees.put(mark, tree);
       tree.enforce(bounds);
+      keepReaping();
       return tree;
     } catch (IOException e) {
       pipe.reader().close();
@@ -88,5 +93,19 @@ final class Supervisor {
 
   void forget(long mark) {
     trees.remove(mark);
+  }
+
+  private void keepReaping() {
+    if (reaping || trees.isEmpty()) {
+      return;
+    }
+    reaping = true;
+    loop.schedule(
+        REAP_MS,
+        () -> {
+          reaping = false;
+          orphansOf(Spawner.UNMARKED);
+          keepReaping();
+        });
   }
 }
