@@ -1,0 +1,136 @@
+package squall.server;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Keyspace;
+import squall.replication.Machine;
+
+/** A real state machine as a partition's only replica, with the faults that a test can give it. */
+public final class FakePartition {
+  private final Loop loop;
+  private final Log log = new Log();
+  private final Machine machine;
+  private boolean down;
+  private int answersToLose;
+  private long commitMs;
+  private int queries;
+
+  FakePartition(int number, Loop loop, Machine.Factory factory) {
+    this.loop = loop;
+    machine = factory.open(number, loop, new Memory(), log);
+    loop.execute(() -> machine.lead(log));
+  }
+
+  /** While down it drops whatever reaches it, as if it had no leader. */
+  public void setDown(boolean down) {
+    this.down = down;
+  }
+
+  /** The next entries of servers are applied, but their senders are told "unknown". */
+  public void loseAnswers(int entries) {
+    answersToLose = entries;
+  }
+
+  /** How long each entry of a server takes to commit. */
+  public void setCommitMs(long commitMs) {
+    this.commitMs = commitMs;
+  }
+
+  public int queries() {
+    return queries;
+  }
+
+  void propose(ByteString command, Consumer<Answer> answer) {
+    Consumer<Answer> lossy =
+        value -> {
+          boolean lost = answersToLose > 0;
+          answersToLose -= lost ? 1 : 0;
+          answer.accept(lost ? new Answer.Unknown("its leader changed") : value);
+        };
+    if (!down) {
+      loop.execute(() -> loop.schedule(commitMs, () -> lossy.accept(apply(command))));
+    }
+  }
+
+  void query(ByteString query, Consumer<Answer> answer) {
+    queries++;
+    if (!down) {
+      loop.execute(() -> machine.query(query, reply -> answer.accept(new Answer.Value(reply))));
+    }
+  }
+
+  private Answer apply(ByteString command) {
+    log.entries.add(command);
+    ByteString reply = machine.apply(log.entries.size(), command, true);
+    if (machine.wantsSave()) {
+      machine.save(log.entries.size());
+    }
+    return new Answer.Value(reply);
+  }
+
+  private final class Log implements Machine.CommandLog, Machine.Leadership {
+    final List<ByteString> entries = new ArrayList<>();
+
+    @Override
+    public byte[] read(long index, int offset, int length) {
+      return entries.get((int) index - 1).substring(offset, offset + length).toByteArray();
+    }
+
+    @Override
+    public RuntimeException damaged(long index) {
+      throw new AssertionError("Entry " + index + " was read wrongly");
+    }
+
+    @Override
+    public long term() {
+      return 1;
+    }
+
+    @Override
+    public void propose(ByteString command, Consumer<Answer> callback) {
+      loop.schedule(1, () -> callback.accept(down ? new Answer.Refused("down") : apply(command)));
+    }
+  }
+
+  private static final class Memory implements Keyspace {
+    private final TreeMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return values.get(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+      for (var entry : values.tailMap(from).entrySet()) {
+        if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
+            || !visitor.test(entry.getKey(), entry.getValue())) {
+          return;
+        }
+      }
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      values.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      values.remove(key);
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      values.subMap(from, to).clear();
+    }
+  }
+}

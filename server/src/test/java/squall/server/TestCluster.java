@@ -1,0 +1,139 @@
+package squall.server;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import squall.api.Token;
+import squall.platform.sim.World;
+import squall.replication.Machine;
+import squall.server.call.Caller;
+
+/**
+ * Real fronts and real partitions on simulated time, with no replication between them. Server n
+ * leads partitions n, n + servers, and so on. Calls look like {@code cluster.call(
+ * cluster.front(0).leases()::acquire, request)}, and time passes only while one is awaited.
+ */
+public final class TestCluster {
+  public static final FrontConfig DEFAULTS = new FrontConfig(30_000, 0, 256 << 20);
+
+  private static final long PATIENCE_MS = 600_000;
+
+  final List<FakeCluster> servers = new ArrayList<>();
+  final List<FakePartition> partitions = new ArrayList<>();
+  final Map<String, ByteString> settings = new HashMap<>();
+
+  private final World world;
+  private final List<Front> fronts;
+  private Token token = Token.newBuilder().setName("tester").build();
+  private boolean diskShort;
+
+  /** Three servers and four partitions. */
+  public TestCluster() {
+    this(1, 3, 4, DEFAULTS);
+  }
+
+  public TestCluster(long seed, int serverCount, int partitionCount, FrontConfig config) {
+    world = new World(seed);
+    Machine.Factory machines = Front.machines(partitionCount, () -> diskShort);
+    for (int number = 0; number < partitionCount; number++) {
+      partitions.add(new FakePartition(number, world.newLoop("partition " + number), machines));
+    }
+    for (int number = 0; number < serverCount; number++) {
+      servers.add(new FakeCluster(this, number));
+    }
+    fronts =
+        servers.stream()
+            .map(server -> Front.start(world.newLoop(server.self()), server, config))
+            .toList()
+            .stream()
+            .map(this::await)
+            .toList();
+    advance(50);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  /** The number wraps around, so that a counter takes the servers in turn. */
+  public Front front(int number) {
+    return fronts.get(number % fronts.size());
+  }
+
+  public FakePartition partition(int number) {
+    return partitions.get(number);
+  }
+
+  /** Who makes the calls from now on. */
+  public void useToken(Token token) {
+    this.token = token;
+  }
+
+  public void setDiskShort(boolean diskShort) {
+    this.diskShort = diskShort;
+  }
+
+  /** A deaf server ignores the other servers' calls, though it still reaches the partitions. */
+  public void setDeaf(int server, boolean deaf) {
+    servers.get(server).deaf = deaf;
+  }
+
+  public void advance(long ms) {
+    world.runFor(ms);
+  }
+
+  /** Makes a call and waits for its answer. A refusal is thrown as a StatusRuntimeException. */
+  public <Q, R> R call(BiConsumer<Q, StreamObserver<R>> method, Q request) {
+    return await(start(method, request));
+  }
+
+  /** Makes a call that must be refused, and gives the refusal. */
+  public <Q, R> StatusRuntimeException refusal(BiConsumer<Q, StreamObserver<R>> method, Q request) {
+    try {
+      throw new AssertionError("The call was answered: " + call(method, request));
+    } catch (StatusRuntimeException refusal) {
+      return refusal;
+    }
+  }
+
+  /** Starts a call, without letting any time pass. */
+  public <Q, R> CompletableFuture<R> start(BiConsumer<Q, StreamObserver<R>> method, Q request) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    StreamObserver<R> caller =
+        new StreamObserver<>() {
+          @Override
+          public void onNext(R value) {
+            reply.complete(value);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            reply.completeExceptionally(failure);
+          }
+
+          @Override
+          public void onCompleted() {}
+        };
+    Context.current().withValue(Caller.TOKEN, token).run(() -> method.accept(request, caller));
+    return reply;
+  }
+
+  /** Lets time pass until a future is done, and throws its failure as it is. */
+  public <T> T await(CompletableFuture<T> future) {
+    if (!world.runUntil(future::isDone, PATIENCE_MS)) {
+      throw new AssertionError("There was no answer in " + PATIENCE_MS + " ms");
+    }
+    if (future.isCompletedExceptionally()
+        && future.exceptionNow() instanceof RuntimeException failure) {
+      throw failure;
+    }
+    return future.join();
+  }
+}
