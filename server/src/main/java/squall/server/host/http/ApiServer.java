@@ -45,6 +45,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.server.dashboard.Dashboard;
 import squall.server.host.security.Rights;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
@@ -100,6 +101,7 @@ public final class ApiServer implements AutoCloseable {
         service -> service.getMethods().forEach(method -> route(builder, grpc, method)));
     routeHealth(builder, healthy);
     routeMetrics(builder);
+    Dashboard.addTo(builder);
     Server built = builder.build();
     try {
       built.start().join();

@@ -1,0 +1,44 @@
+package squall.server.dashboard;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpHeaders;
+import com.linecorp.armeria.common.ServerCacheControl;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.file.FileService;
+import com.linecorp.armeria.server.file.HttpFile;
+
+/** The dashboard's files. They hold no data: the page reads the API, with its viewer's token. */
+public final class Dashboard {
+  private static final String OWN_FILES = "squall/dashboard";
+  private static final String CHART_FILES = "META-INF/resources/webjars/uplot/1.6.30/dist";
+
+  /** Nothing is fetched from elsewhere, and no text can become a script. */
+  private static final HttpHeaders HEADERS =
+      HttpHeaders.of(
+          HttpHeaderNames.CONTENT_SECURITY_POLICY,
+          "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'",
+          HttpHeaderNames.X_CONTENT_TYPE_OPTIONS,
+          "nosniff");
+
+  private Dashboard() {}
+
+  public static void addTo(ServerBuilder server) {
+    HttpFile page =
+        HttpFile.builder(Dashboard.class.getClassLoader(), OWN_FILES + "/index.html")
+            .addHeaders(HEADERS)
+            .cacheControl(ServerCacheControl.DISABLED)
+            .build();
+    server
+        .service("/", page.asService())
+        .serviceUnder("/ui/uplot", files(CHART_FILES))
+        .serviceUnder("/ui", files(OWN_FILES));
+  }
+
+  /** Jars are built with fixed dates, which would make a browser keep an older version's files. */
+  private static FileService files(String folder) {
+    return FileService.builder(Dashboard.class.getClassLoader(), folder)
+        .addHeaders(HEADERS)
+        .cacheControl(ServerCacheControl.DISABLED)
+        .build();
+  }
+}

@@ -1,0 +1,47 @@
+/** @import { Numeric } from "./types.js" */
+
+const GROUPED = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
+
+/** @param {Numeric} value */
+export const number = (value) => Number(value ?? 0);
+
+/** @param {Numeric} value */
+export const count = (value) => GROUPED.format(number(value));
+
+/** @param {number} value */
+export const compact = (value) => COMPACT.format(value);
+
+/** Never rounds up to 100%. @param {Numeric} part @param {Numeric} whole */
+export const percent = (part, whole) =>
+  `${number(whole) ? Math.floor((100 * number(part)) / number(whole)) : 0}%`;
+
+/** @param {Numeric} ms */
+export function duration(ms) {
+  const seconds = Math.max(0, number(ms)) / 1000;
+  if (seconds < 60) {
+    return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  }
+  const minutes = Math.floor(seconds / 60);
+  return minutes < 60
+    ? `${minutes} min ${Math.floor(seconds % 60)} s`
+    : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+/** With the date only if it is not today's. @param {Numeric} unixMs */
+export function time(unixMs) {
+  const at = new Date(number(unixMs));
+  const today = at.toDateString() === new Date().toDateString();
+  return at.toLocaleString([], {
+    timeStyle: "medium",
+    hourCycle: "h23",
+    ...(!today && { dateStyle: "medium" }),
+  });
+}
+
+/** JOB_STATE_QUEUED is "queued". @param {string | undefined} name */
+export const word = (name) =>
+  (name ?? "")
+    .replace(/^(JOB_STATE|OUTCOME)_(UNSPECIFIED)?/, "")
+    .toLowerCase()
+    .replaceAll("_", " ");

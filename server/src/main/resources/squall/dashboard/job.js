@@ -1,0 +1,90 @@
+import { call } from "./api.js";
+import { badge, card, element, fill, link, muted, table } from "./dom.js";
+import { count, duration, number, time, word } from "./format.js";
+
+/** @import { Tone } from "./dom.js" */
+/** @import { Attempt, Job, Page } from "./types.js" */
+
+/** @type {Record<string, Tone>} */
+const TONES = {
+  succeeded: "good",
+  running: "busy",
+  queued: "plain",
+  cancelled: "plain",
+  lost: "warn",
+  released: "warn",
+};
+
+/** @param {string} state */
+const stateBadge = (state) => badge(state, TONES[state] ?? "bad");
+
+/** @param {string} id @returns {Page} */
+export function jobPage(id) {
+  const path = `jobs/${encodeURIComponent(id)}`;
+  const [summary, output] = [element("div.stack"), element("pre")];
+  async function update() {
+    /** @type {Job} */
+    const job = await call(path);
+    /** @type {{ text?: string }} */
+    const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
+    fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
+    /** @type {{ output?: string }} */
+    const logs = await call(`${path}/logs`);
+    fill(output, logs.output || muted("None."));
+  }
+  return { elements: [summary, card("The end of its output", output)], updates: [[3000, update]] };
+}
+
+/** @param {Job} job @param {string} why */
+function describe(job, why) {
+  const [sweep = "", index] = job.id.split(":");
+  const { checkpoint } = job;
+  const facts = Object.entries({
+    command: job.spec?.command?.join(" "),
+    queue: job.spec?.queue,
+    priority: String(number(job.spec?.priority)),
+    slots: count(job.spec?.slots),
+    checkpoint:
+      checkpoint &&
+      `number ${checkpoint.sequence}, ${count(checkpoint.size)} bytes, at ${time(checkpoint.savedMs)}`,
+    result: job.result?.data && JSON.stringify(job.result.data),
+  }).filter(([, value]) => value);
+  return [
+    element(
+      "div.row",
+      element("h1", job.id),
+      stateBadge(word(job.state)),
+      job.flaky ? badge("flaky", "warn") : "",
+      index ? link(sweep, `sweep ${sweep}`) : "",
+      muted(why),
+    ),
+    element(
+      "div.columns",
+      card("Job", pairs(facts)),
+      card("Parameters", pairs(Object.entries(job.params ?? {}))),
+    ),
+    card("Attempts", attemptTable(job.attempts)),
+  ];
+}
+
+/** @param {[string, string | undefined][]} entries */
+const pairs = (entries) =>
+  table(entries, "None.", {
+    Name: ([name]) => name,
+    Value: ([, value = ""]) => element("code", value),
+  });
+
+/** @param {Attempt[] | undefined} attempts */
+const attemptTable = (attempts) =>
+  table(attempts, "It has not started.", {
+    ">Epoch": (attempt) => count(attempt.epoch),
+    Machine: (attempt) => attempt.worker ?? "",
+    Started: (attempt) => time(attempt.startedMs),
+    ">Took": (attempt) =>
+      duration((number(attempt.endedMs) || Date.now()) - number(attempt.startedMs)),
+    Outcome: (attempt) => stateBadge(word(attempt.outcome) || "running"),
+    ">Exit code": (attempt) => String(attempt.exitCode || ""),
+    ">CPU": (attempt) => (number(attempt.cpuMs) ? duration(attempt.cpuMs) : ""),
+    ">Memory": (attempt) => (attempt.peakMemoryMib ? `${count(attempt.peakMemoryMib)} MiB` : ""),
+    Detail: (attempt) => element("code", attempt.detail ?? ""),
+  });
