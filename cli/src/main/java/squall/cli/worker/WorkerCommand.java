@@ -127,6 +127,9 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Disk space for --setup folders. Default: 20G.")
   private String cacheSize = "20G";
 
+  @Option(names = "--rehearse", hidden = true, description = "Set by the rig for its workers.")
+  private @Nullable String rehearsal;
+
   WorkerCommand(Terminal terminal) {
     this.terminal = terminal;
   }
@@ -140,7 +143,7 @@ public final class WorkerCommand implements Callable<Integer> {
     RunnerSettings running = runnerSettings(settings.name());
     WorkerProcess.Notices notices = notices();
     ConnectionSettings cluster = connection.workerSettings();
-    return new WorkerProcess(terminal, settings, running).run(cluster, notices);
+    return new WorkerProcess(terminal, settings, running).run(cluster, notices, rehearsal);
   }
 
   private Settings settings() throws IOException {

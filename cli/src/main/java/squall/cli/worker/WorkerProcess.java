@@ -14,6 +14,7 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.client.Channels;
 import squall.client.ConnectionSettings;
+import squall.rig.fleet.Rehearsal;
 import squall.worker.Exit;
 import squall.worker.Observer;
 import squall.worker.Scheduler;
@@ -52,14 +53,17 @@ final class WorkerProcess implements Observer {
   }
 
   /** Returns the exit code. The process must then end, which is what stops its threads. */
-  int run(ConnectionSettings cluster, @Nullable Notices notices)
+  int run(ConnectionSettings cluster, @Nullable Notices notices, @Nullable String rehearsal)
       throws IOException, InterruptedException {
     GrpcLink link = new GrpcLink(new Channels(cluster, 1), scheduler);
     ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
     try {
       Self.blot(WorkerCommand.TOKEN_VARIABLE);
       settings.secrets().forEach(Self::blot);
-      Worker worker = new Worker(settings, scheduler, link, runner, link, this);
+      Worker worker =
+          rehearsal == null
+              ? new Worker(settings, scheduler, link, runner, link, this)
+              : rehearsing(rehearsal, link, runner);
       scheduler.execute(worker::start);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> onSignal(worker)));
       greet();
@@ -72,6 +76,12 @@ final class WorkerProcess implements Observer {
       runner.close();
       tidy.complete(null);
     }
+  }
+
+  /** The only use of the rig's classes, which a worker's archive leaves out. */
+  private Worker rehearsing(String role, GrpcLink link, ProcessRunner runner) throws IOException {
+    Rehearsal rig = new Rehearsal(role, scheduler, terminal.in(), terminal.out());
+    return new Worker(settings, scheduler, rig.wrap(link), rig.wrap(runner), link, this);
   }
 
   @Override
