@@ -85,7 +85,12 @@ public final class Consensus {
     this.owner = owner;
     libraryLog = new LibraryLog(log);
     tasks =
-        new LibraryTasks(loop, () -> leads() || owner.mayCampaign(), log::termSynced, this::timer);
+        new LibraryTasks(
+            loop,
+            () -> leads() || owner.mayCampaign(),
+            log::termSynced,
+            this::transferring,
+            this::timer);
     node =
         RaftNode.newBuilder()
             .setGroupId(group)

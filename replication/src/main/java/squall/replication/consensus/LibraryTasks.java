@@ -28,6 +28,7 @@ final class LibraryTasks implements RaftNodeExecutor {
   private final Loop loop;
   private final BooleanSupplier mayWatch;
   private final BooleanSupplier voteSynced;
+  private final BooleanSupplier transferring;
   private final Runnable afterTimer;
   private final Queue<Runnable> ready = new ArrayDeque<>();
 
@@ -38,12 +39,18 @@ final class LibraryTasks implements RaftNodeExecutor {
 
   /**
    * @param mayWatch whether the library may act on a missing leader or a missing majority
+   * @param transferring whether its one other timer, which repeats a transfer, is still wanted
    */
   LibraryTasks(
-      Loop loop, BooleanSupplier mayWatch, BooleanSupplier voteSynced, Runnable afterTimer) {
+      Loop loop,
+      BooleanSupplier mayWatch,
+      BooleanSupplier voteSynced,
+      BooleanSupplier transferring,
+      Runnable afterTimer) {
     this.loop = loop;
     this.mayWatch = mayWatch;
     this.voteSynced = voteSynced;
+    this.transferring = transferring;
     this.afterTimer = afterTimer;
   }
 
@@ -64,7 +71,7 @@ final class LibraryTasks implements RaftNodeExecutor {
       case PreVoteTimeoutTask _ -> set(task, upToTwice(ELECTION_MS), () -> true, () -> {});
       case LeaderElectionTimeoutTask _ -> awaitVotes(task);
       case LeaderBackoffResetTask _, RaftStateSummaryPublishTask _ -> {}
-      default -> set(task, unit.toMillis(delay) / LibraryClock.SPEED, () -> true, () -> {});
+      default -> set(task, unit.toMillis(delay) / LibraryClock.SPEED, transferring, () -> {});
     }
   }
 
