@@ -14,7 +14,6 @@ import picocli.CommandLine.Option;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.rig.fleet.FleetOptions;
-import squall.rig.part.Script;
 import squall.rig.run.Run;
 import squall.rig.run.RunOptions;
 import squall.rig.scenario.Scenario;
@@ -102,8 +101,8 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     @Override
-    public void ready(Script script) {
-      note("Dashboard: " + script.cluster().servers().getFirst() + "/");
+    public void dashboard(String address) {
+      super.dashboard(address);
       note("Running a sweep of shell scripts that save checkpoints, for about a minute.\n");
     }
   }

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.Locale;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
-import squall.rig.part.Script;
 import squall.rig.run.Observer;
 import squall.rig.scenario.FleetEvent;
 import squall.rig.scenario.Scenario;
@@ -29,8 +28,8 @@ class LiveView implements Observer {
   }
 
   @Override
-  public void ready(Script script) {
-    note("The cluster is at " + script.cluster().servers().getFirst());
+  public void dashboard(String address) {
+    note("Dashboard: " + address);
   }
 
   @Override

@@ -1,13 +1,12 @@
 package squall.rig.run;
 
-import squall.rig.part.Script;
 import squall.rig.score.Progress;
 import squall.rig.score.Report;
 
 /** Hears how a run goes. */
 public interface Observer {
-  /** The cluster serves, and the scenario is about to begin. */
-  void ready(Script script);
+  /** The rig's own cluster serves. The address lets its holder look, and nothing more. */
+  void dashboard(String address);
 
   /** Called once a second. */
   void progress(Progress progress);

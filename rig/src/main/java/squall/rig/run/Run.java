@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Consumer;
+import squall.api.AdminGrpc;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
+import squall.api.Role;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
+import squall.api.Token;
 import squall.client.ConnectionSettings;
 import squall.client.SquallClient;
 import squall.rig.part.RunClock;
@@ -49,6 +52,7 @@ public final class Run {
         observer.note("Starting " + how.servers() + " servers...");
         try (LocalCluster cluster = new LocalCluster(how, scenario, options.dir())) {
           ConnectionSettings admin = cluster.start();
+          observer.dashboard(dashboard(admin));
           // The checker takes the first port after the servers', if their ports were chosen.
           int port = how.firstPort() == 0 ? 0 : how.firstPort() + how.servers() * Proxies.PORTS;
           yield against(admin, cluster.workerSettings(), cluster.servers(), port);
@@ -101,9 +105,16 @@ public final class Run {
     try (AcceptedIds accepted = new AcceptedIds(options.dir().resolve("accepted-ids"));
         Intake intake = new Intake(listen, script, cast.parts(), deliveries, observer::note)) {
       startParts.accept(intake.address());
-      observer.ready(script);
       Referee referee = new Referee(script, cast, deliveries, accepted, observer);
       return new Match(script, options, referee, observer).play(intake, cast, deliveries);
+    }
+  }
+
+  private static String dashboard(ConnectionSettings admin) {
+    try (SquallClient client = SquallClient.connect(admin)) {
+      Token viewer = Token.newBuilder().setName("viewer").setRole(Role.ROLE_READ_ONLY).build();
+      String secret = client.call(AdminGrpc.getCreateTokenMethod(), viewer).getSecret();
+      return admin.servers().getFirst() + "/#token=" + secret;
     }
   }
 

@@ -165,7 +165,7 @@ public final class LocalCluster implements AutoCloseable {
     for (int port = server.port(); port < server.port() + Proxies.PORTS; port++) {
       try (ServerSocket probe = new ServerSocket()) {
         probe.bind(new InetSocketAddress(server.host(), port));
-      } catch (IOException _) {
+      } catch (IOException | IllegalArgumentException _) {
         return false;
       }
     }

@@ -54,9 +54,14 @@ public final class Targets {
             .flatMap(Optional::stream)
             .findFirst()
             .orElse(ClusterStatus.getDefaultInstance());
-    Collections.shuffle(
-        candidates, Seeds.random(script.scenario().seed(), "fault " + chosen.size()));
     boolean leader = fault.target() == ServerFault.Target.LEADER;
+    if (leader) {
+      // A tie goes against the later server, since people watch the first one's dashboard.
+      Collections.reverse(candidates);
+    } else {
+      Collections.shuffle(
+          candidates, Seeds.random(script.scenario().seed(), "fault " + chosen.size()));
+    }
     Comparator<ServerUrl> fitness =
         Comparator.comparingInt(
             server ->

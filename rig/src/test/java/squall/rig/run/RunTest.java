@@ -190,7 +190,7 @@ class RunTest {
 
   private static final class Unheard implements Observer {
     @Override
-    public void ready(Script script) {}
+    public void dashboard(String address) {}
 
     @Override
     public void progress(Progress progress) {}
