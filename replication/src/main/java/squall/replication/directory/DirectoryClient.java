@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Server;
+import squall.replication.Tuning;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
 import squall.replication.routing.Groups;
@@ -22,7 +23,15 @@ import squall.replication.wire.Report;
 /** Reads and changes the directory. Calls are made, and answered, on the control loop. */
 public final class DirectoryClient {
   private static final long TIMEOUT_MS = 10_000;
+  private static final long GREETING_MS = 1000;
   private static final Answer DONE = new Answer.Value(ByteString.EMPTY);
+
+  private static final Answer UNAVAILABLE =
+      new Answer.Refused(
+          "The cluster's directory has no working leader. See `squall cluster status`.");
+  private static final Answer UNANSWERED =
+      new Answer.Unknown(
+          "The leader of the cluster's directory did not answer. Check, and try again.");
 
   private final Loop loop;
   private final Roster roster;
@@ -70,7 +79,9 @@ public final class DirectoryClient {
     }
     int losses = roster.losses().getOrDefault(server.name(), 0);
     Listing.Builder listing = Directories.listing(server).setEarlierLosses(losses);
-    change(DirectoryChange.newBuilder().setAdd(listing), callback);
+    change(
+        DirectoryChange.newBuilder().setAdd(listing),
+        answer -> greet(server.name(), loop.nowMs() + GREETING_MS, answer, callback));
   }
 
   /** Its replicas move away one by one, and no group ever has fewer because of it. */
@@ -127,6 +138,15 @@ public final class DirectoryClient {
         });
   }
 
+  /** Gives a new server a moment to be heard, so that the operator's next step can count on it. */
+  private void greet(String name, long untilMs, Answer answer, Consumer<Answer> callback) {
+    if (answer instanceof Answer.Value && !roster.reachable(name) && loop.nowMs() < untilMs) {
+      loop.schedule(Tuning.PULSE_MS, () -> greet(name, untilMs, answer, callback));
+    } else {
+      callback.accept(answer);
+    }
+  }
+
   private Optional<String> objectionToLoss(String name) {
     List<Report> reports =
         roster.names().stream().flatMap(s -> roster.pulse(s).getReportsList().stream()).toList();
@@ -175,10 +195,10 @@ public final class DirectoryClient {
         answer ->
             loop.execute(
                 () -> {
-                  if (answer instanceof Answer.Value(ByteString bytes)) {
-                    onValue.accept(bytes);
-                  } else {
-                    onFailure.accept(answer);
+                  switch (answer) {
+                    case Answer.Value(ByteString bytes) -> onValue.accept(bytes);
+                    case Answer.Refused _ -> onFailure.accept(UNAVAILABLE);
+                    case Answer.Unknown _ -> onFailure.accept(UNANSWERED);
                   }
                 }));
   }

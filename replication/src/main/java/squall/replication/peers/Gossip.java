@@ -94,7 +94,11 @@ public final class Gossip {
     if (frame.hasDirectory()) {
       learn(frame.getDirectory());
     }
-    learnLosses(pulse.getLossesMap());
+    // Losses without the directory of their time could make a long-absent server think that it is
+    // the only survivor, knowing nothing of those added since.
+    if (pulse.getDirectoryVersion() <= roster.directory().getVersion()) {
+      learnLosses(pulse.getLossesMap());
+    }
     String from = frame.getFrom();
     if (roster.admitted(from) && !from.equals(roster.self())) {
       boolean returned = !roster.reachable(from);
@@ -105,17 +109,26 @@ public final class Gossip {
         pulseSoon();
       }
     }
-    if (pulse.getDirectoryVersion() < roster.directory().getVersion()
-        && informedAtMs.putIfAbsent(from, loop.nowMs()) == null) {
-      Listing listing = roster.listing(from);
-      Frame news = describe().setDirectory(roster.directory()).build();
-      String to = listing == null ? address : listing.getPeerAddress();
-      network.send(to, Traffic.CONTROL, news.toByteString());
-    }
+    compareDirectories(from, address, pulse.getDirectoryVersion());
   }
 
   public void disconnected(String name) {
     roster.disconnected(name);
+  }
+
+  /** Sends the directory to a server that is behind, or shows a stranger that this one is. */
+  private void compareDirectories(String server, String address, long itsVersion) {
+    Listing listing = roster.listing(server);
+    long version = roster.directory().getVersion();
+    if ((itsVersion < version || (itsVersion > version && listing == null))
+        && informedAtMs.putIfAbsent(server, loop.nowMs()) == null) {
+      Frame.Builder frame = describe();
+      if (itsVersion < version) {
+        frame.setDirectory(roster.directory());
+      }
+      String to = listing == null ? address : listing.getPeerAddress();
+      network.send(to, Traffic.CONTROL, frame.build().toByteString());
+    }
   }
 
   private void changed() {

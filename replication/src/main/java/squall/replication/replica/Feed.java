@@ -19,7 +19,11 @@ import squall.replication.wire.SentEntry;
  * the others finds any gap, and the follower's rejection says where to go back to.
  */
 final class Feed {
-  private static final long WINDOW_BYTES = 16 << 20;
+  /**
+   * Shared by the groups led here, since their feeds to one server share a stream and its queue.
+   */
+  private static final long WINDOWS_BYTES = 24 << 20;
+
   private static final long BATCH_BYTES = 1 << 20;
 
   private final Seat seat;
@@ -99,10 +103,11 @@ final class Feed {
     if (needsSnapshot && snapshot == null && seat.site.roster.prompt(server)) {
       snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
     }
+    long window = WINDOWS_BYTES / seat.site.groupsLed.get();
     while (!needsSnapshot
         && sent >= log.baseIndex()
         && sent < limit()
-        && log.bytesBetween(Math.max(windowFrom, acknowledged), sent) < WINDOW_BYTES) {
+        && log.bytesBetween(Math.max(windowFrom, acknowledged), sent) < window) {
       send(endOfBatch());
     }
   }

@@ -49,6 +49,7 @@ final class Leader implements Applier.Audience {
     handover = new Handover(seat, consensus, feeds);
     applier.setAudience(this);
     seat.site.elections.increment();
+    seat.site.groupsLed.incrementAndGet();
     LOG.debug("Leading group {} in term {}.", seat.group, term);
     wake();
   }
@@ -128,6 +129,7 @@ final class Leader implements Applier.Audience {
 
   void close() {
     closed = true;
+    seat.site.groupsLed.decrementAndGet();
     applier.setAudience(null);
     feeds.close();
     if (ready) {

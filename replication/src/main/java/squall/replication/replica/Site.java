@@ -22,6 +22,7 @@ public final class Site {
   public final LongAdder snapshotsInstalled = new LongAdder();
   public final AtomicBoolean stopping = new AtomicBoolean();
 
+  final AtomicInteger groupsLed = new AtomicInteger();
   final AtomicInteger snapshotsBeingSent = new AtomicInteger();
   final String self;
   final Tuning tuning;

@@ -1,0 +1,241 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.platform.sim.SimDisk;
+import squall.replication.SimCluster.Box;
+import squall.replication.Wires.Sent;
+
+/** The traces with which a model checker broke simpler restart rules, played on the real code. */
+class CounterexamplesTest {
+  private SimCluster cluster;
+  private Wires wires;
+  private Box a;
+  private Box b;
+  private Box c;
+
+  CounterexamplesTest() {
+    cluster = SimCluster.of(3, 1, 3);
+    wires = new Wires(cluster.world);
+    a = cluster.leader(0);
+    b = cluster.others(a).get(0);
+    c = cluster.others(a).get(1);
+  }
+
+  @Test
+  void aWipedReplicaWaitsForTheLeaderThatHoldsItsAcknowledgement() {
+    useVoters(5);
+    wires.block(sent -> sent.from(a) && !sent.to(b) && sent.message().hasAppend());
+    cluster.propose(a, 0, 100, _ -> {});
+    wires.await(sent -> sent.from(b) && sent.message().hasAck());
+
+    cluster.world.network().cut(a.host, b.host);
+    b.restartEmpty();
+
+    assertSilentAndWaitingFor(b, a);
+  }
+
+  @Test
+  void aVoteCountsOnlyForTheStartThatAskedForIt() {
+    SimDisk.Backup beforeItsCampaign = b.host.disk().backup();
+    wires.blockPulses();
+    wires.block(
+        sent ->
+            sent.message().hasAppend()
+                || sent.isRealBallot()
+                || (sent.message().hasBallot() && !sent.from(b)));
+    cluster.world.runFor(50);
+    Sent oldBallot = wires.await(sent -> sent.isRealBallot() && sent.to(c));
+    b.losePower();
+    b.host.disk().restore(beforeItsCampaign);
+    b.start();
+    Sent newBallot = wires.await(sent -> sent.isRealBallot() && sent.to(c));
+    assertThat(newBallot.message().getTerm()).isEqualTo(oldBallot.message().getTerm());
+
+    wires.deliver(oldBallot);
+    assertThat(wires.await(sent -> sent.message().hasVote()).message().getVote().getGranted())
+        .isTrue();
+    cluster.world.runFor(20);
+    assertThat(b.node().leadsHere(0)).isFalse();
+
+    wires.deliver(newBallot);
+    cluster.world.runFor(20);
+    assertThat(b.node().leadsHere(0)).isTrue();
+  }
+
+  @Test
+  void aFloorThatNoLogReachesAnyMoreIsLowered() {
+    wires.block(sent -> sent.message().hasAppend() || sent.message().hasBallot());
+    a.host.disk().setStalled(true);
+    cluster.propose(a, 0, 100, _ -> {});
+    cluster.world.runFor(10);
+    b.losePower();
+    b.start();
+    cluster.world.runFor(300);
+
+    a.losePower();
+    a.host.disk().setStalled(false);
+    a.start();
+    cluster.world.runFor(1000);
+    c.losePower();
+    wires.open();
+
+    cluster.write(a, 1);
+  }
+
+  @Test
+  void aPollGoesRoundAgainIfAMemberRestartsBetweenItsRounds() {
+    b.losePower();
+    b.start();
+    long first =
+        wires
+            .await(sent -> sent.from(b) && sent.message().hasPoll())
+            .message()
+            .getPoll()
+            .getNonce();
+    wires.block(sent -> sent.from(b) && sent.to(c) && sent.message().getPoll().getNonce() != first);
+    cluster.world.runFor(500);
+
+    c.losePower();
+    c.start();
+    wires.open();
+    wires.await(sent -> sent.from(b) && sent.isRaft());
+
+    assertThat(wires.seen.stream().filter(sent -> sent.from(b) && sent.message().hasPoll()))
+        .extracting(sent -> sent.message().getPoll().getNonce())
+        .doesNotContain(first)
+        .satisfies(nonces -> assertThat(nonces.stream().distinct()).hasSize(2));
+  }
+
+  @Test
+  void anUncommittedRemovalDoesNotHideTheRealLeaderFromAPoll() {
+    cluster.world.network().cut(c.host, a.host);
+    cluster.world.network().cut(a.host, c.host);
+    wires.block(sent -> sent.from(a) && sent.message().hasAppend());
+    wires.await(sent -> sent.from(a) && sent.message().getAppend().getEntriesCount() > 0);
+    cluster.world.network().isolate(a.host);
+    cluster.world.runFor(2000);
+    cluster.write(c, 1);
+
+    cluster.world.network().heal();
+    cluster.world.network().isolate(c.host);
+    b.restartEmpty();
+
+    assertSilentAndWaitingFor(b, c);
+  }
+
+  @Test
+  void aRolledBackReplicaAsksLearnersToo() {
+    makeLearner(c);
+    SimDisk.Backup whileItWasALearner = a.host.disk().backup();
+    wires.block(sent -> sent.to(b) && sent.message().hasAppend());
+    cluster.write(a, 1);
+
+    cluster.world.network().isolate(c.host);
+    a.losePower();
+    a.host.disk().restore(whileItWasALearner);
+    a.start();
+
+    assertSilentAndWaitingFor(a, c);
+  }
+
+  @Test
+  void aLearnerIsSentOnlyCommittedEntries() {
+    makeLearner(c);
+    wires.block(sent -> sent.message().hasAck());
+    wires.seen.clear();
+
+    assertThat(cluster.propose(a, 0)).isInstanceOf(Answer.Unknown.class);
+
+    assertThat(wires.seen.stream().filter(sent -> sent.message().getAppend().getEntriesCount() > 0))
+        .isNotEmpty()
+        .noneMatch(sent -> sent.to(c));
+    wires.open();
+    cluster.boxes().forEach(Box::losePower);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+  }
+
+  @Test
+  void twoOfFourVotersNeitherCommitNorConfirmARead() {
+    useVoters(4);
+    wires.block(sent -> !sent.to(b) && sent.message().hasAppend());
+
+    assertThat(cluster.propose(a, 0)).isInstanceOf(Answer.Unknown.class);
+    assertThat(cluster.query(a, 0)).isInstanceOf(Answer.Unknown.class);
+  }
+
+  @Test
+  void anOldDiskDoesNotVoteForALogBelowItsFloor() {
+    SimDisk.Backup old = b.host.disk().backup();
+    wires.block(sent -> sent.to(c) && sent.message().hasAppend());
+    cluster.write(a, 1);
+    wires.block(sent -> sent.message().hasAppend());
+    b.losePower();
+    b.host.disk().restore(old);
+    b.start();
+    cluster.world.runFor(300);
+
+    a.losePower();
+    wires.open();
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.leaders(0)).isEmpty();
+    a.start();
+    cluster.settle();
+  }
+
+  @Test
+  void theBestLogIsElectedThoughItIsManyTermsBehind() {
+    wires.block(sent -> sent.to(c) && sent.message().hasAppend());
+    cluster.write(a, 1);
+    cluster.world.network().isolate(b.host);
+    wires.block(
+        sent ->
+            sent.message().hasAppend()
+                || (sent.message().hasVote() && !sent.message().getVote().getPre()));
+    wires.blockPulses();
+    int term = wires.await(Sent::isRealBallot).message().getTerm();
+    wires.await(sent -> sent.message().hasVote() && sent.message().getTerm() > term + 2);
+
+    a.losePower();
+    cluster.world.network().heal();
+    wires.open();
+
+    assertThat(cluster.leader(0)).isEqualTo(b);
+  }
+
+  private void useVoters(int count) {
+    cluster = SimCluster.of(count, 1, 5);
+    wires = new Wires(cluster.world);
+    a = cluster.leader(0);
+    b = cluster.others(a).get(0);
+    c = cluster.others(a).get(1);
+  }
+
+  /** It is voted out and comes back, but the leader does not hear that it has caught up. */
+  private void makeLearner(Box box) {
+    box.host.pause();
+    cluster.within(10_000, () -> a.view().partitions().getFirst().voters().size() == 2);
+    wires.block(sent -> sent.from(box) && sent.message().hasAck());
+    box.host.resume();
+    cluster.world.runFor(1000);
+    assertThat(a.view().partitions().getFirst().catchingUp()).isEqualTo(List.of(box.name));
+  }
+
+  private void assertSilentAndWaitingFor(Box restarted, Box absent) {
+    wires.seen.clear();
+    cluster.world.runFor(3000);
+    assertThat(wires.seen).noneMatch(sent -> sent.from(restarted) && sent.isRaft());
+    assertThat(restarted.view().problems())
+        .anyMatch(
+            text ->
+                text.matches(
+                    "Restarted replicas of partition 0.* wait for server " + absent + ",.*"));
+    wires.open();
+    cluster.world.network().heal();
+    cluster.settle();
+  }
+}

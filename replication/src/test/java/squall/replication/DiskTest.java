@@ -1,0 +1,193 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.platform.sim.SimDisk;
+import squall.platform.sim.World;
+import squall.replication.SimCluster.Box;
+
+class DiskTest {
+  private static final long ROOMY = 1L << 40;
+
+  private final SimCluster cluster = SimCluster.of(3, 3, 3);
+  private final Box a = cluster.box("a");
+  private final Box b = cluster.box("b");
+  private final SimDisk disk = b.host.disk();
+
+  @Test
+  void aBitFlippedMidLogIsSetAsideAndRebuiltBeforeTheReplicaLeads() {
+    cluster.write(a, 30);
+    b.kill();
+    String segment = segments(b).getFirst();
+    disk.flipBit(segment, disk.size(segment) / 2);
+
+    b.start();
+
+    assertThat(disk.fileNames()).contains("damaged-" + segment);
+    assertThat(cluster.settle().servers()).allMatch(server -> server.leaders() == 1);
+    assertThat(b.node().counters().snapshotsInstalled()).isEqualTo(4);
+    assertThat(disk.fileNames()).noneMatch(name -> name.startsWith("damaged-"));
+  }
+
+  @Test
+  void aZeroedTailIsTrimmedAndFetchedAgainFromTheLog() {
+    cluster.write(a, 1);
+    cluster.world.runFor(50);
+    b.kill();
+    String segment = segments(b).getLast();
+    disk.zero(segment, disk.size(segment) - 20, 20);
+
+    b.start();
+
+    cluster.settle();
+    assertThat(b.node().counters().snapshotsInstalled()).isZero();
+  }
+
+  @Test
+  void aDamagedSavedStateIsRebuiltFromPeers() {
+    cluster.write(a, 100);
+    cluster.world.runFor(6000);
+    b.kill();
+    assertThat(disk.damageStoredValue()).isTrue();
+
+    b.start();
+
+    cluster.settle();
+    assertThat(b.node().counters().snapshotsInstalled()).isEqualTo(4);
+  }
+
+  @Test
+  void damageFoundWhileRunningStopsTheServerAndItsNextStartRebuildsIt() {
+    List<World.Halt> halts = new ArrayList<>();
+    cluster.world.onHalt(halts::add);
+    cluster.write(a, 20);
+    segments(b).forEach(name -> disk.zero(name, 0, (int) disk.size(name)));
+
+    cluster.world.runFor(10_000);
+
+    assertThat(halts).singleElement().satisfies(h -> assertThat(h.reason()).contains("is damaged"));
+    b.start();
+    cluster.settle();
+  }
+
+  @Test
+  void theOnlyCopyIsNeverSetAside() {
+    var alone = SimCluster.of(1, 1, 3);
+    Box only = alone.box("a");
+    alone.write(only, 5);
+    only.kill();
+    only.host.disk().flipBit(segments(only).getFirst(), 60);
+    List<String> files = only.host.disk().fileNames();
+
+    only.start();
+
+    assertThatThrownBy(() -> alone.world.runFor(1))
+        .hasMessageContaining("No other server has a copy");
+    assertThat(only.host.disk().fileNames()).isEqualTo(files);
+  }
+
+  @Test
+  void anotherServersDiskIsRefusedByName() {
+    b.kill();
+    disk.restore(a.host.disk().backup());
+
+    b.start();
+
+    assertThatThrownBy(() -> cluster.world.runFor(1))
+        .hasMessageContaining("belongs to server a of cluster test");
+  }
+
+  @Test
+  void aFullDiskHoldsNobodyElseUpAndAllRecoverWhenThereIsRoom() {
+    disk.setCapacity(disk.usedBytes());
+    cluster.propose(a, 0);
+    cluster.world.runFor(1000);
+    assertThat(b.node().diskFull()).isTrue();
+    cluster.write(b, 10);
+
+    cluster.boxes().forEach(box -> box.host.disk().setCapacity(0));
+    cluster.audits.forEach(audit -> cluster.propose(a, cluster.audits.indexOf(audit)));
+    assertThat(cluster.propose(a, 0))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, r -> assertThat(r.reason()).endsWith("is full."));
+    assertThat(cluster.query(a, 0)).isInstanceOf(Answer.Value.class);
+    assertThat(a.view().problems()).anyMatch(text -> text.contains("disk of server b is full"));
+
+    b.kill();
+    b.start();
+    cluster.boxes().forEach(box -> box.host.disk().setCapacity(ROOMY));
+    cluster.world.runFor(1000);
+    cluster.settle();
+    assertThat(cluster.boxes()).noneMatch(box -> box.node().diskFull());
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsHoldsNoCallUpAndHandsOver() {
+    Load load = new Load(cluster, cluster.boxes(), 3);
+    disk.setStalled(true);
+
+    cluster.world.runFor(5000);
+    load.stop();
+
+    assertThat(load.failures).isEmpty();
+    assertThat(load.slowestMs).isLessThan(100);
+    assertThat(b.node().counters().leaders()).isZero();
+    disk.setStalled(false);
+    cluster.settle();
+  }
+
+  @Test
+  void disksSlowerThanAnyTimeoutStillElectAndCommit() {
+    cluster.boxes().forEach(box -> box.host.disk().setLatency(400, 1200));
+    b.losePower();
+
+    cluster.within(30_000, () -> cluster.propose(a, 1) instanceof Answer.Value);
+    cluster.within(30_000, () -> a.node().counters().leaderless() == 0);
+  }
+
+  @Test
+  void theLogLevelsOffEvenBesideAGroupThatCannotCommit() {
+    Wires wires = new Wires(cluster.world);
+    wires.block(sent -> sent.message().hasAck());
+    Box stuck = cluster.leader(0);
+    assertThat(cluster.propose(stuck, 0)).isInstanceOf(Answer.Unknown.class);
+
+    long largest = 0;
+    for (int i = 0; i < 4000; i++) {
+      cluster.<Answer>await(done -> cluster.propose(a, 1, 2000, done));
+      largest = Math.max(largest, stuck.node().counters().logBytes());
+    }
+
+    assertThat(stuck.node().counters().logBytesWritten()).isGreaterThan(8_000_000);
+    assertThat(largest).isLessThan(Tuning.TINY.logCapBytes() * 5 / 4);
+    cluster.boxes().forEach(Box::losePower);
+    wires.open();
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+  }
+
+  @Test
+  void aSnapshotSlowerThanTheLogIsKeptStillArrivesOnce() {
+    var slow =
+        SimCluster.of(3, 1, 3, new Tuning(6000, 12_000, 1000, 8 << 10, 1 << 20, 4 << 10, 2000));
+    Box leader = slow.leader(0);
+    Box emptied = slow.others(leader).getFirst();
+    Load load = new Load(slow, List.of(leader), 10);
+    slow.world.runFor(3000);
+
+    emptied.restartEmpty();
+
+    assertThat(slow.within(30_000, emptied.node()::caughtUp)).isGreaterThan(5000);
+    assertThat(emptied.node().counters().snapshotsInstalled()).isEqualTo(2);
+    load.stop();
+    slow.settle();
+  }
+
+  private static List<String> segments(Box box) {
+    return box.host.disk().fileNames().stream().filter(name -> name.startsWith("log-")).toList();
+  }
+}

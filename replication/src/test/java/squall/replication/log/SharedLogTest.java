@@ -1,0 +1,150 @@
+package squall.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import squall.platform.Disk;
+import squall.platform.Loop;
+import squall.platform.Platform;
+import squall.platform.sim.Host;
+import squall.platform.sim.SimDisk;
+import squall.platform.sim.World;
+import squall.replication.log.Segment.Place;
+
+class SharedLogTest {
+  private static final int BODY_BYTES = 40;
+  private static final int FRAME_BYTES =
+      Segment.FRAME_HEADER_BYTES + LogRecord.OVERHEAD_BYTES + BODY_BYTES;
+
+  private final World world = new World(1);
+  private final Host host = world.addHost("a");
+  private final SimDisk disk = host.disk();
+  private final Loop caller = world.newLoop("caller");
+  private final List<Long> found = new ArrayList<>();
+  private long synced;
+  private int term;
+
+  @Test
+  void appendsThatArriveDuringASyncShareTheNext() throws IOException {
+    SharedLog log = reopen();
+    LongStream.rangeClosed(1, 100).forEach(index -> append(log, index));
+    world.runFor(100);
+
+    assertThat(synced).isEqualTo(100);
+    assertThat(log.syncs()).isEqualTo(1);
+  }
+
+  @Test
+  void aPowerLossAtAnyMomentKeepsWhatWasSyncedAndIsNeverTakenForDamage() throws IOException {
+    for (int round = 0; round < 500; round++) {
+      SharedLog log = reopen();
+      assertThat(found).isEqualTo(LongStream.rangeClosed(1, found.size()).boxed().toList());
+      assertThat((long) found.size()).isGreaterThanOrEqualTo(synced);
+      host.crashAfterDiskChanges(world.random().nextInt(10), Host.Crash.POWER_LOSS);
+      for (long index = found.size() + 1L; host.isUp(); index++) {
+        append(log, index);
+        world.runFor(world.random().nextInt(3));
+      }
+    }
+    assertThat(synced).isGreaterThan(500);
+  }
+
+  @Test
+  void aFlippedBitAnywhereIsDamageExceptInTheLastFrameWhichIsTrimmed() throws IOException {
+    writeOneByOne(12);
+    SimDisk.Backup whole = disk.backup();
+    List<String> names = disk.fileNames();
+    assertThat(names).hasSizeGreaterThan(2);
+    for (String name : names) {
+      long size = disk.size(name);
+      for (long at = 0; at < size; at++) {
+        disk.flipBit(name, at);
+        if (name.equals(names.getLast()) && at >= size - FRAME_BYTES) {
+          reopen();
+          assertThat(found).hasSize(11);
+        } else {
+          assertThatThrownBy(this::reopen)
+              .isInstanceOf(DamageException.class)
+              .hasMessageContaining(name);
+        }
+        host.crash(Host.Crash.KILL);
+        disk.restore(whole);
+      }
+    }
+  }
+
+  @Test
+  void aMissingSegmentIsDamage() throws IOException {
+    writeOneByOne(12);
+    disk.delete(Segment.name(2));
+
+    assertThatThrownBy(this::reopen)
+        .hasMessage("part of the log before log-000000000003 is missing");
+  }
+
+  @Test
+  void aTermOutlastsTheSegmentThatItWasWrittenIn() throws IOException {
+    SharedLog log = reopen();
+    log.append(List.of(LogRecord.ofTerm(0, 7)), caller, _ -> {});
+    world.runFor(20);
+    writeOneByOne(12);
+    log = reopen();
+    log.dropOldest();
+    log.dropOldest();
+    term = 0;
+
+    reopen();
+
+    assertThat(term).isEqualTo(7);
+  }
+
+  @Test
+  void anotherFormatIsRefusedByNameAndNotTakenForDamage() throws IOException {
+    try (Disk.File file = host.start().disk().open(Segment.name(1))) {
+      ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES).putInt(Segment.MAGIC).putInt(2);
+      file.write(0, Checksums.seal(header.position(Segment.HEADER_BYTES - Integer.BYTES)));
+    }
+
+    assertThatThrownBy(this::reopen)
+        .isNotInstanceOf(DamageException.class)
+        .hasMessageContaining("log format 2");
+  }
+
+  private void writeOneByOne(int count) throws IOException {
+    SharedLog log = reopen();
+    for (long index = 1; index <= count; index++) {
+      append(log, index);
+      world.runFor(20);
+    }
+  }
+
+  private void append(SharedLog log, long index) {
+    ByteString body = ByteString.copyFrom(new byte[BODY_BYTES]);
+    log.append(List.of(new LogRecord(0, 0, 1, index, 1, 0, body)), caller, _ -> synced = index);
+  }
+
+  private SharedLog reopen() throws IOException {
+    host.crash(Host.Crash.KILL);
+    Platform platform = host.start();
+    SharedLog log = new SharedLog(platform.disk(), platform.newDiskLoop("log"), 1024);
+    found.clear();
+    log.recover(this::replay);
+    return log;
+  }
+
+  private void replay(LogRecord record, Place place) {
+    if (record.type() == LogRecord.TERM) {
+      term = record.term();
+    } else {
+      assertThat(place.bodyLength()).isEqualTo(BODY_BYTES);
+      found.add(record.index());
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package squall.replication.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import squall.platform.KeyValueStore;
+import squall.platform.KeyValueStore.Change;
+import squall.platform.KeyValueStore.Put;
+import squall.platform.sim.World;
+
+class BufferedKeyspaceTest {
+  private static final byte[] DIGITS = {0, 1, 127, -128, -1};
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final KeyValueStore store = new World(1).addHost("a").start().openStore();
+  private final StoreKeys keys = new StoreKeys(255, 254);
+  private final BufferedKeyspace keyspace = new BufferedKeyspace(store, keys);
+  private final TreeMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+
+  @Test
+  void itReadsAsOneOrderedMapWhateverIsBufferedFrozenOrStored() {
+    byte[] neighbour = new StoreKeys(256, 0).first();
+    store.write(List.of(new Put(neighbour, neighbour)));
+    Queue<Supplier<List<Change>>> frozen = new ArrayDeque<>();
+    int written = 0;
+    for (int step = 0; step < 20_000; step++) {
+      write();
+      switch (random.nextInt(30)) {
+        case 0 -> frozen.add(keyspace.freeze());
+        case 1, 2 -> {
+          if (!frozen.isEmpty()) {
+            store.write(frozen.remove().get());
+            written++;
+          }
+        }
+        case 3, 4 -> {
+          if (written > 0) {
+            keyspace.thaw();
+            written--;
+          }
+        }
+        default -> read();
+      }
+    }
+    assertThat(store.get(neighbour)).isEqualTo(neighbour);
+  }
+
+  @Test
+  void aVisitorMayDeleteTheKeysThatItIsGiven() {
+    for (byte i = 0; i < 10; i++) {
+      keyspace.put(new byte[] {i}, new byte[0]);
+      if (i == 4) {
+        store.write(keyspace.freeze().get());
+        keyspace.thaw();
+      }
+    }
+    List<Byte> visited = new ArrayList<>();
+
+    keyspace.scan(
+        new byte[0],
+        new byte[] {10},
+        (key, _) -> {
+          keyspace.delete(key);
+          return visited.add(key[0]);
+        });
+
+    assertThat(visited).hasSize(10).isSorted();
+    assertThat(keyspace.get(new byte[] {7})).isNull();
+  }
+
+  private void write() {
+    byte[] key = key();
+    byte[] other = key();
+    int kind = random.nextInt(20);
+    if (kind < 14) {
+      keyspace.put(key, other);
+      model.put(key, other);
+    } else if (kind < 19) {
+      keyspace.delete(key);
+      model.remove(key);
+    } else {
+      keyspace.deleteRange(key, other);
+      model.tailMap(key).keySet().removeIf(k -> Arrays.compareUnsigned(k, other) < 0);
+    }
+  }
+
+  private void read() {
+    byte[] from = key();
+    byte[] to = key();
+    int limit = 1 + random.nextInt(40);
+    List<String> seen = new ArrayList<>();
+    keyspace.scan(from, to, (key, value) -> seen.add(show(key, value)) && seen.size() < limit);
+
+    assertThat(keyspace.get(from)).isEqualTo(model.get(from));
+    assertThat(seen)
+        .isEqualTo(
+            model.tailMap(from).entrySet().stream()
+                .filter(entry -> Arrays.compareUnsigned(entry.getKey(), to) < 0)
+                .limit(limit)
+                .map(entry -> show(entry.getKey(), entry.getValue()))
+                .toList());
+  }
+
+  private byte[] key() {
+    byte[] key = new byte[random.nextInt(4)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = DIGITS[random.nextInt(DIGITS.length)];
+    }
+    return key;
+  }
+
+  private static String show(byte[] key, byte[] value) {
+    return HexFormat.of().formatHex(key) + "=" + HexFormat.of().formatHex(value);
+  }
+}
