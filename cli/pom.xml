@@ -6,21 +6,30 @@
   <description>The squall command.</description>
 
   <dependencies>
+    <!-- First: its classes are too old for the ahead-of-time cache, and each jar before it would be opened. -->
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>squall</groupId><artifactId>squall-core</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-server</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-rig</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-client</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-jdk14</artifactId><version>2.0.20</version><scope>runtime</scope></dependency>
     <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
+    <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId><version>2.22.0</version></dependency>
   </dependencies>
 
   <build>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
-        <configuration><archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive></configuration>
+        <configuration>
+          <archive>
+            <!-- The ahead-of-time cache is valid only for one order of jars, which lib/* would not keep. -->
+            <manifest><addClasspath>true</addClasspath><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
+          </archive>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

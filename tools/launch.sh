@@ -43,15 +43,30 @@ choose_flags() {
         -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem)
       return
       ;;
-    worker) flags+=(-XX:TieredStopAtLevel=1 -Xms8m -Xmn4m -Xmx1g -Xss512k) ;;
+    worker) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms8m -Xmn4m -Xmx1g -Xss512k) ;;
     # These may pass millions of jobs, which repays the optimising compiler.
-    submit | results | export | wait | list) flags+=(-Xms96m -Xmn64m -Xmx1g) ;;
-    *) flags+=(-XX:TieredStopAtLevel=1 -Xms48m -Xmn32m -Xmx1g) ;;
+    submit | results | export) flags+=(-XX:CICompilerCount=3 -Xms96m -Xmn64m -Xmx1g) ;;
+    *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;
   esac
-  flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true)
+  flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
+    -Dpicocli.disable.closures=true '-Dpicocli.converters.excludes=java.sql.*')
   if [[ -f $1/squall.aot ]]; then
-    flags+=("-XX:AOTCache=$1/squall.aot" -Xlog:aot*=off:stderr)
+    # Compiling all that training found hot would cost a short command more than it saves.
+    flags+=("-XX:AOTCache=$1/squall.aot" '-Xlog:aot*=off:stderr'
+      -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
   fi
+}
+
+# Makes the cache that starts commands and workers quickly, for the build in the folder $1. They run
+# without it too, only slower, so a failure here is not the build's.
+make_aot_cache() {
+  local scratch
+  scratch=$(mktemp -d)
+  choose_flags "$1" training
+  "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/squall.aot" -cp "$1/lib/squall.jar" \
+    squall.cli.training.Training "$scratch" </dev/null >"$1/training.log" 2>&1 ||
+    echo "squall: commands will start slowly; see $1/training.log." >&2
+  rm -rf "$scratch"
 }
 
 # Replaces this shell with Squall: $1 is the launcher's path, $2 the build, the rest its arguments.
@@ -65,5 +80,5 @@ launch() {
   [[ $OSTYPE == darwin* ]] || export LC_ALL=C.UTF-8
   read -ra extra <<<"${SQUALL_JAVA_OPTS:-}"
   exec "$jdk/bin/java" "${flags[@]}" ${extra[@]+"${extra[@]}"} "-Dsquall.launcher=$launcher" \
-    -cp "$build/lib/*" squall.cli.Main "$@"
+    -cp "$build/lib/squall.jar" squall.cli.Main "$@"
 }

@@ -12,7 +12,7 @@ class ColumnsTest {
 
   @Test
   void replacesOnlyTheIndexAndColumns() {
-    assertThat(Columns.fill("{index}-{test} {print $1} ${TEST} {} }{", 7, ROW))
+    assertThat(Columns.fill("{index}-{Test} {print $1} ${TEST} {} }{", 7, ROW))
         .isEqualTo("7-boot {print $1} ${TEST} {} }{");
     assertThat(Columns.fill("{\"t\": \"{test}\"} {{index}}", 7, ROW))
         .isEqualTo("{\"t\": \"boot\"} {7}");

@@ -12,6 +12,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    if (args.length > 0 && !args[0].equals("server")) {
+      Libraries.prepare();
+    }
     System.exit(run(Terminal.system(), args));
   }
 

@@ -9,6 +9,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Help;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 import squall.api.Durations;
@@ -31,6 +32,7 @@ final class Parsers {
         .setColorScheme(Help.defaultColorScheme(terminal.colorful() ? Help.Ansi.ON : Help.Ansi.OFF))
         .setOut(new PrintWriter(terminal.out(), true, UTF_8))
         .setErr(new PrintWriter(terminal.err(), true, UTF_8))
+        .setExecutionStrategy(Parsers::execute)
         .setParameterExceptionHandler((e, _) -> reportUsage(terminal, e))
         .setExecutionExceptionHandler((e, _, _) -> Errors.report(terminal, e));
   }
@@ -42,6 +44,21 @@ final class Parsers {
       entry.load().ifPresent(type -> root.addSubcommand(entry.name(), of(terminal, type)));
     }
     return root;
+  }
+
+  /** In "fleet --servers X brake on", the brake would otherwise go to some other cluster. */
+  private static int execute(ParseResult parsed) {
+    for (ParseResult outer = parsed; outer.hasSubcommand(); outer = outer.subcommand()) {
+      for (OptionSpec option : outer.matchedOptions()) {
+        if (!option.usageHelp() && option.scopeType() != CommandLine.ScopeType.INHERIT) {
+          var inner = outer.subcommand().commandSpec();
+          throw new ParameterException(
+              inner.commandLine(),
+              "Put " + option.longestName() + " after '" + inner.name() + "'.");
+        }
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static void addHelp(CommandLine parser) {

@@ -65,6 +65,10 @@ final class Caller {
     servers.close();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   ScheduledExecutorService thread() {
     return thread;
   }

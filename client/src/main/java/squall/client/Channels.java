@@ -106,6 +106,7 @@ public final class Channels implements AutoCloseable {
   /** Stops the threads, and with them every connection. */
   @Override
   public void close() {
-    var unused = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    // The short quiet period lets a connection that is being made finish, and close in silence.
+    var unused = loops.shutdownGracefully(200, 2_000, TimeUnit.MILLISECONDS);
   }
 }

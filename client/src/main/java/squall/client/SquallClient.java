@@ -2,10 +2,12 @@ package squall.client;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.IntConsumer;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
@@ -13,6 +15,8 @@ import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
+import squall.api.ListJobsRequest;
+import squall.api.Selector;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
@@ -26,6 +30,8 @@ import squall.api.Sweep;
  * its future with, a {@link SquallException}.
  */
 public final class SquallClient implements AutoCloseable {
+  private static final int PAGE_JOBS = 10_000;
+
   private final Caller caller;
   private final SubmitBatcher batcher;
   private final Runnable releaseChannels;
@@ -84,6 +90,19 @@ public final class SquallClient implements AutoCloseable {
     return call(JobsGrpc.getSubmitSweepMethod(), request).getId();
   }
 
+  /** Saves a sweep with a job for each row, whole or not at all, and gives its ID. */
+  public String submitSweep(SubmitSweepRequest request, Rows rows) throws IOException {
+    return submitSweep(request, rows, sent -> {});
+  }
+
+  /** The same, telling {@code progress} how many rows have been sent. */
+  public String submitSweep(SubmitSweepRequest request, Rows rows, IntConsumer progress)
+      throws IOException {
+    SubmitSweepRequest sweep = Keys.ensure(request.toBuilder().setRows(rows.seal()).build());
+    RowUpload.stage(this, sweep, rows, progress);
+    return submitSweep(sweep);
+  }
+
   public CompletableFuture<Job> jobAsync(String id) {
     return callAsync(JobsGrpc.getGetJobMethod(), jobRequest(id));
   }
@@ -118,6 +137,36 @@ public final class SquallClient implements AutoCloseable {
 
   public Job cancel(String id) {
     return await(cancelAsync(id));
+  }
+
+  /** Waits until a job has ended, through any outage. */
+  public Job awaitJob(String id) throws InterruptedException {
+    return Polling.until(() -> job(id), JobStates::hasEnded, outage -> {});
+  }
+
+  /** Waits until all of a sweep's jobs have ended, through any outage. */
+  public Sweep awaitSweep(String id) throws InterruptedException {
+    return Polling.until(
+        () -> sweep(id), sweep -> JobStates.allEnded(JobStates.counts(sweep)), outage -> {});
+  }
+
+  /** The selected jobs as they stand, fetched page by page. A sweep's come in index order. */
+  public Iterable<Job> list(Selector selector) {
+    return list(ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build());
+  }
+
+  public Iterable<Job> list(ListJobsRequest request) {
+    return () -> new JobPages(this, request);
+  }
+
+  /** Follows the selected jobs, from the first that ever ended. */
+  public Follower follow(Selector selector) {
+    return follow(selector, "");
+  }
+
+  /** Carries on from a {@link Follower#cursor}. */
+  public Follower follow(Selector selector, String cursor) {
+    return new Follower(this, selector, cursor);
   }
 
   private static JobRequest jobRequest(String id) {

@@ -60,7 +60,7 @@ final class SubmitBatcher {
     Batch batch = filling.computeIfAbsent(queue, name -> new Batch());
     batch.entries.add(entry);
     batch.bytes += entry.job().getSerializedSize();
-    if (batch.entries.size() == BATCH_JOBS || batch.bytes >= BATCH_BYTES) {
+    if (batch.entries.size() == BATCH_JOBS || batch.bytes >= BATCH_BYTES || caller.isClosed()) {
       filling.remove(queue);
       send(batch.entries);
     }

@@ -41,10 +41,20 @@ public final class ProtoJson {
     return FACTORY.createGenerator(out);
   }
 
+  /** Something that writes JSON. */
+  @FunctionalInterface
+  public interface Content {
+    void writeTo(JsonGenerator json) throws IOException;
+  }
+
   public static String toString(Message message) {
+    return toString(json -> write(json, message));
+  }
+
+  public static String toString(Content content) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator json = generator(bytes)) {
-      write(json, message);
+      content.writeTo(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

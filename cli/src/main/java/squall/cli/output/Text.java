@@ -6,6 +6,8 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import squall.api.Durations;
@@ -22,6 +24,8 @@ public final class Text {
       Pattern.compile("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069&&[^\\t\\n]]");
 
   private static final Pattern PLAIN_WORD = Pattern.compile("[\\p{L}\\p{N}_@%+=:,./-]+");
+
+  private static final Map<Enum<?>, String> WORDS = new ConcurrentHashMap<>();
 
   private Text() {}
 
@@ -101,16 +105,28 @@ public final class Text {
 
   /** A Unix time on the local clock. */
   public static String time(long unixMs) {
-    return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss", Locale.ROOT)
+    return local("yyyy-MM-dd HH:mm:ss", unixMs);
+  }
+
+  /** The same in short, such as 17:05. */
+  public static String clock(long unixMs) {
+    return local("HH:mm", unixMs);
+  }
+
+  private static String local(String pattern, long unixMs) {
+    return DateTimeFormatter.ofPattern(pattern, Locale.ROOT)
         .format(Instant.ofEpochMilli(unixMs).atZone(ZoneId.systemDefault()));
   }
 
   /** An enum's value in plain words: JOB_STATE_QUEUED is "queued". */
   public static String word(Enum<?> value) {
-    return value
-        .name()
-        .replaceFirst("^(JOB_STATE|OUTCOME|ROLE|VERB)_", "")
-        .toLowerCase(Locale.ROOT)
-        .replace('_', ' ');
+    return WORDS.computeIfAbsent(
+        value,
+        _ ->
+            value
+                .name()
+                .replaceFirst("^(JOB_STATE|OUTCOME|ROLE|VERB)_", "")
+                .toLowerCase(Locale.ROOT)
+                .replace('_', ' '));
   }
 }

@@ -1,0 +1,43 @@
+package squall.cli.act;
+
+import picocli.CommandLine.Mixin;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+import squall.cli.ClientCommand;
+import squall.cli.ExitCode;
+import squall.cli.JsonOption;
+import squall.cli.Terminal;
+import squall.cli.output.Text;
+import squall.cli.select.Selection;
+import squall.cli.select.Selectors;
+import squall.client.SquallClient;
+
+/** A command that does one thing to the selected jobs, and says how many it changed. */
+abstract class ActCommand extends ClientCommand {
+  private final String done;
+
+  @Mixin private Selection selection = new Selection();
+  @Mixin private JsonOption json = new JsonOption();
+
+  /** {@code done} is the verb in the past tense. */
+  ActCommand(Terminal terminal, String done) {
+    super(terminal);
+    this.done = done;
+  }
+
+  /** The request, without its selector. */
+  abstract ActRequest.Builder action();
+
+  @Override
+  protected int run(SquallClient client) {
+    for (Selector selector : selection.each()) {
+      ActReply reply = client.call(JobsGrpc.getActMethod(), action().setSelector(selector).build());
+      String changed = Text.count(reply.getChanged(), "job");
+      json.print(
+          terminal, reply, () -> Selectors.arguments(selector) + ": " + done + " " + changed);
+    }
+    return ExitCode.OK;
+  }
+}

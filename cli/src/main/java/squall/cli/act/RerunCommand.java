@@ -1,0 +1,77 @@
+package squall.cli.act;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import squall.api.Ids;
+import squall.api.JobsGrpc;
+import squall.api.RerunRequest;
+import squall.api.Selector;
+import squall.api.SubmitSweepReply;
+import squall.cli.CliException;
+import squall.cli.ClientCommand;
+import squall.cli.Terminal;
+import squall.cli.output.Text;
+import squall.cli.select.Filter;
+import squall.cli.select.Pairs;
+import squall.cli.submit.Submission;
+import squall.client.SquallClient;
+
+@Command(
+    description = {
+      "Make a new sweep of a sweep's failed jobs, and print its ID.",
+      "The jobs keep their indexes, and the old results stay. --state picks other jobs than the"
+          + " failed ones."
+    },
+    footer = {
+      "  squall rerun $sweep --wait",
+      "  squall rerun $sweep --where firmware=4.2 --state failed,cancelled --set firmware=4.3"
+    })
+final class RerunCommand extends ClientCommand {
+  @Parameters(paramLabel = "SWEEP", description = "A sweep's ID.")
+  private String id = "";
+
+  @Option(
+      names = "--set",
+      paramLabel = "COLUMN=V",
+      description = "Change a parameter in every job.")
+  private List<String> set = new ArrayList<>();
+
+  @Option(names = "--priority", paramLabel = "N", description = "Default: the original's.")
+  private @Nullable Integer priority;
+
+  @Mixin private Submission submission = new Submission();
+  @Mixin private Filter filter = new Filter();
+
+  RerunCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected int run(SquallClient client) throws IOException, InterruptedException {
+    Selector selector = filter.apply(id);
+    if (!Ids.isSweep(selector.getId())) {
+      throw CliException.usage("'%s' is not a sweep. For one job, add --indexes to its sweep.", id);
+    }
+    var request = RerunRequest.newBuilder().setSelector(selector);
+    request.putAllSet(Pairs.parse("--set", set));
+    if (priority != null) {
+      request.setPriority(priority);
+    }
+    String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
+    return submission.finish(terminal, client, rerun);
+  }
+
+  private String rerun(SquallClient client, RerunRequest request) {
+    SubmitSweepReply reply = client.call(JobsGrpc.getRerunMethod(), request);
+    if (terminal.interactive()) {
+      terminal.note("Rerunning " + Text.count(reply.getTotal(), "job") + ".");
+    }
+    return reply.getId();
+  }
+}

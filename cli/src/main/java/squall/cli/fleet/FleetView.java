@@ -1,0 +1,104 @@
+package squall.cli.fleet;
+
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import squall.api.Drain;
+import squall.api.Fleet;
+import squall.api.FleetCounts;
+import squall.api.Machine;
+import squall.api.WorkerStatus;
+import squall.cli.output.JobText;
+import squall.cli.output.Table;
+import squall.cli.output.Text;
+
+/** The fleet, for people. */
+final class FleetView {
+  private FleetView() {}
+
+  static String of(Fleet fleet) {
+    StringJoiner parts = new StringJoiner("\n\n").add(summary(fleet));
+    if (fleet.getTotal().getMachines() > 0) {
+      parts.add(byLabel(fleet).toString());
+    }
+    if (fleet.getMachinesCount() > 0) {
+      parts.add(machines(fleet).toString());
+    }
+    return parts.toString();
+  }
+
+  private static String summary(Fleet fleet) {
+    FleetCounts total = fleet.getTotal();
+    StringJoiner lines = new StringJoiner("\n");
+    lines.add(
+        "%s with %s: %s busy, %s wanted."
+            .formatted(
+                Text.count(total.getMachines(), "machine"),
+                Text.count(total.getSlots(), "slot"),
+                Text.count(total.getBusySlots()),
+                Text.count(fleet.getWantedSlots())));
+    if (fleet.getBraked()) {
+      lines.add("The brake is on, so no job starts. Lift it with 'squall fleet brake off'.");
+    }
+    if (fleet.getConsolidate()) {
+      lines.add("Nearly empty machines hand their jobs to fuller ones and leave.");
+    }
+    for (Drain drain : fleet.getDrainsList()) {
+      lines.add("Draining " + drain.getMachine() + drain.getLabel() + ".");
+    }
+    for (String server : fleet.getSilentServersList()) {
+      lines.add("Server " + server + " did not answer, so its machines are missing here.");
+    }
+    return Text.block(lines.toString());
+  }
+
+  private static Table byLabel(Fleet fleet) {
+    Table table =
+        new Table("LABEL", "MACHINES", "IDLE", "SLOTS", "BUSY", "DRAINING", "QUARANTINED");
+    addCounts(table, "all", fleet.getTotal());
+    new TreeMap<>(fleet.getByLabelMap())
+        .forEach((label, counts) -> addCounts(table, label, counts));
+    return table;
+  }
+
+  private static void addCounts(Table table, String label, FleetCounts counts) {
+    table.row(
+        label,
+        counts.getMachines(),
+        counts.getIdleMachines(),
+        counts.getSlots(),
+        counts.getBusySlots(),
+        counts.getDraining(),
+        counts.getQuarantined());
+  }
+
+  private static Table machines(Fleet fleet) {
+    Table table = new Table("MACHINE", "SLOTS", "BUSY", "MEMORY", "SERVER", "LABELS", "STATE");
+    for (Machine machine : fleet.getMachinesList()) {
+      long memory = (long) machine.getHello().getMemoryMib() << 20;
+      table.row(
+          machine.getHello().getWorker(),
+          machine.getHello().getSlots(),
+          machine.getStatus().getBusySlots(),
+          memory == 0 ? "-" : Text.bytes(memory),
+          machine.getServer(),
+          Text.clip(JobText.pairs(new TreeMap<>(machine.getHello().getLabelsMap())), 40),
+          state(machine));
+    }
+    return table;
+  }
+
+  private static String state(Machine machine) {
+    WorkerStatus status = machine.getStatus();
+    if (machine.getSafeToStop()) {
+      return "safe to stop";
+    }
+    if (!status.getQuarantine().isEmpty()) {
+      return "quarantined: " + status.getQuarantine();
+    }
+    if (status.getLeaving() || machine.getDraining()) {
+      return status.getLeaving() ? "leaving" : "draining";
+    }
+    String failedSetups = status.getFailedSetupsCount() == 0 ? "" : ", a setup script failed";
+    return (status.getBusySlots() == 0 ? "idle" : "working") + failedSetups;
+  }
+}

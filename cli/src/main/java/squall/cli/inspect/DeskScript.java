@@ -1,0 +1,78 @@
+package squall.cli.inspect;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import squall.api.Columns;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.cli.output.Text;
+
+/**
+ * The shell script that runs a job as a worker would. It expects the job's shipped files in
+ * "files", and its checkpoint, if any, in "checkpoint.saved", both beside itself.
+ */
+final class DeskScript {
+  private DeskScript() {}
+
+  static String of(Job job) {
+    JobSpec spec = job.getSpec();
+    StringJoiner script = new StringJoiner("\n", "", "\n");
+    script.add("#!/bin/sh");
+    script.add("# Runs " + Text.line(job.getId()) + " from the same start each time.");
+    script.add("set -e").add("cd \"$(dirname \"$0\")\"").add("desk=$PWD");
+    script.add("unset SQUALL_TOKEN");
+    for (String secret : spec.getSecretsList()) {
+      script.add(
+          "printenv %s >/dev/null || { echo %s >&2; exit 2; }"
+              .formatted(Text.shell(secret), Text.shell("Set the secret " + secret + " first.")));
+    }
+    script.add("export SQUALL_CHECKPOINT=\"$desk/checkpoint\" SQUALL_RESULT=\"$desk/result.json\"");
+    script.add("export SQUALL_JOB_DIR=\"$desk/work\" SQUALL_WORKER=\"$(uname -n)\"");
+    script.add("rm -rf work checkpoint result.json").add("cp -Rp files work");
+    script.add("if [ -f checkpoint.saved ]; then cp checkpoint.saved checkpoint; fi");
+    if (!spec.getSetupScript().isEmpty()) {
+      script.add(setup(spec));
+    }
+    script.add("cd ./work" + (spec.getCwd().isEmpty() ? "" : "; cd " + Text.shell(spec.getCwd())));
+    return script.add("exec " + withVariables(variables(job), spec.getCommandList())).toString();
+  }
+
+  private static String setup(JobSpec spec) {
+    return """
+    export SQUALL_SETUP_DIR="$desk/setup"
+    if [ ! -f setup.done ]; then
+      rm -rf setup
+      cp -Rp files setup
+      (cd setup && %s)
+      touch setup.done
+    fi\
+    """
+        .formatted(withVariables(spec.getEnvMap(), List.of("sh", "-c", spec.getSetupScript())));
+  }
+
+  private static Map<String, String> variables(Job job) {
+    Map<String, String> variables = new TreeMap<>(job.getSpec().getEnvMap());
+    variables.put("SQUALL_JOB_ID", job.getId());
+    // No lease has epoch 0, so files named by job and epoch never replace a real attempt's.
+    variables.put("SQUALL_EPOCH", "0");
+    variables.put("SQUALL_SLOTS", Integer.toString(Math.max(1, job.getSpec().getSlots())));
+    if (job.hasIndex()) {
+      variables.put("SQUALL_INDEX", Integer.toString(job.getIndex()));
+    }
+    job.getParamsMap().forEach((column, value) -> variables.put(Columns.variable(column), value));
+    return variables;
+  }
+
+  /** Through env, as a shell can export only some names. */
+  private static String withVariables(Map<String, String> variables, List<String> command) {
+    List<String> lines = new ArrayList<>(List.of("env --"));
+    variables.forEach((name, value) -> lines.add(Text.shell(name + "=" + value)));
+    // env would take a program with "=" in its name for one more variable.
+    String guard = command.getFirst().contains("=") ? "nice -n 0 " : "";
+    lines.add(guard + Text.shell(command));
+    return String.join(" \\\n  ", lines);
+  }
+}

@@ -1,0 +1,84 @@
+package squall.cli.inspect;
+
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import squall.api.FailureGroup;
+import squall.api.FailuresReply;
+import squall.api.FailuresRequest;
+import squall.api.JobsGrpc;
+import squall.api.Standout;
+import squall.cli.ClientCommand;
+import squall.cli.Converters;
+import squall.cli.ExitCode;
+import squall.cli.JsonOption;
+import squall.cli.Terminal;
+import squall.cli.output.JobText;
+import squall.cli.output.Text;
+import squall.cli.select.Selection;
+import squall.client.SquallClient;
+
+@Command(
+    description = {
+      "Group failed jobs by cause, largest group first.",
+      "Each group has an example, and any parameter or machine that stands out in it."
+    },
+    footer = {"  squall failures $sweep", "  squall failures $sweep --where firmware=4.2 --json"})
+final class FailuresCommand extends ClientCommand {
+  @Mixin private Selection selection = new Selection();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      converter = Converters.Positive.class,
+      description = "At most this many groups. Default: 20.")
+  private int limit = 20;
+
+  @Mixin private JsonOption json = new JsonOption();
+
+  FailuresCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected int run(SquallClient client) {
+    var request = FailuresRequest.newBuilder().setSelector(selection.one()).setLimit(limit);
+    FailuresReply reply = client.call(JobsGrpc.getFailuresMethod(), request.build());
+    json.print(terminal, reply, () -> describe(reply));
+    return ExitCode.OK;
+  }
+
+  private static String describe(FailuresReply reply) {
+    if (reply.getFailed() == 0) {
+      return "No job has failed.";
+    }
+    StringJoiner text = new StringJoiner("\n\n");
+    text.add(Text.count(reply.getFailed(), "job") + " failed.");
+    reply.getGroupsList().forEach(group -> text.add(describe(group)));
+    int shown = reply.getGroupsList().stream().mapToInt(FailureGroup::getCount).sum();
+    if (shown < reply.getFailed()) {
+      text.add(Text.count(reply.getFailed() - shown) + " more are in smaller groups; see --limit.");
+    }
+    return text.toString();
+  }
+
+  private static String describe(FailureGroup group) {
+    StringJoiner lines = new StringJoiner("\n  ");
+    String ending = JobText.ending(group.getOutcome(), group.getExitCode());
+    String message = group.getMessage().isEmpty() ? "" : ": " + group.getMessage();
+    lines.add(Text.line(Text.count(group.getCount(), "job") + ", " + ending + message));
+    boolean masked = !group.getExampleMessage().equals(group.getMessage());
+    String example = group.getExample() + (masked ? ": " + group.getExampleMessage() : "");
+    lines.add("example     " + Text.line(example));
+    for (Standout standout : group.getStandoutsList()) {
+      lines.add(
+          "stands out  %s=%s, in %s of them"
+              .formatted(
+                  Text.line(standout.getKey()),
+                  Text.line(standout.getValue()),
+                  Text.count(standout.getCount())));
+    }
+    return lines.toString();
+  }
+}

@@ -1,0 +1,113 @@
+package squall.cli.inspect;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import squall.api.Checkpoint;
+import squall.api.File;
+import squall.api.Job;
+import squall.api.JobsGrpc;
+import squall.cli.CliException;
+import squall.cli.ClientCommand;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.cli.output.JobText;
+import squall.cli.output.Text;
+import squall.cli.select.Selectors;
+import squall.client.SquallClient;
+
+@Command(
+    description = {
+      "Run a job on this machine, with its parameters, environment, files and checkpoint.",
+      "It leaves a folder with a run.sh that does the same again, and exits with 1 if the job"
+          + " fails here. The setup script runs; the --finally script and the limits do not apply."
+    },
+    footer = {"  squall reproduce $sweep:17", "  squall reproduce $sweep:17 --dir bug --prepare"})
+final class ReproduceCommand extends ClientCommand {
+  @Parameters(paramLabel = "JOB", description = "A job's ID.")
+  private String id = "";
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "A new or empty folder to use. Default: a temporary one.")
+  private @Nullable Path dir;
+
+  @Option(names = "--prepare", description = "Only fill the folder, and print the script's path.")
+  private boolean prepareOnly;
+
+  @Option(names = "--fresh", description = "Start from the beginning, not from its checkpoint.")
+  private boolean fresh;
+
+  ReproduceCommand(Terminal terminal) {
+    super(terminal);
+  }
+
+  @Override
+  protected int run(SquallClient client) throws IOException, InterruptedException {
+    Job job = client.call(JobsGrpc.getGetJobMethod(), Selectors.job(id));
+    Path desk = emptyFolder();
+    layFiles(client, job, Files.createDirectory(desk.resolve("files")));
+    if (job.hasCheckpoint() && !fresh) {
+      layCheckpoint(client, desk);
+    }
+    Path script = Files.writeString(desk.resolve("run.sh"), DeskScript.of(job));
+    makeExecutable(script);
+    if (prepareOnly) {
+      terminal.println(script.toString());
+      return ExitCode.OK;
+    }
+    terminal.note("Running " + script + ": " + Text.shell(job.getSpec().getCommandList()));
+    int exitCode = new ProcessBuilder("sh", script.toString()).inheritIO().start().waitFor();
+    terminal.note(
+        "Here: exit code %d. On the cluster: %s.".formatted(exitCode, JobText.state(job)));
+    return exitCode == 0 ? ExitCode.OK : ExitCode.FAILED;
+  }
+
+  private Path emptyFolder() throws IOException {
+    if (dir == null) {
+      return Files.createTempDirectory("squall-reproduce-");
+    }
+    try (Stream<Path> entries = Files.list(Files.createDirectories(dir))) {
+      if (entries.findAny().isPresent()) {
+        throw CliException.usage("%s is not empty. Name a new folder.", dir);
+      }
+    }
+    return dir.toAbsolutePath().normalize();
+  }
+
+  private void layFiles(SquallClient client, Job job, Path folder) throws IOException {
+    if (job.getSpec().getFilesDigest().isEmpty()) {
+      return;
+    }
+    for (File file : client.call(JobsGrpc.getGetFilesMethod(), Selectors.job(id)).getFilesList()) {
+      Path path = folder.resolve(file.getPath()).normalize();
+      if (!path.startsWith(folder)) {
+        throw CliException.usage("The job's file '%s' lies outside its folder.", file.getPath());
+      }
+      Files.createDirectories(path.resolveSibling(""));
+      Files.write(path, file.getData().toByteArray());
+      if (file.getExecutable()) {
+        makeExecutable(path);
+      }
+    }
+  }
+
+  private void layCheckpoint(SquallClient client, Path desk) throws IOException {
+    Checkpoint checkpoint = client.call(JobsGrpc.getGetCheckpointMethod(), Selectors.job(id));
+    if (checkpoint.getSequence() > 0) { // The job may have ended since it was read.
+      Files.write(desk.resolve("checkpoint.saved"), checkpoint.getData().toByteArray());
+      terminal.note("Starting from checkpoint " + checkpoint.getSequence() + "; see --fresh.");
+    }
+  }
+
+  private static void makeExecutable(Path file) throws IOException {
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwxr-xr-x"));
+  }
+}

@@ -1,0 +1,49 @@
+package squall.cli.output;
+
+import squall.api.JobSpec;
+
+/** Lines of a label and a value. An empty value has no line. */
+public final class Facts {
+  private static final int VALUE_WIDTH = 400;
+
+  private final Table table = new Table();
+
+  public Facts add(String label, String value) {
+    return addIf(!value.isEmpty(), label, value);
+  }
+
+  public Facts addIf(boolean present, String label, String value) {
+    if (present) {
+      table.row(label, Text.clip(value, VALUE_WIDTH));
+    }
+    return this;
+  }
+
+  /** Whatever a submission set. */
+  public Facts add(JobSpec spec) {
+    String retryOn = spec.getRetryOnList().toString().replaceAll("[\\[\\]]", "");
+    return add("Name", spec.getName())
+        .add("Command", Text.shell(spec.getCommandList()))
+        .add("Queue", JobText.queue(spec) + ", priority " + spec.getPriority())
+        .addIf(spec.getSlots() > 1, "Slots", Text.count(spec.getSlots()))
+        .addIf(spec.getMemoryMib() > 0, "Memory", Text.bytes((long) spec.getMemoryMib() << 20))
+        .add("Requires", JobText.pairs(spec.getRequireMap()))
+        .add("Environment", JobText.pairs(spec.getEnvMap()))
+        .add("Secrets", String.join(" ", spec.getSecretsList()))
+        .add("Tags", JobText.pairs(spec.getTagsMap()))
+        .addIf(spec.getTimeoutMs() > 0, "Timeout", Text.duration(spec.getTimeoutMs()))
+        .add("Timeout from", spec.getTimeoutColumn())
+        .addIf(spec.getRetries() > 0, "Retries", Text.count(spec.getRetries()))
+        .add("Retry on", retryOn)
+        .add("Save signal", spec.getCheckpointSignal())
+        .add("Folder", spec.getCwd())
+        .add("Setup", spec.getSetupScript())
+        .add("Finally", spec.getFinallyScript())
+        .add(spec.getAfterAny() ? "After the end of" : "After", spec.getAfter());
+  }
+
+  @Override
+  public String toString() {
+    return table.toString();
+  }
+}

@@ -1,0 +1,83 @@
+package squall.cli.select;
+
+import java.util.ArrayList;
+import java.util.List;
+import squall.api.Counts;
+import squall.api.Ids;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+import squall.cli.CliException;
+import squall.cli.output.Text;
+import squall.client.JobStates;
+import squall.client.SquallClient;
+
+/** What commands ask about a selector. */
+public final class Selectors {
+  static final String STATE = "state";
+
+  private Selectors() {}
+
+  public static Selector of(String id) {
+    return Selector.newBuilder().setId(id).build();
+  }
+
+  /** A request for one job. A sweep's ID is refused with advice. */
+  public static JobRequest job(String id) {
+    if (Ids.isSweep(id)) {
+      throw CliException.usage("%s names a sweep. Name one of its jobs, such as %s:1.", id, id);
+    }
+    return JobRequest.newBuilder().setId(id).build();
+  }
+
+  public static boolean isNarrowed(Selector selector) {
+    return !selector.getIndexes().isEmpty() || selector.getWhereCount() > 0;
+  }
+
+  public static boolean isWholeSweep(Selector selector) {
+    return Ids.isSweep(selector.getId()) && !isNarrowed(selector);
+  }
+
+  public static boolean isOneJob(Selector selector) {
+    return !selector.getId().isEmpty() && !Ids.isSweep(selector.getId()) && !isNarrowed(selector);
+  }
+
+  /** Every job that may yet come to match, as only a job's state changes. */
+  public static Selector inAnyState(Selector selector) {
+    return selector.toBuilder().removeWhere(STATE).build();
+  }
+
+  /** Those of the selected jobs that have not ended. */
+  public static Selector unfinished(Selector selector) {
+    if (selector.containsWhere(STATE)) {
+      throw CliException.usage("Give a state or --unfinished, not both.");
+    }
+    return selector.toBuilder().putWhere(STATE, "queued,running").build();
+  }
+
+  /** Counts the selected jobs, by the cheapest call that can. */
+  public static Counts count(SquallClient client, Selector selector) {
+    if (isOneJob(selector)) {
+      return JobStates.counts(client.job(selector.getId()));
+    }
+    return isWholeSweep(selector)
+        ? JobStates.counts(client.sweep(selector.getId()))
+        : client.call(JobsGrpc.getCountMethod(), selector);
+  }
+
+  /** The selector as a user would type it. */
+  public static String arguments(Selector selector) {
+    List<String> words = new ArrayList<>();
+    if (!selector.getId().isEmpty()) {
+      words.add(selector.getId());
+    }
+    if (!selector.getQueue().isEmpty()) {
+      words.addAll(List.of("--queue", selector.getQueue()));
+    }
+    if (!selector.getIndexes().isEmpty()) {
+      words.addAll(List.of("--indexes", selector.getIndexes()));
+    }
+    selector.getWhereMap().forEach((k, v) -> words.addAll(List.of("--where", k + "=" + v)));
+    return Text.line(Text.shell(words));
+  }
+}

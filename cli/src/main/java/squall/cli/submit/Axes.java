@@ -1,0 +1,73 @@
+package squall.cli.submit;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import squall.api.Axis;
+import squall.cli.CliException;
+import squall.cli.select.Pairs;
+
+/** The values of --product: a list with commas, whole numbers such as 1..100, or @FILE. */
+final class Axes {
+  private static final Pattern NUMBERS = Pattern.compile("(\\d{1,18})\\.\\.(\\d{1,18})");
+
+  /** A product travels in one request, and every partition stores it. */
+  private static final int VALUES = 100_000;
+
+  private Axes() {}
+
+  static List<Axis> parse(List<String> options) throws IOException {
+    List<Axis> axes = new ArrayList<>();
+    for (var pair : Pairs.parse("--product", options).entrySet()) {
+      List<String> values = values(pair.getKey(), pair.getValue());
+      if (values.isEmpty() || values.contains("")) {
+        throw CliException.usage("--product %s has an empty value.", pair.getKey());
+      }
+      axes.add(Axis.newBuilder().setName(pair.getKey()).addAllValues(values).build());
+    }
+    return axes;
+  }
+
+  private static List<String> values(String name, String text) throws IOException {
+    if (text.startsWith("@")) {
+      return lines(Path.of(text.substring(1)));
+    }
+    List<String> values = new ArrayList<>();
+    for (String item : Splitter.on(',').trimResults().split(text)) {
+      Matcher numbers = NUMBERS.matcher(item);
+      if (!numbers.matches()) {
+        values.add(item);
+        continue;
+      }
+      long first = Long.parseLong(numbers.group(1));
+      long last = Long.parseLong(numbers.group(2));
+      if (last < first || last - first >= VALUES - values.size()) {
+        throw CliException.usage(
+            "--product %s: '%s' must rise, and an axis holds at most %,d values.",
+            name, item, VALUES);
+      }
+      // As in a shell, 001..100 keeps its zeros.
+      int width = numbers.group(1).startsWith("0") ? numbers.group(1).length() : 0;
+      LongStream.rangeClosed(first, last)
+          .forEach(number -> values.add(Strings.padStart(Long.toString(number), width, '0')));
+    }
+    return values;
+  }
+
+  private static List<String> lines(Path file) throws IOException {
+    try {
+      String text = Files.readString(file).replace("\ufeff", "");
+      return text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+    } catch (CharacterCodingException e) {
+      throw CliException.usage("%s is not UTF-8 text. Save it as UTF-8, a value to a line.", file);
+    }
+  }
+}

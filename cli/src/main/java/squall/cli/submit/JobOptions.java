@@ -1,0 +1,218 @@
+package squall.cli.submit;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import squall.api.Durations;
+import squall.api.JobSpec;
+import squall.cli.CliException;
+import squall.cli.Converters;
+import squall.cli.Terminal;
+import squall.cli.select.Pairs;
+
+/** The options of submit that describe each job. */
+final class JobOptions {
+  @Option(names = "--name", paramLabel = "NAME", order = 100, description = "A name for lists.")
+  private String name = "";
+
+  @Option(names = "--tag", paramLabel = "K=V", order = 101, description = "A label for --where.")
+  private List<String> tags = new ArrayList<>();
+
+  @Option(
+      names = "--queue",
+      paramLabel = "NAME",
+      order = 102,
+      description = "Queues share the fleet fairly, and need no set-up. Default: default.")
+  private String queue = "";
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      order = 103,
+      description = "Higher starts first. Default: 0.")
+  private int priority;
+
+  @Option(
+      names = "--after",
+      paramLabel = "ID",
+      order = 104,
+      description = "Start once this job or sweep has succeeded; be cancelled if it does not.")
+  private @Nullable String after;
+
+  @Option(
+      names = "--after-any",
+      paramLabel = "ID",
+      order = 105,
+      description = "Start once this job or sweep has ended, however it ended.")
+  private @Nullable String afterAny;
+
+  @Option(
+      names = "--slots",
+      paramLabel = "N",
+      order = 110,
+      converter = Converters.Positive.class,
+      description = "Cores for each job, on one machine. Default: 1.")
+  private int slots;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      order = 111,
+      description = "Memory set aside for each job, such as 2G. A job that uses more is killed.")
+  private @Nullable String memory;
+
+  @Option(
+      names = "--require",
+      paramLabel = "K=V",
+      order = 112,
+      description = "A label that the worker must have.")
+  private List<String> require = new ArrayList<>();
+
+  @Option(
+      names = "--env",
+      paramLabel = "K=V",
+      order = 120,
+      description = "A variable for the job. With only K, its value here.")
+  private List<String> env = new ArrayList<>();
+
+  @Option(
+      names = "--secret",
+      paramLabel = "NAME",
+      order = 121,
+      description = "A variable that the worker holds. Its value is never stored or shown.")
+  private List<String> secrets = new ArrayList<>();
+
+  @Option(
+      names = "--cwd",
+      paramLabel = "DIR",
+      order = 123,
+      description = "Run in this folder, which every worker must have, instead of a fresh one.")
+  private @Nullable Path cwd;
+
+  @Option(
+      names = "--setup",
+      paramLabel = "SCRIPT",
+      order = 124,
+      description = "Text for sh -c, run once on each machine, in SQUALL_SETUP_DIR.")
+  private String setup = "";
+
+  @Option(
+      names = "--finally",
+      paramLabel = "SCRIPT",
+      order = 125,
+      description = "Text for sh -c, run after every attempt, for example to upload SQUALL_OUTPUT.")
+  private String finallyScript = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      order = 130,
+      description = "The limit of each attempt, such as 90s, or {column} to take it from the row.")
+  private @Nullable String timeout;
+
+  @Option(
+      names = "--retries",
+      paramLabel = "N",
+      order = 131,
+      converter = Converters.Natural.class,
+      description = "Further attempts after a failure. A lost machine uses none. Default: 0.")
+  private int retries;
+
+  @Option(
+      names = "--retry-on",
+      paramLabel = "CODE",
+      split = ",",
+      order = 132,
+      description =
+          "Exit codes that are not the test's fault, tried again without using --retries.")
+  private List<Integer> retryOn = new ArrayList<>();
+
+  @Option(
+      names = "--retry-on-limit",
+      paramLabel = "N",
+      order = 133,
+      converter = Converters.Positive.class,
+      description = "How often --retry-on applies to one job. Default: 10.")
+  private int retryOnLimit;
+
+  @Option(
+      names = "--checkpoint-signal",
+      paramLabel = "SIGNAL",
+      order = 140,
+      description = "Sent when a machine is reclaimed, to ask the job to save; such as USR1.")
+  private String checkpointSignal = "";
+
+  @Option(
+      names = "--keep-checkpoint",
+      order = 141,
+      description = "Keep a failed job's last checkpoint, for 'squall reproduce'.")
+  private boolean keepCheckpoint;
+
+  JobSpec toSpec(List<String> command, Terminal terminal) {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .addAllCommand(command)
+            .setName(name)
+            .putAllTags(sorted("--tag", tags))
+            .setQueue(queue)
+            .setPriority(priority)
+            .setSlots(slots)
+            .setMemoryMib(memory == null ? 0 : Quantities.mebibytes(memory))
+            .putAllRequire(sorted("--require", require))
+            .putAllEnv(sorted("--env", env.stream().map(v -> withValue(v, terminal)).toList()))
+            .addAllSecrets(secrets)
+            .setCwd(cwd == null ? "" : cwd.toAbsolutePath().normalize().toString())
+            .setSetupScript(setup)
+            .setFinallyScript(finallyScript)
+            .setRetries(retries)
+            .addAllRetryOn(retryOn)
+            .setRetryOnLimit(retryOnLimit)
+            .setCheckpointSignal(checkpointSignal.toUpperCase(Locale.ROOT).replaceFirst("^SIG", ""))
+            .setKeepCheckpoint(keepCheckpoint);
+    if (secrets.stream().anyMatch(secret -> secret.contains("="))) {
+      throw CliException.usage("--secret takes only a name. Start workers with that --secret.");
+    }
+    addTimeout(spec);
+    addAfter(spec);
+    return spec.build();
+  }
+
+  /** So that the order in which options were typed never makes a repeat differ. */
+  private static Map<String, String> sorted(String option, List<String> pairs) {
+    return new TreeMap<>(Pairs.parse(option, pairs));
+  }
+
+  private static String withValue(String variable, Terminal terminal) {
+    String value = terminal.environment().get(variable);
+    return value == null ? variable : variable + "=" + value;
+  }
+
+  private void addTimeout(JobSpec.Builder spec) {
+    if (timeout == null) {
+      return;
+    }
+    if (timeout.matches("\\{.+}")) {
+      spec.setTimeoutColumn(timeout.substring(1, timeout.length() - 1));
+    } else {
+      spec.setTimeoutMs(Durations.parse(timeout).toMillis());
+    }
+  }
+
+  private void addAfter(JobSpec.Builder spec) {
+    if (after != null && afterAny != null) {
+      throw CliException.usage("Give --after or --after-any, not both.");
+    }
+    String id = after != null ? after : afterAny;
+    if ("".equals(id)) {
+      throw CliException.usage("The ID of --after is empty. Is a shell variable unset?");
+    }
+    if (id != null) {
+      spec.setAfter(id).setAfterAny(afterAny != null);
+    }
+  }
+}

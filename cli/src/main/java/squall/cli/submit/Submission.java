@@ -1,0 +1,61 @@
+package squall.cli.submit;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import squall.cli.CliException;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.cli.output.Text;
+import squall.cli.watch.Verdict;
+import squall.client.Keys;
+import squall.client.SquallClient;
+import squall.client.SquallException;
+
+/** What the commands that make jobs share: a key, one ID on stdout, and the choice to wait. */
+public final class Submission {
+  /** Makes the jobs under a key, and returns their ID. */
+  @FunctionalInterface
+  public interface Sender {
+    String send(String key) throws IOException;
+  }
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      order = 700,
+      description = "Makes a repeat of this command harmless: it prints the first ID again.")
+  private @Nullable String key;
+
+  @Option(
+      names = "--wait",
+      order = 701,
+      description = "Wait for the end, and exit with 1 if any job failed or was cancelled.")
+  private boolean waits;
+
+  /** Sends, and prints the ID. */
+  public String send(Terminal terminal, Sender sender) throws IOException {
+    if ("".equals(key)) {
+      throw CliException.usage("--key is empty. Is a shell variable unset?");
+    }
+    String chosen = key != null ? key : Keys.random();
+    try {
+      String id = sender.send(chosen);
+      terminal.println(id);
+      return id;
+    } catch (SquallException e) {
+      if (!e.isTemporary()) {
+        throw e;
+      }
+      throw new CliException(
+          ExitCode.UNAVAILABLE,
+          "%s\nRepeat the command with --key %s, and no job can be submitted twice."
+              .formatted(String.valueOf(e.getMessage()).strip(), Text.shell(chosen)));
+    }
+  }
+
+  /** Waits if that was asked for, and returns the exit code. */
+  public int finish(Terminal terminal, SquallClient client, String id) throws InterruptedException {
+    return waits ? Verdict.awaitSubmitted(terminal, client, id) : ExitCode.OK;
+  }
+}

@@ -1,0 +1,114 @@
+package squall.cli.submit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import squall.api.File;
+import squall.api.Files;
+import squall.api.FleetsGrpc;
+import squall.api.JobSpec;
+import squall.cli.CliException;
+import squall.cli.ConnectionOptions;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.client.SquallClient;
+
+@Command(
+    description = {
+      "Submit a job or a sweep, and print its ID.",
+      "The command runs without a shell, in a fresh folder. In a sweep, {index} and {column} are"
+          + " replaced inside its arguments."
+    },
+    customSynopsis = "squall submit [OPTIONS] -- COMMAND...",
+    modelTransformer = SubmitCommand.CommandComesLast.class,
+    footer = {
+      "  squall submit --wait -- echo hello",
+      "  squall submit --array 1-1000 --file run.sh -- ./run.sh {index}",
+      "  squall submit --each tests.csv --key release-42 --deadline 8h -- sim {test} {seed}",
+      "  squall submit --product fw=4.1,4.2 --product seed=1..500 --dry-run -- sim {fw} {seed}"
+    })
+final class SubmitCommand implements Callable<Integer> {
+  /** A warning is not worth a slow command. */
+  private static final long FIT_PATIENCE_MS = 500;
+
+  /** Without this, the options of a command that was typed with no "--" would be taken for ours. */
+  static final class CommandComesLast implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec spec) {
+      spec.parser().stopAtPositional(true);
+      return spec;
+    }
+  }
+
+  @Parameters(paramLabel = "COMMAND", description = "The program and its arguments.")
+  private List<String> command = new ArrayList<>();
+
+  @Mixin private SweepChoice sweep = new SweepChoice();
+  @Mixin private JobOptions job = new JobOptions();
+
+  @Option(
+      names = "--file",
+      paramLabel = "PATH",
+      order = 122,
+      description = "Ship a file or a folder into each job's folder; 1 MiB in all.")
+  private List<Path> files = new ArrayList<>();
+
+  @Mixin private Submission submission = new Submission();
+
+  @Option(
+      names = "--dry-run",
+      order = 702,
+      description = "Check the input and show the first jobs. Needs no cluster.")
+  private boolean dryRun;
+
+  @Mixin private final ConnectionOptions connection;
+  private final Terminal terminal;
+
+  SubmitCommand(Terminal terminal) {
+    this.terminal = terminal;
+    this.connection = new ConnectionOptions(terminal);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (command.isEmpty()) {
+      throw CliException.usage("No command is given. Try: squall submit -- echo hello");
+    }
+    List<File> shipped = ShippedFiles.read(files);
+    JobSpec spec = job.toSpec(command, terminal);
+    try (Plan plan = sweep.plan(terminal, spec, Files.newBuilder().addAllFiles(shipped).build())) {
+      Advice.local(plan, shipped).forEach(terminal::warn);
+      if (dryRun) {
+        terminal.println(Preview.of(plan, shipped));
+        return ExitCode.OK;
+      }
+      try (SquallClient client = connection.connect()) {
+        return submit(client, plan);
+      }
+    }
+  }
+
+  private int submit(SquallClient client, Plan plan) throws IOException, InterruptedException {
+    CompletableFuture<Optional<String>> misfit =
+        client
+            .callAsync(FleetsGrpc.getFitMethod(), plan.job())
+            .handle((fit, failure) -> failure == null ? Advice.fit(fit) : Optional.empty());
+    String id = submission.send(terminal, key -> plan.submit(client, key, terminal));
+    misfit
+        .completeOnTimeout(Optional.empty(), FIT_PATIENCE_MS, TimeUnit.MILLISECONDS)
+        .join()
+        .ifPresent(terminal::warn);
+    return submission.finish(terminal, client, id);
+  }
+}

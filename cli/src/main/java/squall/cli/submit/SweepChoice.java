@@ -1,0 +1,106 @@
+package squall.cli.submit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import squall.api.Files;
+import squall.api.JobSpec;
+import squall.api.SubmitSweepRequest;
+import squall.api.SweepOptions;
+import squall.cli.CliException;
+import squall.cli.Converters;
+import squall.cli.Terminal;
+import squall.cli.rows.RowFile;
+import squall.cli.rows.RowFileOptions;
+
+/** The options of submit that make a sweep. */
+final class SweepChoice {
+  @Option(
+      names = "--array",
+      paramLabel = "RANGE",
+      order = 10,
+      description = "A job for each index, such as 1-100, 0-10:2 or 1,5,9.")
+  private @Nullable String array;
+
+  @Option(
+      names = "--product",
+      paramLabel = "NAME=VALUES",
+      order = 11,
+      description = "A job for each combination of these axes. VALUES is a,b,c or 1..100 or @FILE.")
+  private List<String> product = new ArrayList<>();
+
+  @Option(
+      names = "--each",
+      paramLabel = "FILE",
+      order = 12,
+      description = "A job for each row of a CSV, TSV or JSON Lines file; - is standard input.")
+  private @Nullable Path each;
+
+  @Mixin private RowFileOptions rowFile = new RowFileOptions();
+
+  @Option(
+      names = "--max-running",
+      paramLabel = "N",
+      order = 30,
+      converter = Converters.Natural.class,
+      description = "The most jobs of the sweep that may run at once.")
+  private int maxRunning;
+
+  @Option(
+      names = "--max-failures",
+      paramLabel = "N",
+      order = 31,
+      converter = Converters.Natural.class,
+      description = "Cancel the rest of the sweep once this many jobs have failed.")
+  private int maxFailures;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      order = 32,
+      description = "When the sweep should have ended, such as 8h or 17:30, for the forecast.")
+  private @Nullable String deadline;
+
+  /** Reads whatever the options name, and checks all that can be checked here. */
+  Plan plan(Terminal terminal, JobSpec job, Files files) throws IOException {
+    long kinds = Stream.of(array != null, each != null, !product.isEmpty()).filter(b -> b).count();
+    if (kinds > 1) {
+      throw CliException.usage("Give only one of --array, --each and --product.");
+    }
+    if (kinds == 0) {
+      if (!options().equals(SweepOptions.getDefaultInstance())) {
+        throw CliException.usage(
+            "--max-running, --max-failures and --deadline need --array, --each or --product.");
+      }
+      return new Plan.Single(job, files);
+    }
+    var request = SubmitSweepRequest.newBuilder().setJob(job).setOptions(options());
+    if (files.getFilesCount() > 0) {
+      request.setFiles(files);
+    }
+    if (each != null) {
+      RowFile file = new RowFile(terminal, each, rowFile);
+      return new Plan.Table(request.build(), file.read(columns -> RowChecks.of(job, columns)));
+    }
+    if (array != null) {
+      return new Plan.Array(request.setIndexes(array).build());
+    }
+    return new Plan.Product(request.addAllProduct(Axes.parse(product)).build());
+  }
+
+  private SweepOptions options() {
+    var options = SweepOptions.newBuilder().setMaxRunning(maxRunning).setMaxFailures(maxFailures);
+    if (deadline != null) {
+      ZonedDateTime now = ZonedDateTime.now(ZoneId.systemDefault());
+      options.setDeadlineMs(Math.max(1, Quantities.deadline(deadline, now).toEpochMilli()));
+    }
+    return options.build();
+  }
+}

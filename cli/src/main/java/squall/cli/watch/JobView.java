@@ -1,0 +1,71 @@
+package squall.cli.watch;
+
+import java.util.List;
+import squall.api.Attempt;
+import squall.api.CheckpointInfo;
+import squall.api.Job;
+import squall.api.Outcome;
+import squall.cli.output.Facts;
+import squall.cli.output.JobText;
+import squall.cli.output.ProtoJson;
+import squall.cli.output.Table;
+import squall.cli.output.Text;
+
+/** One job, for people. */
+final class JobView {
+  private static final int OUTPUT_LINES = 10;
+  private static final int DETAIL_WIDTH = 60;
+
+  private JobView() {}
+
+  static String of(Job job) {
+    Facts facts =
+        new Facts()
+            .add("Job", job.getId())
+            .add("State", JobText.state(job))
+            .add("Reason", job.getCancelReason())
+            .add(job.getSpec())
+            .add("Parameters", JobText.pairs(job.getParamsMap()))
+            .add("Submitted", Text.time(job.getSubmittedMs()) + " by " + job.getSubmittedBy())
+            .addIf(job.hasCheckpoint(), "Checkpoint", checkpoint(job.getCheckpoint()))
+            .addIf(
+                job.getResult().hasData(), "Data", ProtoJson.toString(job.getResult().getData()));
+    String attempts = job.getAttemptsCount() == 0 ? "" : "\n\n" + attempts(job);
+    String output = job.getResult().getOutput().isBlank() ? "" : "\n\n" + outputEnd(job);
+    return facts + attempts + output;
+  }
+
+  private static String checkpoint(CheckpointInfo info) {
+    return "number %d, %s, saved %s"
+        .formatted(info.getSequence(), Text.bytes(info.getSize()), Text.ago(info.getSavedMs()));
+  }
+
+  private static Table attempts(Job job) {
+    Table table = new Table("EPOCH", "MACHINE", "STARTED", "RAN", "CPU", "MEMORY", "ENDED", "");
+    for (Attempt attempt : job.getAttemptsList()) {
+      boolean running = attempt.getOutcome() == Outcome.OUTCOME_UNSPECIFIED;
+      long memory = (long) attempt.getPeakMemoryMib() << 20;
+      List<String> detail = lastLines(attempt.getDetail(), 1);
+      table.row(
+          attempt.getEpoch(),
+          attempt.getWorker(),
+          Text.time(attempt.getStartedMs()),
+          Text.duration(JobText.runMs(attempt)),
+          attempt.getCpuMs() == 0 ? "-" : Text.duration(attempt.getCpuMs()),
+          memory == 0 ? "-" : Text.bytes(memory),
+          running ? "-" : JobText.ending(attempt.getOutcome(), attempt.getExitCode()),
+          Text.clip(String.join("", detail), DETAIL_WIDTH));
+    }
+    return table;
+  }
+
+  static String outputEnd(Job job) {
+    List<String> lines = lastLines(job.getResult().getOutput(), OUTPUT_LINES);
+    return "Its output ends:\n  " + String.join("\n  ", lines);
+  }
+
+  private static List<String> lastLines(String text, int count) {
+    List<String> lines = Text.block(text).stripTrailing().lines().toList();
+    return lines.subList(Math.max(0, lines.size() - count), lines.size());
+  }
+}

@@ -1,0 +1,84 @@
+package squall.cli.watch;
+
+import java.util.Locale;
+import java.util.function.LongFunction;
+import squall.api.Counts;
+import squall.api.Forecast;
+import squall.api.Spread;
+import squall.api.Sweep;
+import squall.api.SweepOptions;
+import squall.api.Usage;
+import squall.cli.output.Facts;
+import squall.cli.output.JobText;
+import squall.cli.output.ProgressLine;
+import squall.cli.output.Text;
+import squall.client.JobStates;
+
+/** A sweep, for people. */
+final class SweepView {
+  private SweepView() {}
+
+  static String of(Sweep sweep) {
+    Counts counts = JobStates.counts(sweep);
+    SweepOptions options = sweep.getOptions();
+    Facts facts =
+        new Facts()
+            .add("Sweep", sweep.getId())
+            .add("Jobs", JobText.counts(counts))
+            .add("Ended", ProgressLine.bar(JobStates.ended(counts), counts.getTotal()))
+            .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep))
+            .addIf(options.getDeadlineMs() > 0, "Deadline", Text.time(options.getDeadlineMs()))
+            .add(sweep.getJob())
+            .add("Columns", String.join(", ", sweep.getColumnsList()))
+            .addIf(options.getMaxRunning() > 0, "Max running", Text.count(options.getMaxRunning()))
+            .addIf(
+                options.getMaxFailures() > 0, "Max failures", Text.count(options.getMaxFailures()))
+            .add("Submitted", Text.time(sweep.getSubmittedMs()) + " by " + sweep.getSubmittedBy())
+            .add("Rerun of", sweep.getRerunOf())
+            .add("Reruns", String.join(" ", sweep.getRerunsList()));
+    Usage usage = sweep.getUsage();
+    facts.add("Run time", spread(usage.getRunMs(), Text::duration));
+    facts.add("CPU time", spread(usage.getCpuMs(), Text::duration));
+    facts.add("Peak memory", spread(usage.getPeakMemoryMib(), mib -> Text.bytes(mib << 20)));
+    StringBuilder text = new StringBuilder(facts.toString());
+    sweep.getNotesList().forEach(note -> text.append("\n\n").append(Text.block(note).strip()));
+    return text.toString();
+  }
+
+  private static String forecast(Sweep sweep) {
+    if (!sweep.hasForecast()) {
+      return "none until more jobs have ended";
+    }
+    Forecast forecast = sweep.getForecast();
+    String finish =
+        String.format(
+            Locale.ROOT,
+            "ends %s, in %s (%,.1f slot-hours left)",
+            Text.time(forecast.getFinishMs()),
+            Text.duration(forecast.getFinishMs() - System.currentTimeMillis()),
+            forecast.getRemainingSlotHours());
+    return sweep.getOptions().getDeadlineMs() == 0 ? finish : standing(forecast) + ": " + finish;
+  }
+
+  /** How a sweep stands against its deadline. */
+  static String standing(Forecast forecast) {
+    if (forecast.getOnTrack()) {
+      return "on track";
+    }
+    return forecast.getSlotsShort() == 0
+        ? "late with any number of slots"
+        : "short by about " + Text.count(forecast.getSlotsShort(), "slot");
+  }
+
+  private static String spread(Spread spread, LongFunction<String> unit) {
+    if (spread.getMax() == 0) {
+      return "";
+    }
+    return "median %s, p90 %s, p99 %s, max %s"
+        .formatted(
+            unit.apply(Math.round(spread.getP50())),
+            unit.apply(Math.round(spread.getP90())),
+            unit.apply(Math.round(spread.getP99())),
+            unit.apply(Math.round(spread.getMax())));
+  }
+}

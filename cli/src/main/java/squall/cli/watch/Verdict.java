@@ -1,0 +1,76 @@
+package squall.cli.watch;
+
+import org.jspecify.annotations.Nullable;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.Selector;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.cli.output.JobText;
+import squall.cli.output.ProtoJson;
+import squall.cli.select.Family;
+import squall.cli.select.Selectors;
+import squall.client.JobStates;
+import squall.client.SquallClient;
+
+/**
+ * How some jobs ended.
+ *
+ * @param job present if exactly one job was named
+ */
+public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
+  /** What --wait does after a submission: stdout keeps only the ID. Returns the exit code. */
+  public static int awaitSubmitted(Terminal terminal, SquallClient client, String id)
+      throws InterruptedException {
+    if (terminal.interactive()) {
+      terminal.note("Waiting. Ctrl-C leaves the jobs alone; 'squall wait " + id + "' goes on.");
+    }
+    Verdict verdict = await(terminal, client, Selectors.of(id), false);
+    terminal.note(verdict.summary());
+    verdict.advise(terminal);
+    return verdict.exitCode();
+  }
+
+  static Verdict await(Terminal terminal, SquallClient client, Selector selector, boolean reruns)
+      throws InterruptedException {
+    Verdict verdict;
+    do { // More jobs may join a queue, or a family, between the last two readings.
+      new Watch(terminal, client, selector, reruns).awaitEnd();
+      verdict = new Outages(terminal).read(() -> read(client, selector, reruns));
+    } while (!JobStates.allEnded(verdict.counts()));
+    return verdict;
+  }
+
+  private static Verdict read(SquallClient client, Selector selector, boolean reruns) {
+    if (Selectors.isOneJob(selector)) {
+      Job job = client.job(selector.getId());
+      return new Verdict(selector, JobStates.counts(job), job);
+    }
+    Counts counts =
+        reruns ? new Family(client, selector).counts() : Selectors.count(client, selector);
+    return new Verdict(selector, counts, null);
+  }
+
+  int exitCode() {
+    return JobStates.allSucceeded(counts) ? ExitCode.OK : ExitCode.FAILED;
+  }
+
+  String summary() {
+    return Selectors.arguments(selector)
+        + ": "
+        + (job != null ? JobText.state(job) : JobText.counts(counts));
+  }
+
+  String json() {
+    return job != null ? ProtoJson.toString(job) : StatusCommand.countsAsJson(selector, counts);
+  }
+
+  /** Points at what to look at next. */
+  void advise(Terminal terminal) {
+    if (counts.getFailed() > 0 && job == null) {
+      terminal.note("See why: squall failures " + Selectors.arguments(selector));
+    } else if (counts.getFailed() > 0 && job != null && !job.getResult().getOutput().isBlank()) {
+      terminal.note(JobView.outputEnd(job));
+    }
+  }
+}

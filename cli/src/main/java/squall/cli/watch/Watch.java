@@ -1,0 +1,117 @@
+package squall.cli.watch;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import squall.api.Counts;
+import squall.api.GetSweepRequest;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+import squall.api.Sweep;
+import squall.cli.CliException;
+import squall.cli.Terminal;
+import squall.cli.output.ProgressLine;
+import squall.cli.output.Text;
+import squall.cli.select.Family;
+import squall.cli.select.Selectors;
+import squall.client.JobStates;
+import squall.client.SquallClient;
+
+/** Shows the progress of some jobs until they have all ended. */
+final class Watch {
+  /** A forecast costs the servers more than counts do. */
+  private static final Duration DETAIL_EVERY = Duration.ofSeconds(5);
+
+  private final Terminal terminal;
+  private final SquallClient client;
+  private final Selector selector;
+  private final boolean withReruns;
+  private final Rate rate = new Rate();
+  private final Set<String> notesShown = new HashSet<>();
+  private Sweep detail = Sweep.getDefaultInstance();
+  private long detailDueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+
+  Watch(Terminal terminal, SquallClient client, Selector selector, boolean withReruns) {
+    this.terminal = terminal;
+    this.client = client;
+    this.selector = Selectors.inAnyState(selector);
+    this.withReruns = withReruns;
+  }
+
+  void awaitEnd() throws InterruptedException {
+    try (ProgressLine line = new ProgressLine(terminal)) {
+      Counts last = new Outages(terminal).readUntil(() -> show(line, read()), JobStates::allEnded);
+      if (last.getTotal() == 0) { // A slip in a filter must not pass a gate.
+        throw CliException.usage("No job matches %s.", Selectors.arguments(selector));
+      }
+    }
+  }
+
+  private Counts read() {
+    if (Selectors.isWholeSweep(selector) && System.nanoTime() - detailDueNanos > 0) {
+      readDetail();
+    }
+    if (!withReruns) {
+      return Selectors.count(client, selector);
+    }
+    // Read afresh each time, so that a rerun made meanwhile is awaited too.
+    List<Sweep> family = Family.sweeps(client, selector.getId());
+    return family.stream()
+        .map(sweep -> Selectors.count(client, selector.toBuilder().setId(sweep.getId()).build()))
+        .reduce(Counts.getDefaultInstance(), JobStates::sum);
+  }
+
+  private void readDetail() {
+    var request = GetSweepRequest.newBuilder().setId(selector.getId()).setDetail(true);
+    detail = client.call(JobsGrpc.getGetSweepMethod(), request.build());
+    detailDueNanos = System.nanoTime() + DETAIL_EVERY.toNanos();
+    for (String note : detail.getNotesList()) {
+      if (notesShown.add(note.replaceAll("[0-9,]+", ""))) { // Not again for each new count.
+        terminal.note(note);
+      }
+    }
+  }
+
+  private Counts show(ProgressLine line, Counts counts) {
+    rate.record(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), JobStates.ended(counts));
+    line.show(() -> describe(counts));
+    return counts;
+  }
+
+  private String describe(Counts counts) {
+    int ended = JobStates.ended(counts);
+    String failed =
+        counts.getFailed() == 0 ? "" : ", " + Text.count(counts.getFailed()) + " failed";
+    String held = counts.getHeld() == 0 ? "" : ", " + Text.count(counts.getHeld()) + " held";
+    return "%s %s/%s, %s running%s%s%s"
+        .formatted(
+            ProgressLine.bar(ended, counts.getTotal()),
+            Text.count(ended),
+            Text.count(counts.getTotal()),
+            Text.count(counts.getRunning()),
+            failed,
+            held,
+            outlook(counts.getTotal() - ended));
+  }
+
+  private String outlook(int unfinished) {
+    double perSecond = rate.perSecond();
+    String speed = String.format(Locale.ROOT, perSecond < 10 ? ", %.1f/s" : ", %,.0f/s", perSecond);
+    if (!detail.hasForecast()) {
+      return perSecond <= 0 ? "" : speed + left(Math.round(1000.0 * unfinished / perSecond));
+    }
+    boolean hasDeadline = detail.getOptions().getDeadlineMs() > 0;
+    return speed
+        + left(detail.getForecast().getFinishMs() - System.currentTimeMillis())
+        + (hasDeadline ? ", " + SweepView.standing(detail.getForecast()) : "");
+  }
+
+  private static String left(long millis) {
+    return ", ends in %s at %s"
+        .formatted(
+            Text.duration(Math.max(1000, millis)), Text.clock(System.currentTimeMillis() + millis));
+  }
+}

@@ -1,0 +1,135 @@
+package squall.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import squall.api.RowSet;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitSweepRequest;
+
+/** A file for --each is read rightly, or refused by line with nothing sent. */
+class EachFileTest {
+  private static final String PLAIN = "test,seed\nréveil,007\n\"a,b\",1.50\n";
+  private static final List<List<String>> ROWS =
+      List.of(List.of("réveil", "007"), List.of("a,b", "1.50"));
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+
+  EachFileTest() throws IOException {}
+
+  private static Arguments file(String name, String text, String... options) {
+    return encoded(name, text, UTF_8.name(), options);
+  }
+
+  private static Arguments encoded(String name, String text, String charset, String... options) {
+    return argumentSet(name, text.getBytes(Charset.forName(charset)), List.of(options));
+  }
+
+  static Stream<Arguments> sameTable() {
+    return Stream.of(
+        file("plain", PLAIN),
+        file("byte-order mark and CRLF", "\ufeff" + PLAIN.replace("\n", "\r\n")),
+        file("old Mac line ends", PLAIN.replace('\n', '\r')),
+        file("semicolons", "test;seed\nréveil;007\na,b;1.50"),
+        file("Excel's sep line", "sep=;\r\ntest;seed\r\nréveil;007\r\na,b;1.50\r\n"),
+        file("empty rows", "\n,\ntest,seed\n\nréveil,007\n , \n\"a,b\",1.50\n,\n\n"),
+        file("empty columns", ",test,seed,,\n,réveil,007,,\n,\"a,b\",1.50\n"),
+        file("typed with spaces", "test, seed\nréveil , 007\n\"a,b\", 1.50\n"),
+        file("a title", "Plan\n" + PLAIN, "--skip-lines", "1"),
+        encoded("Excel's Unicode text", "\ufefftest\tseed\nréveil\t007\na,b\t1.50\n", "UTF-16LE"),
+        encoded("Windows, named", PLAIN, "windows-1252", "--encoding", "windows-1252"),
+        file(
+            "JSON Lines",
+            """
+            {"test": "r\\u00e9veil", "seed": "007"}
+
+            {"seed": 1.50, "test": "a,b"}
+            """),
+        file(
+            "a JSON array",
+            "[{\"test\":\"réveil\",\"seed\":\"007\"},\n{\"test\":\"a,b\",\"seed\":1.50}]"));
+  }
+
+  private Desk.Run submit(byte[] file, List<String> options) {
+    List<String> args = new ArrayList<>(List.of("submit", "--each", "-"));
+    args.addAll(options);
+    args.addAll(List.of("--", "sim"));
+    return cluster.desk().feed(file, args.toArray(String[]::new));
+  }
+
+  private List<List<String>> staged() {
+    return cluster.received(StageRowsRequest.class).getFirst().getRowsList().stream()
+        .map(row -> List.copyOf(row.getValuesList()))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void sameTable(byte[] file, List<String> options) {
+    assertThat(submit(file, options)).isEqualTo(new Desk.Run(0, "s1\n", ""));
+    RowSet rows = cluster.received(SubmitSweepRequest.class).getFirst().getRows();
+    assertThat(rows.getColumnsList()).containsExactly("test", "seed");
+    assertThat(staged()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void valuesKeepTheirSpacesQuotesAndLines() {
+    submit("a,b\n x ,\"say \"\"hi\"\"\nbye\"\n".getBytes(UTF_8), List.of());
+    assertThat(staged()).containsExactly(List.of(" x ", "say \"hi\"\nbye"));
+  }
+
+  @Test
+  void nestedJsonIsPassedOnAsJson() {
+    submit("{\"a\": [1, {\"x\": 2.50}], \"b\": null}".getBytes(UTF_8), List.of());
+    assertThat(staged()).containsExactly(List.of("[1,{\"x\":2.50}]", ""));
+  }
+
+  private static Arguments bad(String text, int line, String cause) {
+    return argumentSet(cause, text.getBytes(Charset.forName("windows-1252")), line, cause);
+  }
+
+  static Stream<Arguments> refused() {
+    return Stream.of(
+        bad("a,t\n\"x\ny\",1s\n\n3\n", 5, "has 1 value, but the header has 2"),
+        bad("a,t\n1,1s\n1,1s,3\n", 3, "has 3 values"),
+        bad("a,t\n1,1s\n\"open,1s\n3,1s\n", 3, "quote is left open"),
+        bad("a,t\n\"open" + ",1s\n".repeat(400_000), 2, "runs on"),
+        bad("a,t\n1,1s\nréveil,1s\n", 3, "--encoding"),
+        bad("a,t\n1,1s\na,t\n", 3, "repeats the header"),
+        bad("a,t\n1,90\n", 2, "not a duration"),
+        bad("a,t\n" + "x".repeat(70_000) + ",1s\n", 2, "limit"),
+        bad("a,t\n", 1, "no rows"),
+        bad("", 1, "empty"),
+        bad("t,T\n1s,2s\n", 1, "Rename one"),
+        bad("boot,1\nsleep,2\n", 1, "is a value"),
+        bad("Plan\na;t\n1;1s\n", 1, "--skip-lines 1"),
+        bad("t,,\na,b,c\n", 2, "has no name"),
+        bad("a;b,t\n", 1, "--delimiter"),
+        bad("PK\3\4", 1, "workbook"),
+        bad("{\"t\":\"1s\"}\n{\"t\":\"1s\"\n{\"t\":\"1s\"}\n", 2, "not valid JSON"),
+        bad("{\"t\":\"1s\",\"a\":1}\n\n{\"t\":\"1s\"}\n", 3, "lacks \"a\""),
+        bad("{\"t\":\"1s\"}\n{\"t\":\"1s\",\"a\":1}\n", 2, "has no \"a\""),
+        bad("{\"t\":\"1s\"}\n[1]\n", 2, "must be an object"));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void refused(byte[] file, int line, String cause) {
+    Desk.Run run = submit(file, List.of("--timeout", "{t}"));
+    assertThat(run.err()).contains("line " + line + ":", cause);
+    assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(run.out()).isEmpty();
+    assertThat(cluster.received(Object.class)).isEmpty();
+  }
+}

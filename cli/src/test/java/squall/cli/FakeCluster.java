@@ -1,0 +1,260 @@
+package squall.cli;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.Action;
+import squall.api.Checkpoint;
+import squall.api.Counts;
+import squall.api.File;
+import squall.api.Files;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.GetSweepRequest;
+import squall.api.Ids;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobState;
+import squall.api.JobsGrpc;
+import squall.api.ListActionsReply;
+import squall.api.ListActionsRequest;
+import squall.api.ListJobsReply;
+import squall.api.ListJobsRequest;
+import squall.api.LogsReply;
+import squall.api.Result;
+import squall.api.Selector;
+import squall.api.StageRowsReply;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepReply;
+import squall.api.SubmitSweepRequest;
+import squall.api.Sweep;
+import squall.cli.output.Text;
+import squall.client.JobStates;
+import squall.core.IndexRanges;
+
+/** Serves jobs that a test lays out, in pages of two, and records what commands send. */
+public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoCloseable {
+  private static final int PAGE = 2;
+
+  private final Map<String, Sweep> sweeps = new ConcurrentHashMap<>();
+  private final List<Job> jobs = new CopyOnWriteArrayList<>();
+  private final List<Message> requests = new CopyOnWriteArrayList<>();
+  private final AtomicInteger callsToFail = new AtomicInteger();
+  private final Server server;
+
+  public FakeCluster() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = NettyServerBuilder.forAddress(address).addService(this).build().start();
+  }
+
+  public String url() {
+    return "http://127.0.0.1:" + server.getPort();
+  }
+
+  public Desk desk() {
+    return new Desk(
+        Map.of("SQUALL_SERVERS", url(), "SQUALL_TOKEN", "t", "SQUALL_RETRY_FOR", "1500ms"));
+  }
+
+  public static Job.Builder job(int index, JobState state) {
+    Job.Builder job = Job.newBuilder().setIndex(index).setState(state);
+    return state == JobState.JOB_STATE_FAILED
+        ? job.setResult(Result.newBuilder().setExitCode(1))
+        : job;
+  }
+
+  /** Adds a sweep, whose columns are the parameters of its first job. */
+  public void addSweep(String id, String rerunOf, Job.Builder... members) {
+    sweeps.put(
+        id,
+        Sweep.newBuilder()
+            .setId(id)
+            .setSubmittedMs(sweeps.size())
+            .setRerunOf(rerunOf)
+            .addAllColumns(members[0].getParamsMap().keySet())
+            .build());
+    sweeps.computeIfPresent(rerunOf, (_, parent) -> parent.toBuilder().addReruns(id).build());
+    for (Job.Builder job : members) {
+      jobs.add(job.setId(Ids.ofSweepJob(id, job.getIndex())).build());
+    }
+  }
+
+  public void failNextCalls(int count) {
+    callsToFail.set(count);
+  }
+
+  public <T> List<T> received(Class<T> type) {
+    return requests.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private <R> void answer(Message request, StreamObserver<R> to, Supplier<R> reply) {
+    requests.add(request);
+    try {
+      if (callsToFail.getAndDecrement() > 0) {
+        throw Status.UNAVAILABLE.withDescription("No leader.").asRuntimeException();
+      }
+      to.onNext(reply.get());
+      to.onCompleted();
+    } catch (RuntimeException e) {
+      to.onError(e);
+    }
+  }
+
+  private List<Job> select(Selector selector) {
+    String id = selector.getId();
+    List<Job> selected = new ArrayList<>(jobs);
+    selected.removeIf(job -> !job.getId().equals(id) && !job.getId().startsWith(id + ":"));
+    if (selected.isEmpty()) {
+      throw Status.NOT_FOUND.withDescription("There is no " + id + ".").asRuntimeException();
+    }
+    if (!selector.getIndexes().isEmpty()) {
+      var indexes = IndexRanges.parse(selector.getIndexes());
+      selected.removeIf(job -> !indexes.contains(job.getIndex()));
+    }
+    selector.getWhereMap().forEach((k, v) -> selected.removeIf(job -> !value(job, k).equals(v)));
+    return selected;
+  }
+
+  private static String value(Job job, String key) {
+    return key.equals("state") ? Text.word(job.getState()) : job.getParamsOrDefault(key, "");
+  }
+
+  private List<Job> select(String id) {
+    return select(Selector.newBuilder().setId(id).build());
+  }
+
+  private static Counts tally(List<Job> jobs) {
+    return jobs.stream().map(JobStates::counts).reduce(Counts.getDefaultInstance(), JobStates::sum);
+  }
+
+  private Sweep sweep(String id) {
+    Counts counts = tally(select(id));
+    return sweeps.getOrDefault(id, Sweep.getDefaultInstance()).toBuilder()
+        .setTotal(counts.getTotal())
+        .setQueued(counts.getQueued())
+        .setRunning(counts.getRunning())
+        .setSucceeded(counts.getSucceeded())
+        .setFailed(counts.getFailed())
+        .setCancelled(counts.getCancelled())
+        .build();
+  }
+
+  private static List<Job> page(List<Job> all, String token) {
+    return all.stream().skip(offset(token)).limit(PAGE).toList();
+  }
+
+  private static int offset(String token) {
+    return token.isEmpty() ? 0 : Integer.parseInt(token);
+  }
+
+  @Override
+  public void getJob(JobRequest request, StreamObserver<Job> to) {
+    answer(request, to, () -> select(request.getId()).getFirst());
+  }
+
+  @Override
+  public void getSweep(GetSweepRequest request, StreamObserver<Sweep> to) {
+    answer(request, to, () -> sweep(request.getId()));
+  }
+
+  @Override
+  public void count(Selector request, StreamObserver<Counts> to) {
+    answer(request, to, () -> tally(select(request)));
+  }
+
+  @Override
+  public void listJobs(ListJobsRequest request, StreamObserver<ListJobsReply> to) {
+    answer(
+        request,
+        to,
+        () -> {
+          List<Job> all = select(request.getSelector());
+          int next = offset(request.getPageToken()) + PAGE;
+          return ListJobsReply.newBuilder()
+              .addAllJobs(page(all, request.getPageToken()))
+              .setNextPageToken(next < all.size() ? Integer.toString(next) : "")
+              .build();
+        });
+  }
+
+  @Override
+  public void follow(FollowRequest request, StreamObserver<FollowReply> to) {
+    answer(
+        request,
+        to,
+        () -> {
+          List<Job> page = page(select(request.getSelector()), request.getCursor());
+          String cursor = Integer.toString(offset(request.getCursor()) + page.size());
+          return FollowReply.newBuilder().addAllJobs(page).setCursor(cursor).build();
+        });
+  }
+
+  @Override
+  public void getLogs(JobRequest request, StreamObserver<LogsReply> to) {
+    Supplier<String> output = () -> select(request.getId()).getFirst().getResult().getOutput();
+    answer(request, to, () -> LogsReply.newBuilder().setOutput(output.get()).build());
+  }
+
+  @Override
+  public void getFiles(JobRequest request, StreamObserver<Files> to) {
+    File file = File.newBuilder().setPath("in/data").setData(ByteString.copyFromUtf8("D")).build();
+    answer(request, to, () -> Files.newBuilder().addFiles(file).build());
+  }
+
+  @Override
+  public void getCheckpoint(JobRequest request, StreamObserver<Checkpoint> to) {
+    var checkpoint = Checkpoint.newBuilder().setSequence(3).setData(ByteString.copyFromUtf8("C"));
+    answer(request, to, checkpoint::build);
+  }
+
+  @Override
+  public void listActions(ListActionsRequest request, StreamObserver<ListActionsReply> to) {
+    Action action = Action.newBuilder().setWhat("hold").setSelector(request.getSelector()).build();
+    answer(request, to, () -> ListActionsReply.newBuilder().addActions(action).build());
+  }
+
+  @Override
+  public void act(ActRequest request, StreamObserver<ActReply> to) {
+    answer(
+        request,
+        to,
+        () -> ActReply.newBuilder().setChanged(select(request.getSelector()).size()).build());
+  }
+
+  @Override
+  public void submit(SubmitRequest request, StreamObserver<SubmitReply> to) {
+    answer(request, to, () -> SubmitReply.newBuilder().addIds("j1-0").build());
+  }
+
+  @Override
+  public void stageRows(StageRowsRequest request, StreamObserver<StageRowsReply> to) {
+    answer(request, to, StageRowsReply::getDefaultInstance);
+  }
+
+  @Override
+  public void submitSweep(SubmitSweepRequest request, StreamObserver<SubmitSweepReply> to) {
+    answer(request, to, () -> SubmitSweepReply.newBuilder().setId("s1").build());
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+}

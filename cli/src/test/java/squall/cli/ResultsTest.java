@@ -1,0 +1,158 @@
+package squall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_CANCELLED;
+import static squall.api.JobState.JOB_STATE_FAILED;
+import static squall.api.JobState.JOB_STATE_QUEUED;
+import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.cli.FakeCluster.job;
+
+import com.google.protobuf.Struct;
+import com.google.protobuf.Value;
+import com.google.protobuf.util.JsonFormat;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Document;
+import org.xml.sax.InputSource;
+import squall.api.Attempt;
+import squall.api.CheckpointInfo;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.Result;
+
+/** Whatever a job printed stays text, in every format. */
+@Timeout(60)
+class ResultsTest {
+  private static final String NASTY = "=SUM(A1)\033[31m<b>\"]]>\0\033]0;title\007\uffff é\r\n";
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  private final Desk desk = cluster.desk();
+
+  private final Job.Builder nasty =
+      job(1, JOB_STATE_FAILED)
+          .putParams("state", "@cmd")
+          .putParams("offset", "-5")
+          .setSpec(JobSpec.newBuilder().setFilesDigest("d1"))
+          .addAttempts(Attempt.newBuilder().setStartedMs(1L << 41).setEndedMs((1L << 41) + 1500))
+          .setResult(
+              Result.newBuilder()
+                  .setExitCode(-1)
+                  .setOutput(NASTY)
+                  .setData(
+                      Struct.newBuilder()
+                          .putFields("volts", Value.newBuilder().setNumberValue(3.3).build())));
+
+  ResultsTest() throws IOException {
+    cluster.addSweep("s1", "", nasty, job(2, JOB_STATE_SUCCEEDED), job(3, JOB_STATE_CANCELLED));
+  }
+
+  @Test
+  void jsonLinesAreJobObjectsThatProtobufReadsBack() throws IOException {
+    List<String> lines = desk.run("results", "s1", "--format", "jsonl").out().lines().toList();
+    assertThat(lines).hasSize(3);
+    Job.Builder first = Job.newBuilder();
+    JsonFormat.parser().merge(lines.getFirst(), first);
+    assertThat(first.build()).isEqualTo(nasty.build());
+  }
+
+  @Test
+  void csvHoldsNoLiveFormula() throws IOException {
+    String csv = desk.run("results", "s1", "--format", "csv").out();
+    CSVFormat format = CSVFormat.RFC4180.builder().setHeader().get();
+    CSVRecord row = format.parse(new StringReader(csv)).getRecords().getFirst();
+    assertThat(row.get("output")).startsWith("'=SUM(A1)<b>\"]]>").doesNotContain("\033", "\0");
+    assertThat(row.get("state")).isEqualTo("failed");
+    assertThat(row.get("param_state")).isEqualTo("'@cmd");
+    assertThat(row.get("offset")).isEqualTo("-5");
+    assertThat(row.get("run_ms")).isEqualTo("1500");
+  }
+
+  private Document junit(String sweep) throws Exception {
+    String xml = desk.run("results", sweep, "--format", "junit").out();
+    return DocumentBuilderFactory.newDefaultInstance()
+        .newDocumentBuilder()
+        .parse(new InputSource(new StringReader(xml)));
+  }
+
+  @Test
+  void junitIsWellFormedAndItsTotalsMatchItsCases() throws Exception {
+    Document report = junit("s1");
+    assertThat(report.getDocumentElement().getAttribute("tests")).isEqualTo("3");
+    assertThat(report.getDocumentElement().getAttribute("failures")).isEqualTo("1");
+    assertThat(report.getElementsByTagName("testcase").getLength()).isEqualTo(3);
+    assertThat(report.getElementsByTagName("failure").getLength()).isEqualTo(1);
+    assertThat(report.getElementsByTagName("system-out").item(0).getTextContent())
+        .contains("<b>\"]]>", "é");
+  }
+
+  @Test
+  void junitTakenTooEarlyIsNotGreen() throws Exception {
+    cluster.addSweep("s2", "", job(1, JOB_STATE_QUEUED));
+    assertThat(junit("s2").getElementsByTagName("error").getLength()).isEqualTo(1);
+  }
+
+  @Test
+  void terminalGetsNoControlSequenceUnlessItIsAskedFor() {
+    assertThat(desk.run("logs", "s1:1").out()).contains("<b>").doesNotContain("\033", "\007");
+    assertThat(desk.run("status", "s1:1").out()).contains("<b>").doesNotContain("\033", "\007");
+    assertThat(desk.run("logs", "s1:1", "--raw").out()).isEqualTo(NASTY);
+  }
+
+  @Test
+  void followingEndsWithTheSweepAndResumesFromItsCursor(@TempDir Path dir) throws IOException {
+    cluster.failNextCalls(3);
+    Path cursor = dir.resolve("cursor");
+    String[] follow = {"results", "s1", "--follow", "--cursor-file", cursor.toString()};
+    assertThat(desk.run(follow).out()).hasLineCount(3);
+    assertThat(desk.run(follow).out()).isEmpty();
+    Files.writeString(cursor, "2");
+    assertThat(desk.run(follow).out()).hasLineCount(1).contains("s1:3");
+  }
+
+  @Test
+  void exportHoldsRerunsFilesAndActions() {
+    cluster.addSweep("s2", "s1", nasty.clone());
+    assertThat(desk.run("export", "s1").out().lines())
+        .map(line -> line.substring(2, line.indexOf('"', 2)))
+        .containsExactly(
+            "export", "sweep", "files", "job", "job", "job", "action", "sweep", "job", "action",
+            "end");
+  }
+
+  @Test
+  void failedExportLeavesNoFile(@TempDir Path dir) {
+    assertThat(desk.run("export", "s9", "--out", dir.resolve("x.gz").toString()).exitCode())
+        .isEqualTo(ExitCode.USAGE);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void reproducedJobHasItsParametersSetupFilesAndCheckpoint(@TempDir Path dir) {
+    String script =
+        "printf %s \"$SQUALL_PARAM_TEST_NAME$A$1\" | cat - in/data \"$SQUALL_SETUP_DIR/s\""
+            + " \"$SQUALL_CHECKPOINT\" > seen; exit 3";
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .addAllCommand(List.of("sh", "-c", script, "sh", "it's $(id)"))
+            .putEnv("A", "`a`")
+            .setSetupScript("printf S > s")
+            .setFilesDigest("d1");
+    Job.Builder job = job(1, JOB_STATE_FAILED).setSpec(spec).putParams("Test name", "'; x");
+    cluster.addSweep("s2", "", job.setCheckpoint(CheckpointInfo.newBuilder().setSequence(3)));
+
+    Desk.Run run = desk.run("reproduce", "s2:1", "--dir", dir.toString());
+    assertThat(run.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(run.err()).contains("exit code 3");
+    assertThat(dir.resolve("work/seen")).hasContent("'; x`a`it's $(id)DSC");
+  }
+}

@@ -1,0 +1,115 @@
+package squall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.cli.FakeCluster.job;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.File;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Limits;
+import squall.api.SubmitRequest;
+
+class SubmitTest {
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  private final Desk desk = cluster.desk();
+
+  SubmitTest() throws IOException {}
+
+  private SubmitRequest sent() {
+    return cluster.received(SubmitRequest.class).getLast();
+  }
+
+  @Test
+  void printsOnlyTheIdAndLeavesTheCommandsOwnArgumentsAlone() {
+    Desk.Run run =
+        desk.run("submit", "--memory", "1.5G", "--env", "A=b=c", "ls", "--wait", "@x", "${HOME}");
+    assertThat(run).isEqualTo(new Desk.Run(0, "j1-0\n", ""));
+    JobSpec job = sent().getJobs(0);
+    assertThat(job.getCommandList()).containsExactly("ls", "--wait", "@x", "${HOME}");
+    assertThat(job.getMemoryMib()).isEqualTo(1536);
+    assertThat(job.getEnvMap()).isEqualTo(Map.of("A", "b=c"));
+    assertThat(sent().getKey()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --timeout 30 -- true                | is not a duration
+          --memory 2 -- true                  | Give a unit
+          --retries -1 -- true                | whole number from 0
+          --array 5-1 -- true                 | ends before it starts
+          --array 1-2 --product a=1 -- true   | only one of
+          --max-failures 3 -- true            | need --array
+          --env NOT_SET -- true               | KEY=VALUE
+          --tag a=1 --tag a=2 -- true         | two values
+          --secret KEY=hunter2 -- true        | only a name
+          --file no-such-file -- true         | does not exist
+          --array 1-2 --deadline 25:00 -- true | not a deadline
+          --array 1-2                         | No command
+          """)
+  void badInputIsNamedAndSendsNothing(String arguments, String cause) {
+    Desk.Run run = desk.run(("submit " + arguments).split(" "));
+    assertThat(run.err()).contains(cause);
+    assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(cluster.received(Object.class)).isEmpty();
+  }
+
+  @Test
+  void unknownOutcomeNamesTheKeyThatMakesARepeatSafe() {
+    cluster.failNextCalls(Integer.MAX_VALUE);
+    Desk.Run run = desk.run("submit", "--", "true");
+    assertThat(run.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(run.err()).contains("--key " + sent().getKey());
+    assertThat(cluster.received(SubmitRequest.class)).hasSizeGreaterThan(1).containsOnly(sent());
+  }
+
+  @Test
+  void waitingKeepsStdoutForTheIdAndExitsWithTheVerdict() {
+    cluster.addSweep("s1", "", job(1, JobState.JOB_STATE_FAILED));
+    Desk.Run run = desk.run("submit", "--array", "1", "--wait", "--", "false");
+    assertThat(run.out()).isEqualTo("s1\n");
+    assertThat(run.exitCode()).isEqualTo(ExitCode.FAILED);
+  }
+
+  @Test
+  void dryRunShowsTheFirstJobsOfAProductWithoutACluster() {
+    String line =
+        "submit --dry-run --product fw=4.1,4.2 --product seed=08..99 -- x {fw}/{seed} {sed}";
+    Desk.Run run = new Desk(Map.of("HOME", "/nonexistent")).run(line.split(" "));
+    assertThat(run.out()).contains("184 jobs", "x 4.1/08 '{sed}'", "x 4.1/09", "and 174 more");
+    assertThat(run.err()).contains("{sed} is left as it is");
+  }
+
+  @Test
+  void shipsAFolderWithItsModesAndRefusesTooMuch(@TempDir Path dir) throws IOException {
+    Path tools = Files.createDirectory(dir.resolve("tools"));
+    assertThat(Files.writeString(tools.resolve("run.sh"), "true").toFile().setExecutable(true))
+        .isTrue();
+    desk.run("submit", "--file", tools.toString(), "--", "tools/run.sh");
+    File shipped = sent().getFiles().getFiles(0);
+    assertThat(shipped.getPath()).isEqualTo("tools/run.sh");
+    assertThat(shipped.getExecutable()).isTrue();
+
+    Files.write(tools.resolve("image"), new byte[Limits.FILES_BYTES]);
+    assertThat(desk.run("submit", "--file", tools.toString(), "--", "true").err())
+        .contains("limit of 1.0 MiB");
+  }
+
+  @Test
+  void warnsOfALocalFileThatTheJobWillNotHave() {
+    assertThat(desk.run("submit", "--", "sh", "-c", "cat ./pom.xml").err())
+        .contains("--file pom.xml");
+    assertThat(desk.run("submit", "--file", "pom.xml", "--", "cat", "./pom.xml").err()).isEmpty();
+  }
+}

@@ -1,0 +1,126 @@
+package squall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_CANCELLED;
+import static squall.api.JobState.JOB_STATE_FAILED;
+import static squall.api.JobState.JOB_STATE_RUNNING;
+import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.cli.FakeCluster.job;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import squall.api.ActRequest;
+import squall.api.Verb;
+
+/** What scripts rely on: counts, exit codes, and which cluster and jobs a command touches. */
+@Timeout(60)
+class VerdictTest {
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  private final Desk desk = cluster.desk();
+
+  VerdictTest() throws IOException {
+    cluster.addSweep(
+        "s1",
+        "",
+        job(1, JOB_STATE_SUCCEEDED).putParams("fw", "a"),
+        job(2, JOB_STATE_FAILED).putParams("fw", "a"),
+        job(3, JOB_STATE_CANCELLED).putParams("fw", "b"));
+  }
+
+  @Test
+  void statusAlwaysHasAllFiveCounts() {
+    assertThat(desk.run("status", "s1", "--json").out())
+        .contains(
+            "{\"id\":\"s1\",\"total\":3,\"queued\":0,\"running\":0,\"succeeded\":1,\"failed\":1,"
+                + "\"cancelled\":1,");
+    assertThat(desk.run("status", "s1:1-2", "--where", "FW=a", "--json").out())
+        .contains("\"total\":2,\"queued\":0,\"running\":0,\"succeeded\":1,\"failed\":1,");
+  }
+
+  @Test
+  void waitExitsWithTheVerdict() {
+    cluster.addSweep("s2", "", job(1, JOB_STATE_RUNNING));
+    assertThat(desk.run("wait", "s1:1").exitCode()).isEqualTo(ExitCode.OK);
+    assertThat(desk.run("wait", "s1:3").exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(desk.run("wait", "s1", "s1:1").exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(desk.run("wait", "s9", "--timeout", "1m").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(desk.run("wait", "s2", "--timeout", "1s").exitCode()).isEqualTo(ExitCode.TIMEOUT);
+  }
+
+  @Test
+  void filterThatMatchesNothingDoesNotPassAGate() {
+    assertThat(desk.run("wait", "s1", "--where", "fw=typo").exitCode()).isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void outageEndsASimpleCommandButNeverAWait() {
+    Desk impatient =
+        new Desk(
+            Map.of("SQUALL_SERVERS", cluster.url(), "SQUALL_TOKEN", "t", "SQUALL_RETRY_FOR", "0s"));
+    cluster.failNextCalls(4);
+    assertThat(impatient.run("status", "s1:1").exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    Desk.Run wait = impatient.run("wait", "s1:1");
+    assertThat(wait.exitCode()).isEqualTo(ExitCode.OK);
+    assertThat(wait.err()).containsOnlyOnce("Still waiting");
+  }
+
+  @Test
+  void newestRerunAtEachIndexDecides() {
+    cluster.addSweep(
+        "s2",
+        "s1",
+        job(2, JOB_STATE_FAILED).putParams("fw", "c"),
+        job(3, JOB_STATE_SUCCEEDED).putParams("fw", "c"));
+    assertThat(desk.run("wait", "s1", "--with-reruns").out())
+        .isEqualTo("s1: 3 jobs: 2 succeeded, 1 failed\n");
+
+    cluster.addSweep("s3", "s2", job(2, JOB_STATE_SUCCEEDED).putParams("fw", "c"));
+    assertThat(desk.run("wait", "s1", "--with-reruns").exitCode()).isEqualTo(ExitCode.OK);
+    assertThat(desk.run("wait", "s1").exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(desk.run("results", "s1", "--with-reruns", "--format", "csv").out().lines().skip(1))
+        .map(line -> line.substring(0, 4))
+        .containsExactly("s1:1", "s3:2", "s2:3");
+    assertThat(desk.run("results", "s1", "--with-reruns", "--state", "failed").out()).isEmpty();
+  }
+
+  @Test
+  void actionCarriesItsFilterAndAKey() {
+    assertThat(desk.run("cancel", "s1:2-3", "--where", "fw=a").out()).endsWith("cancelled 1 job\n");
+    ActRequest sent = cluster.received(ActRequest.class).getFirst();
+    assertThat(sent.getVerb()).isEqualTo(Verb.VERB_CANCEL);
+    assertThat(sent.getKey()).isNotEmpty();
+  }
+
+  @Test
+  void slipOfTheHandNeverWidensOrRedirectsAnAction() {
+    assertThat(desk.run("cancel").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(desk.run("cancel", "").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(desk.run("cancel", "s1", "--indexes", "").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(desk.run("cancel", "s1", "--state", "").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(desk.run("delete", "--queue", "").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(desk.run("fleet", "--servers", cluster.url(), "brake", "on").err())
+        .contains("Put --servers after 'brake'");
+    assertThat(cluster.received(Object.class)).isEmpty();
+  }
+
+  @Test
+  void findsTheLocalClusterAndKeepsItsTokenFromOtherServers(@TempDir Path home) throws IOException {
+    Desk local = new Desk(Map.of("HOME", home.toString()));
+    assertThat(local.run("status", "s1").err()).contains("squall up");
+    Files.writeString(
+        Files.createDirectories(home.resolve(".squall/local")).resolve("cluster.json"),
+        "{\"token\": \"t\", \"servers\": [{\"url\": \"%s\", \"command\": [\"x\"]}]}"
+            .formatted(cluster.url()));
+    assertThat(local.run("status", "s1").exitCode()).isEqualTo(ExitCode.OK);
+    try (FakeCluster other = new FakeCluster()) {
+      assertThat(local.run("status", "s1", "--servers", other.url()).err()).contains("No token");
+      assertThat(other.received(Object.class)).isEmpty();
+    }
+  }
+}

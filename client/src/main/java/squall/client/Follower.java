@@ -1,0 +1,46 @@
+package squall.client;
+
+import java.time.Duration;
+import java.util.List;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.Job;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+
+/** Reads jobs as they end, each exactly once, whichever servers fail. For use by one thread. */
+public final class Follower {
+  private static final int PAGE_JOBS = 5_000;
+
+  private final SquallClient client;
+  private final Selector selector;
+  private String cursor;
+
+  Follower(SquallClient client, Selector selector, String cursor) {
+    this.client = client;
+    this.selector = selector;
+    this.cursor = cursor;
+  }
+
+  /**
+   * The next jobs to have ended, or none if none ends within {@code wait}. After a failure it can
+   * be called again, and nothing is missed.
+   */
+  public List<Job> poll(Duration wait) {
+    FollowRequest request =
+        FollowRequest.newBuilder()
+            .setSelector(selector)
+            .setCursor(cursor)
+            .setWaitMs(Math.toIntExact(wait.toMillis()))
+            .setPageSize(PAGE_JOBS)
+            .build();
+    FollowReply reply = client.call(JobsGrpc.getFollowMethod(), request);
+    cursor = reply.getCursor();
+    return reply.getJobsList();
+  }
+
+  /** Save this after handling a poll's jobs, to carry on from there in another process. */
+  public String cursor() {
+    return cursor;
+  }
+}

@@ -1,0 +1,145 @@
+package squall.client;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
+import squall.api.Row;
+import squall.api.RowSet;
+import squall.api.StageRowsRequest;
+
+/**
+ * A sweep's table of parameters, of any size. Add every row, then pass it to {@link
+ * SquallClient#submitSweep(squall.api.SubmitSweepRequest, Rows)}.
+ *
+ * <p>Servers need the table's size and digest before its first row, so rows wait in a temporary
+ * file. That also lets every row be checked before any is sent. For use by one thread.
+ */
+public final class Rows implements Closeable {
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  /** Where a chunk is in the file. */
+  private record Extent(long position, int length) {}
+
+  private final List<String> columns;
+  private final Hasher digest = Hashing.sha256().newHasher();
+  private final List<Extent> spilled = new ArrayList<>();
+  private StageRowsRequest.Builder last = StageRowsRequest.newBuilder();
+  private int lastBytes;
+  private int count;
+  private @Nullable FileChannel file;
+  private @Nullable RowSet sealed;
+
+  public Rows(List<String> columns) {
+    this.columns = List.copyOf(columns);
+  }
+
+  /** Adds a row with one value for each column, or throws IllegalArgumentException. */
+  public void add(List<String> values) throws IOException {
+    if (sealed != null) {
+      throw new IllegalStateException("These rows have been submitted, and cannot change.");
+    }
+    Row row = Row.newBuilder().addAllValues(values).build();
+    check(row);
+    if (lastBytes >= CHUNK_BYTES && count % Limits.ROWS_IN_PAGE == 0) {
+      spill();
+    }
+    byte[] bytes = row.toByteArray();
+    digest.putInt(bytes.length).putBytes(bytes);
+    last.addRows(row);
+    lastBytes += bytes.length;
+    count++;
+  }
+
+  private void check(Row row) {
+    if (row.getValuesCount() != columns.size()) {
+      throw new IllegalArgumentException(
+          "The row has %d values for %d columns.".formatted(row.getValuesCount(), columns.size()));
+    }
+    if (row.getSerializedSize() > Limits.ROW_BYTES) {
+      throw new IllegalArgumentException(
+          "The row takes %,d bytes, and the limit is %,d. Let the job fetch large inputs."
+              .formatted(row.getSerializedSize(), Limits.ROW_BYTES));
+    }
+    if (count == Limits.JOBS_IN_SWEEP) {
+      throw new IllegalArgumentException(
+          "A sweep holds at most %,d jobs. Split it.".formatted(Limits.JOBS_IN_SWEEP));
+    }
+  }
+
+  private void spill() throws IOException {
+    if (file == null) {
+      file =
+          FileChannel.open(Files.createTempFile("squall-", ".rows"), READ, WRITE, DELETE_ON_CLOSE);
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(last.build().toByteArray());
+    spilled.add(new Extent(file.position(), bytes.remaining()));
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
+    }
+    last = StageRowsRequest.newBuilder().setOffset(count);
+    lastBytes = 0;
+  }
+
+  public List<String> columns() {
+    return columns;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Up to {@code limit} of the first rows, for showing. */
+  public List<Row> head(int limit) throws IOException {
+    return chunk(0).getRowsList().stream().limit(limit).toList();
+  }
+
+  RowSet seal() {
+    if (sealed == null) {
+      sealed =
+          RowSet.newBuilder()
+              .addAllColumns(columns)
+              .setCount(count)
+              .setDigest(digest.hash().toString())
+              .build();
+    }
+    return sealed;
+  }
+
+  int chunks() {
+    return spilled.size() + 1;
+  }
+
+  /** A request with only its offset and rows. */
+  StageRowsRequest chunk(int number) throws IOException {
+    if (file == null || number == spilled.size()) {
+      return last.build();
+    }
+    Extent extent = spilled.get(number);
+    ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+    while (bytes.hasRemaining()) {
+      if (file.read(bytes, extent.position() + bytes.position()) < 0) {
+        throw new IOException("The temporary file of rows was cut short.");
+      }
+    }
+    return StageRowsRequest.parseFrom(bytes.array());
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+}
