@@ -24,7 +24,10 @@
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
-          <importPaths><importPath>${project.basedir}/../api/src/main/protobuf</importPath></importPaths>
+          <importPaths>
+            <importPath>${project.basedir}/../api/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../core/src/main/protobuf</importPath>
+          </importPaths>
         </configuration>
       </plugin>
     </plugins>

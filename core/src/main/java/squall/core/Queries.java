@@ -3,6 +3,7 @@ package squall.core;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import squall.api.Action;
@@ -23,6 +24,7 @@ import squall.core.proto.SweepsQuery;
 /** Answers reads. Nothing here changes what the partition would do next. */
 final class Queries {
   private static final int ACTIONS_IN_REPLY = 1_000;
+  private static final int ACTION_BYTES_IN_REPLY = 1 << 20;
   private static final int SWEEPS_IN_REPLY = 1_000;
 
   private final State state;
@@ -142,13 +144,16 @@ final class Queries {
   }
 
   private void actions(long from, QueryReply.Builder reply) {
+    AtomicInteger bytes = new AtomicInteger();
     state.store.scan(
         Keys.action(from),
         Keys.after(Keys.ACTIONS),
         (_, action) ->
             reply.addActions(Codecs.parse(Action.parser(), action)).getActionsCount()
-                < ACTIONS_IN_REPLY);
+                    < ACTIONS_IN_REPLY
+                && bytes.addAndGet(action.length) < ACTION_BYTES_IN_REPLY);
     reply.setPosition(from + reply.getActionsCount());
+    reply.setCaughtUp(reply.getPosition() >= state.actions);
   }
 
   private void place(JobRef ref, QueryReply.Builder reply) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
 import squall.api.Row;
@@ -73,9 +75,13 @@ final class Rows {
         store.put(Keys.rowsPage(id, staged.getNumbers(i)), staged.getPages(i).toByteArray());
       }
     }
+    Set<Integer> notDurations = new TreeSet<>(before.getNotDurationsList());
+    notDurations.addAll(staged.getNotDurationsList());
     write(
         id,
         before.toBuilder()
+            .clearNotDurations()
+            .addAllNotDurations(notDurations)
             .setPages(Codecs.encode(pages))
             .setStagedAtMs(now.clockMs)
             .setLargestRowBytes(
@@ -87,6 +93,7 @@ final class Rows {
     return Staged.newBuilder()
         .setPages(Codecs.bitmap(record.getPages()).getCardinality())
         .setLargestRowBytes(record.getLargestRowBytes())
+        .addAllNotDurations(record.getNotDurationsList())
         .build();
   }
 

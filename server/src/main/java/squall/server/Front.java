@@ -14,6 +14,7 @@ import squall.server.fleet.FleetsService;
 import squall.server.fleet.Machines;
 import squall.server.fleet.QueueSettings;
 import squall.server.fleet.SurveyedMachines;
+import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
 import squall.server.partition.PartitionMachine;
@@ -26,6 +27,7 @@ import squall.server.partition.PartitionMachine;
 public final class Front {
   private final Loop loop;
   private final Sessions sessions;
+  private final JobsService jobs;
   private final LeasesService leases;
   private final FleetsService fleets;
 
@@ -36,6 +38,7 @@ public final class Front {
     var _ = new PermitBroker(parts, courier);
     sessions = new Sessions(parts);
     Machines machines = new SurveyedMachines(parts, sessions);
+    jobs = new JobsService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);
     fleets = new FleetsService(parts, sessions, machines, new QueueSettings(parts, courier));
   }
@@ -52,7 +55,11 @@ public final class Front {
   }
 
   public List<BindableService> services() {
-    return List.of(leases, fleets);
+    return List.of(jobs, leases, fleets);
+  }
+
+  public JobsService jobs() {
+    return jobs;
   }
 
   public LeasesService leases() {

@@ -1,0 +1,192 @@
+package squall.server.jobs;
+
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.Checkpoint;
+import squall.api.Counts;
+import squall.api.ExplainReply;
+import squall.api.FailuresReply;
+import squall.api.FailuresRequest;
+import squall.api.Files;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.GetJobsReply;
+import squall.api.GetJobsRequest;
+import squall.api.GetSweepRequest;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.api.ListActionsReply;
+import squall.api.ListActionsRequest;
+import squall.api.ListJobsReply;
+import squall.api.ListJobsRequest;
+import squall.api.ListSweepsReply;
+import squall.api.ListSweepsRequest;
+import squall.api.LogsReply;
+import squall.api.RerunRequest;
+import squall.api.Selector;
+import squall.api.StageRowsReply;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepReply;
+import squall.api.SubmitSweepRequest;
+import squall.api.Sweep;
+import squall.platform.Loop;
+import squall.server.FrontParts;
+import squall.server.call.Caller;
+import squall.server.call.Calls;
+import squall.server.chores.Courier;
+import squall.server.fleet.Machines;
+import squall.server.jobs.act.ActionLog;
+import squall.server.jobs.act.Acts;
+import squall.server.jobs.act.Watcher;
+import squall.server.jobs.explain.Explainer;
+import squall.server.jobs.explain.Obstacles;
+import squall.server.jobs.failures.Failures;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.read.Counting;
+import squall.server.jobs.read.Following;
+import squall.server.jobs.read.JobReads;
+import squall.server.jobs.read.Listing;
+import squall.server.jobs.read.SweepReads;
+import squall.server.jobs.submit.Submissions;
+
+/**
+ * Submitting, watching and steering jobs. Each call has two steps: its request is checked on the
+ * transport's thread, which yields the work that the front's loop then does.
+ */
+public final class JobsService extends JobsGrpc.JobsImplBase {
+  private final Loop loop;
+  private final Submissions submissions;
+  private final JobReads jobs;
+  private final SweepReads sweeps;
+  private final Listing listing;
+  private final Counting counting;
+  private final Following following;
+  private final Failures failures;
+  private final Explainer explainer;
+  private final Acts acts;
+  private final ActionLog actionLog;
+
+  /** Call it on the front's loop. */
+  public JobsService(FrontParts parts, Courier courier, Machines machines) {
+    loop = parts.loop();
+    Finder finder = new Finder(parts.partitions(), courier);
+    Obstacles obstacles = new Obstacles(parts, machines);
+    submissions = new Submissions(parts, finder, courier);
+    jobs = new JobReads(finder, machines);
+    sweeps = new SweepReads(loop, finder, obstacles);
+    listing = new Listing(finder);
+    counting = new Counting(finder);
+    following = new Following(parts, finder);
+    failures = new Failures(finder);
+    explainer = new Explainer(parts, finder, obstacles);
+    acts = new Acts(parts, finder, courier);
+    actionLog = new ActionLog(finder);
+    new Watcher(parts, finder, courier).start();
+  }
+
+  @Override
+  public void submit(SubmitRequest request, StreamObserver<SubmitReply> caller) {
+    answer(caller, () -> submissions.submit(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void stageRows(StageRowsRequest request, StreamObserver<StageRowsReply> caller) {
+    answer(caller, () -> submissions.stageRows(request));
+  }
+
+  @Override
+  public void submitSweep(SubmitSweepRequest request, StreamObserver<SubmitSweepReply> caller) {
+    answer(caller, () -> submissions.submitSweep(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void rerun(RerunRequest request, StreamObserver<SubmitSweepReply> caller) {
+    answer(caller, () -> submissions.rerun(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void getJob(JobRequest request, StreamObserver<Job> caller) {
+    answer(caller, () -> jobs.job(request.getId()));
+  }
+
+  @Override
+  public void getJobs(GetJobsRequest request, StreamObserver<GetJobsReply> caller) {
+    answer(caller, () -> jobs.jobs(request));
+  }
+
+  @Override
+  public void getLogs(JobRequest request, StreamObserver<LogsReply> caller) {
+    answer(caller, () -> jobs.logs(request.getId()));
+  }
+
+  @Override
+  public void getCheckpoint(JobRequest request, StreamObserver<Checkpoint> caller) {
+    answer(caller, () -> jobs.checkpoint(request.getId()));
+  }
+
+  @Override
+  public void getFiles(JobRequest request, StreamObserver<Files> caller) {
+    answer(caller, () -> jobs.files(request.getId()));
+  }
+
+  @Override
+  public void explain(JobRequest request, StreamObserver<ExplainReply> caller) {
+    answer(caller, () -> explainer.explain(request.getId()));
+  }
+
+  @Override
+  public void getSweep(GetSweepRequest request, StreamObserver<Sweep> caller) {
+    answer(caller, () -> sweeps.get(request));
+  }
+
+  @Override
+  public void listSweeps(ListSweepsRequest request, StreamObserver<ListSweepsReply> caller) {
+    answer(caller, () -> sweeps.list(request));
+  }
+
+  @Override
+  public void listJobs(ListJobsRequest request, StreamObserver<ListJobsReply> caller) {
+    answer(caller, () -> listing.list(request));
+  }
+
+  @Override
+  public void count(Selector selector, StreamObserver<Counts> caller) {
+    answer(caller, () -> counting.count(selector));
+  }
+
+  @Override
+  public void follow(FollowRequest request, StreamObserver<FollowReply> caller) {
+    answer(caller, () -> following.follow(request));
+  }
+
+  @Override
+  public void failures(FailuresRequest request, StreamObserver<FailuresReply> caller) {
+    answer(caller, () -> failures.group(request));
+  }
+
+  @Override
+  public void cancelJob(JobRequest request, StreamObserver<Job> caller) {
+    answer(caller, () -> acts.cancelJob(request.getId(), Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void act(ActRequest request, StreamObserver<ActReply> caller) {
+    answer(caller, () -> acts.act(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void listActions(ListActionsRequest request, StreamObserver<ListActionsReply> caller) {
+    answer(caller, () -> actionLog.list(request));
+  }
+
+  private <T> void answer(
+      StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
+    Calls.answer(loop, caller, prepare);
+  }
+}

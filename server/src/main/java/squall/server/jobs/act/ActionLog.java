@@ -1,0 +1,113 @@
+package squall.server.jobs.act;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import squall.api.Action;
+import squall.api.Limits;
+import squall.api.ListActionsReply;
+import squall.api.ListActionsRequest;
+import squall.api.Selector;
+import squall.core.BatchIds;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.Query;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Cursor;
+
+/** Reads the partitions' records of who did what, merged by time. */
+public record ActionLog(Finder finder) {
+  private static final int PAGE_BYTES = Limits.REPLY_BYTES / 4;
+
+  /** What one partition gave and is not yet merged. {@code more} says that it has others. */
+  private record Source(int partition, ArrayDeque<Action> actions, boolean more) {}
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<ListActionsReply>> list(ListActionsRequest request) {
+    Selector selector = request.getSelector().toBuilder().clearWhere().build();
+    Target target = Target.of(selector, finder.partitionCount());
+    long[] positions = Cursor.ACTIONS.decode(request.getPageToken(), finder.partitionCount());
+    return () ->
+        Calls.all(IntStream.range(0, positions.length).mapToObj(p -> ask(p, positions[p])).toList())
+            .thenCombine(concerns(target), (sources, wanted) -> merge(sources, positions, wanted));
+  }
+
+  private CompletableFuture<Source> ask(int partition, long position) {
+    return finder
+        .partitions()
+        .query(partition, Query.newBuilder().setActions(position).build())
+        .thenApply(
+            reply ->
+                new Source(
+                    partition, new ArrayDeque<>(reply.getActionsList()), !reply.getCaughtUp()));
+  }
+
+  /** A page ends where a partition that has more runs dry, as what it has may be the earliest. */
+  private static ListActionsReply merge(
+      List<Source> sources, long[] positions, Predicate<Action> wanted) {
+    PriorityQueue<Source> earliest =
+        new PriorityQueue<>(comparingLong(source -> source.actions.getFirst().getAtMs()));
+    sources.stream().filter(source -> !source.actions.isEmpty()).forEach(earliest::add);
+    ListActionsReply.Builder page = ListActionsReply.newBuilder();
+    long bytes = 0;
+    while (!earliest.isEmpty()) {
+      Source source = earliest.remove();
+      Action action = source.actions.removeFirst();
+      positions[source.partition]++;
+      if (wanted.test(action)) {
+        page.addActions(action);
+        bytes += action.getSerializedSize();
+      }
+      if (bytes >= PAGE_BYTES || (source.actions.isEmpty() && source.more)) {
+        return page.setNextPageToken(Cursor.ACTIONS.encode(positions)).build();
+      }
+      if (!source.actions.isEmpty()) {
+        earliest.add(source);
+      }
+    }
+    return page.build();
+  }
+
+  /** The record outlives the jobs, so a sweep that was deleted still has its actions listed. */
+  private CompletableFuture<Predicate<Action>> concerns(Target target) {
+    String queue = target.scope().getQueue();
+    if (target.batch() == 0) {
+      return completedFuture(
+          action ->
+              queue.isEmpty()
+                  || queue.equals(action.getQueue())
+                  || queue.equals(action.getSelector().getQueue()));
+    }
+    Predicate<Action> byId = action -> names(action.getSelector().getId(), target);
+    return finder
+        .header(target)
+        .thenApply(header -> byId.or(action -> isOnQueueOf(action, header)))
+        .exceptionallyCompose(
+            failure ->
+                Calls.cause(failure) instanceof Refusal refusal
+                        && refusal.kind() == Refusal.Kind.NOT_FOUND
+                    ? completedFuture(byId)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Whether an ID is the target's own, its sweep's, or that of one of its jobs. */
+  private static boolean names(String id, Target target) {
+    return id.equals(target.id())
+        || id.equals(BatchIds.sweepText(target.batch()))
+        || id.startsWith(target.id() + ":");
+  }
+
+  private static boolean isOnQueueOf(Action action, BatchHeader batch) {
+    return action.getSelector().getQueue().equals(batch.getSpec().getQueue())
+        && action.getAtMs() >= batch.getSubmittedMs();
+  }
+}

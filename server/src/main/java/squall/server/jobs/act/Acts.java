@@ -1,0 +1,153 @@
+package squall.server.jobs.act;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.CONFLICT;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Selector;
+import squall.api.Token;
+import squall.api.Verb;
+import squall.core.BatchIds;
+import squall.core.JobId;
+import squall.core.proto.ActOnBatch;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.server.FrontParts;
+import squall.server.call.Refusal;
+import squall.server.chores.Courier;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Repeats;
+import squall.server.jobs.find.Standings;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.Rights;
+
+/** Cancels, holds, releases, reprioritises and deletes jobs, and leaves a record of who did. */
+public record Acts(FrontParts parts, Finder finder, Courier courier) {
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<ActReply>> act(ActRequest request, Token token) {
+    Deed deed = Deed.of(request, token, finder.partitionCount());
+    return () ->
+        (deed.target().batch() == 0 ? onQueue(deed) : onBatch(deed))
+            .thenApply(changed -> ActReply.newBuilder().setChanged(changed).build());
+  }
+
+  /** Likewise. A cancel is final, so it is harmless to repeat even with no key. */
+  public Supplier<CompletableFuture<Job>> cancelJob(String text, Token token) {
+    JobId id = finder.jobId(text);
+    ActRequest.Builder request =
+        ActRequest.newBuilder()
+            .setVerb(Verb.VERB_CANCEL)
+            .setSelector(Selector.newBuilder().setId(text));
+    Deed deed = Deed.of(request.build(), token, finder.partitionCount());
+    return () ->
+        finder
+            .job(id, false)
+            .thenCompose(
+                job -> {
+                  Rights.checkQueue(token, job.getSpec().getQueue());
+                  return isUnfinished(job)
+                      ? send(deed, job.getSpec()).thenCompose(_ -> finder.job(id, false))
+                      : completedFuture(job);
+                });
+  }
+
+  private CompletableFuture<Long> onQueue(Deed deed) {
+    Rights.checkQueue(deed.token(), deed.target().scope().getQueue());
+    return new QueueAct(parts, finder, courier, keyed(deed)).run();
+  }
+
+  private CompletableFuture<Long> onBatch(Deed deed) {
+    Target target = deed.target();
+    CompletableFuture<OrderReply> attempt =
+        finder
+            .spec(target)
+            .thenCompose(
+                spec -> {
+                  Rights.checkQueue(deed.token(), spec.getQueue());
+                  return checkEnded(deed).thenCompose(_ -> send(keyed(deed), spec));
+                });
+    return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
+        .thenCompose(reply -> changed(courier, partition(target), accepted(reply, target)));
+  }
+
+  /**
+   * A spread sweep's home sees only its own part. Ended jobs stay so, which makes a read enough.
+   */
+  private CompletableFuture<?> checkEnded(Deed deed) {
+    Target target = deed.target();
+    if (deed.act().getVerb() != Verb.VERB_DELETE || !BatchIds.isSpread(target.batch())) {
+      return completedFuture(true);
+    }
+    return Standings.COUNTS
+        .read(finder, target.batch())
+        .thenAccept(
+            sweep -> {
+              if (sweep.unfinished() > 0) {
+                throw unfinished(target);
+              }
+            });
+  }
+
+  private CompletableFuture<OrderReply> send(Deed deed, JobSpec spec) {
+    ActOnBatch.Builder act =
+        ActOnBatch.newBuilder()
+            .setBatch(deed.target().batch())
+            .setAct(deed.act())
+            .setQueuePrefix(deed.token().getQueuePrefix());
+    JobId job = deed.target().job();
+    if (job != null) {
+      act.setIndex(job.index());
+    }
+    Order.Builder order =
+        deed.stamp().toBuilder()
+            .setActOnBatch(act)
+            .setAudit(deed.audit().toBuilder().setQueue(spec.getQueue()));
+    return parts.partitions().order(partition(deed.target()), order.build());
+  }
+
+  /** The jobs that an order changed in all partitions, once it has reached them all. */
+  static CompletableFuture<Long> changed(Courier courier, int partition, OrderReply reply) {
+    return courier
+        .delivered(partition, reply.getNotice())
+        .thenApply(rest -> reply.getChanged() + rest);
+  }
+
+  static OrderReply accepted(OrderReply reply, Target target) {
+    return switch (reply.getRuling()) {
+      case RULING_ACCEPTED -> reply;
+      case RULING_KEY_CONFLICT -> throw Keys.conflict();
+      case RULING_UNFINISHED -> throw unfinished(target);
+      case RULING_NO_SUCH_JOB -> throw Refusal.noSuchJob(target.id());
+      case RULING_FORBIDDEN, RULING_STALE, RULING_CANCELLED, RULING_OLD_SEQUENCE, UNRECOGNIZED ->
+          throw new IllegalStateException("An action was answered with " + reply.getRuling());
+    };
+  }
+
+  private Deed keyed(Deed deed) {
+    return deed.withKey(Keys.orDraw(deed.stamp().getKey(), parts.loop()));
+  }
+
+  private static int partition(Target target) {
+    return target.isSweep() ? BatchIds.home(target.batch()) : target.partitions().getFirst();
+  }
+
+  private static boolean isUnfinished(Job job) {
+    return job.getState() == JobState.JOB_STATE_QUEUED
+        || job.getState() == JobState.JOB_STATE_RUNNING;
+  }
+
+  private static Refusal unfinished(Target target) {
+    String which = target.isSweep() ? "of " : "submitted with ";
+    return CONFLICT.because(
+        "Some jobs %s%s have not ended, so nothing was deleted. Cancel them, or wait for them."
+            .formatted(which, target.id()));
+  }
+}

@@ -1,0 +1,80 @@
+package squall.server.jobs.act;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import com.google.protobuf.ByteString;
+import java.util.Locale;
+import squall.api.ActRequest;
+import squall.api.Action;
+import squall.api.Limits;
+import squall.api.Token;
+import squall.api.Verb;
+import squall.core.BatchIds;
+import squall.core.proto.Act;
+import squall.core.proto.Order;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.Rights;
+
+/**
+ * A request to act, checked.
+ *
+ * @param stamp the start of every order for it: the caller's key, if any, a digest and a name
+ */
+record Deed(Target target, Act act, Action audit, Order stamp, Token token) {
+
+  static Deed of(ActRequest request, Token token, int partitions) {
+    Checks.atMost(
+        "Bytes in a selector", request.getSelector().getSerializedSize(), Limits.JOB_BYTES);
+    Target target = Target.of(request.getSelector(), partitions);
+    String queue = target.scope().getQueue();
+    if (target.batch() == 0 && queue.isEmpty()) {
+      throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
+    }
+    Verb verb = request.getVerb();
+    Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
+    Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
+    switch (verb) {
+      case VERB_CANCEL -> act.setReason(token.getName() + " asked for it");
+      case VERB_PRIORITIZE -> {
+        Rights.checkPriority(token, request.getPriority());
+        act.setPriority(request.getPriority());
+        audit.setDetail("priority " + request.getPriority());
+      }
+      case VERB_DELETE -> checkDeletable(target);
+      case VERB_HOLD, VERB_RELEASE -> {}
+      case VERB_UNSPECIFIED, UNRECOGNIZED ->
+          throw INVALID.because(
+              "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE or"
+                  + " VERB_DELETE.");
+    }
+    audit.setWhat(verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT));
+    Order stamp =
+        Order.newBuilder()
+            .setKey(Keys.hash("act " + target.id() + " " + queue, request.getKey()))
+            .setDigest(new Digest().add(request).finish())
+            .setBy(token.getName())
+            .build();
+    return new Deed(target, act.setVerb(verb).build(), audit.build(), stamp, token);
+  }
+
+  Deed withKey(ByteString key) {
+    return new Deed(target, act, audit, stamp.toBuilder().setKey(key).build(), token);
+  }
+
+  /** The start of the order for one of many steps, each of which a repeat must skip. */
+  Order.Builder step(String name, long number) {
+    ByteString key = new Digest().add(stamp.getKey().toByteArray()).add(name).add(number).finish();
+    return stamp.toBuilder().setKey(key);
+  }
+
+  private static void checkDeletable(Target target) {
+    if (!target.isWhole() || (target.job() != null && BatchIds.isSweep(target.batch()))) {
+      throw INVALID.because(
+          "Only whole sweeps and submissions can be deleted. Give an ID or a queue, with no"
+              + " filter.");
+    }
+  }
+}

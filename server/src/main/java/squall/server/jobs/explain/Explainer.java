@@ -1,0 +1,167 @@
+package squall.server.jobs.explain;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+import static squall.server.jobs.explain.Obstacles.because;
+import static squall.server.jobs.input.Checks.count;
+import static squall.server.jobs.input.Checks.quote;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.Attempt;
+import squall.api.Counts;
+import squall.api.Durations;
+import squall.api.ExplainReply;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.core.BatchIds;
+import squall.core.JobId;
+import squall.core.proto.LaneKey;
+import squall.core.proto.Place;
+import squall.core.proto.Query;
+import squall.server.FrontParts;
+import squall.server.board.Line;
+import squall.server.board.QueueView;
+import squall.server.jobs.explain.Obstacles.Waiting;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Standing;
+import squall.server.jobs.find.Standings;
+import squall.server.jobs.find.Target;
+
+/** Says in words why a job or a sweep waits, and what to do about it. */
+public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
+
+  /** Checks the ID, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<ExplainReply>> explain(String id) {
+    Target target = Target.of(id, finder.partitionCount());
+    JobId job = target.job();
+    return () ->
+        parts
+            .hints()
+            .refresh()
+            .thenCompose(
+                _ ->
+                    job == null
+                        ? Standings.WITH_HEADER
+                            .read(finder, target.batch())
+                            .thenCompose(this::sweep)
+                        : finder.job(job, false).thenCompose(found -> job(job, found)));
+  }
+
+  private CompletableFuture<ExplainReply> job(JobId id, Job job) {
+    return switch (job.getState()) {
+      case JOB_STATE_RUNNING -> completedFuture(running(job.getAttemptsList().getLast()));
+      case JOB_STATE_SUCCEEDED -> completedFuture(because("succeeded", "It has succeeded."));
+      case JOB_STATE_FAILED ->
+          completedFuture(
+              because(
+                  "failed",
+                  "It failed with exit code %d. `squall logs %s` shows its output."
+                      .formatted(job.getResult().getExitCode(), id)));
+      case JOB_STATE_CANCELLED ->
+          completedFuture(because("cancelled", "It was cancelled: " + job.getCancelReason() + "."));
+      case JOB_STATE_QUEUED, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->
+          finder
+              .ask(id, Query.newBuilder().setPlace(id.toRef()).build())
+              .thenCompose(reply -> queued(id, job, reply.getPlace()));
+    };
+  }
+
+  private ExplainReply running(Attempt attempt) {
+    long forMs = Math.max(0, parts.loop().wallMs() - attempt.getStartedMs());
+    return because(
+        "running",
+        "It is not waiting: it has run on %s for %s."
+            .formatted(quote(attempt.getWorker()), Durations.format(Duration.ofMillis(forMs))));
+  }
+
+  private CompletableFuture<ExplainReply> queued(JobId id, Job job, Place place) {
+    boolean mayHaveCap = BatchIds.isSweep(id.batch()) && !BatchIds.isSpread(id.batch());
+    CompletableFuture<Boolean> atCap =
+        mayHaveCap
+            ? Standings.WITH_HEADER.read(finder, id.batch()).thenApply(Obstacles::isAtCap)
+            : completedFuture(false);
+    int held = job.getHeld() ? 1 : 0;
+    return atCap
+        .thenCompose(
+            capped ->
+                obstacles.of(
+                    new Waiting(job.getId(), job.getSpec(), held, place.getBlocked(), capped)))
+        .thenApply(found -> found.isEmpty() ? unhindered(job.getSpec(), place) : together(found));
+  }
+
+  private ExplainReply unhindered(JobSpec spec, Place place) {
+    if (place.getBackoffMs() > 0) {
+      String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
+      return because(
+          "backoff", "Its last attempt went wrong. It may start again in " + pause + ".");
+    }
+    String apart =
+        place.getLane().getShape().getSuspect()
+            ? " It has lost several machines in a row, so it runs apart from others that have."
+            : "";
+    return because("behind", turn(spec.getQueue(), spec.getPriority()) + apart);
+  }
+
+  private CompletableFuture<ExplainReply> sweep(Standing sweep) {
+    Counts counts = sweep.counts();
+    if (sweep.unfinished() == 0) {
+      return completedFuture(
+          because(
+              "ended",
+              "All its jobs have ended: %d succeeded, %d failed and %d were cancelled."
+                  .formatted(counts.getSucceeded(), counts.getFailed(), counts.getCancelled())));
+    }
+    if (counts.getQueued() == 0) {
+      return completedFuture(
+          because(
+              "running",
+              "None of its jobs is waiting; it has %s."
+                  .formatted(count(counts.getRunning(), "running job"))));
+    }
+    return obstacles
+        .of(sweep)
+        .thenApply(found -> found.isEmpty() ? unhindered(sweep) : together(found));
+  }
+
+  private ExplainReply unhindered(Standing sweep) {
+    String queue = sweep.header().getSpec().getQueue();
+    return sweep.parts().stream()
+        .flatMap(part -> part.getLanesList().stream())
+        .map(LaneKey::getPriority)
+        .max(Integer::compare)
+        .map(priority -> because("behind", turn(queue, priority)))
+        .orElseGet(() -> because("backoff", "Its queued jobs are pausing before another attempt."));
+  }
+
+  /** Who comes first, by the order of dispatch: priority, then fair shares, then age. */
+  private String turn(String queue, int priority) {
+    long higher = 0;
+    long ownQueue = 0;
+    long otherQueues = 0;
+    for (QueueView view : parts.board().queues()) {
+      long equal = 0;
+      for (Line line : view.lines()) {
+        higher += line.key().getPriority() > priority ? line.available() : 0;
+        equal += line.key().getPriority() == priority ? line.available() : 0;
+      }
+      ownQueue += view.name().equals(queue) ? equal : 0;
+      otherQueues += !view.name().equals(queue) && equal > 0 ? 1 : 0;
+    }
+    return "It waits for free slots, among %s of priority %d in the queue %s."
+            .formatted(count(Math.max(1, ownQueue), "job"), priority, quote(queue))
+        + (otherQueues == 0
+            ? ""
+            : " That takes turns with " + count(otherQueues, "other queue") + ".")
+        + (higher == 0 ? "" : " Ahead of it: " + count(higher, "job") + " of higher priority.")
+        + " Add workers, or move it up with `squall prioritize`.";
+  }
+
+  private static ExplainReply together(List<ExplainReply> obstacles) {
+    return because(
+        obstacles.getFirst().getReason(),
+        obstacles.stream().map(ExplainReply::getText).collect(joining("\n")));
+  }
+}

@@ -1,0 +1,101 @@
+package squall.server.jobs.failures;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.api.FailureGroup;
+import squall.api.FailuresReply;
+import squall.api.Job;
+import squall.api.Outcome;
+import squall.api.Result;
+
+/** Failed jobs, sorted by cause as they stream past. Its memory does not grow with their number. */
+final class Groups {
+  /** Further messages are counted together, by exit code. */
+  private static final int MAX_CAUSES = 10_000;
+
+  /** Each costs up to a hundred kilobytes. A large group is all but sure to be among the first. */
+  private static final int MAX_WITH_TRAITS = 250;
+
+  private static final int VALUES_KEPT = 32;
+  private static final String OTHER = "(other messages)";
+
+  /** The example is the first by this order, so that it does not change from call to call. */
+  private static final Comparator<Job> EARLIEST =
+      comparingInt(Job::getIndex).thenComparing(Job::getId);
+
+  private static final Comparator<Group> LARGEST =
+      comparingInt((Group group) -> -group.count).thenComparing(group -> group.example, EARLIEST);
+
+  private final Map<Cause, Group> groups = new LinkedHashMap<>();
+  private int failed;
+
+  private record Cause(Outcome outcome, int exitCode, String message) {}
+
+  private static final class Group {
+    final @Nullable Traits traits;
+    int count;
+    Job example = Job.getDefaultInstance();
+    String exampleLine = "";
+
+    Group(@Nullable Traits traits) {
+      this.traits = traits;
+    }
+  }
+
+  void add(Job job) {
+    String line = Messages.tellingLine(job.getResult().getOutput());
+    Group group =
+        groups.computeIfAbsent(
+            cause(job.getResult(), Messages.mask(line)),
+            _ -> new Group(groups.size() < MAX_WITH_TRAITS ? new Traits(VALUES_KEPT) : null));
+    if (group.count++ == 0 || EARLIEST.compare(job, group.example) < 0) {
+      group.example = Job.newBuilder().setId(job.getId()).setIndex(job.getIndex()).build();
+      group.exampleLine = line;
+    }
+    if (group.traits != null) {
+      group.traits.add(job);
+    }
+    failed++;
+  }
+
+  boolean isEmpty() {
+    return failed == 0;
+  }
+
+  /** {@code all} describes the ended jobs, failed or not. */
+  FailuresReply largest(int limit, Traits all) {
+    FailuresReply.Builder reply = FailuresReply.newBuilder().setFailed(failed);
+    groups.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(LARGEST))
+        .limit(limit)
+        .forEach(entry -> reply.addGroups(describe(entry.getKey(), entry.getValue(), all)));
+    return reply.build();
+  }
+
+  private Cause cause(Result result, String message) {
+    Cause cause = new Cause(result.getOutcome(), result.getExitCode(), message);
+    if (groups.size() < MAX_CAUSES || groups.containsKey(cause)) {
+      return cause;
+    }
+    boolean roomForCodes = groups.size() < 2 * MAX_CAUSES;
+    return new Cause(cause.outcome, roomForCodes ? cause.exitCode : 0, OTHER);
+  }
+
+  private static FailureGroup.Builder describe(Cause cause, Group group, Traits all) {
+    FailureGroup.Builder described =
+        FailureGroup.newBuilder()
+            .setCount(group.count)
+            .setExample(group.example.getId())
+            .setExitCode(cause.exitCode)
+            .setOutcome(cause.outcome)
+            .setMessage(cause.message)
+            .setExampleMessage(group.exampleLine);
+    return group.traits == null
+        ? described
+        : described.addAllStandouts(group.traits.standouts(all));
+  }
+}

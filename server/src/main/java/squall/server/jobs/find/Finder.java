@@ -1,0 +1,171 @@
+package squall.server.jobs.find;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.core.BatchIds;
+import squall.core.JobId;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.JobRef;
+import squall.core.proto.JobsQuery;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.ScanQuery;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.chores.Courier;
+import squall.server.route.Partitions;
+
+/**
+ * Reads what a caller names, and says "not found" only when that is certain. A spread sweep exists
+ * from the moment that its home commits it, so a partition that lacks it may just not have heard.
+ * The front's loop owns it.
+ */
+public final class Finder {
+  private final Partitions partitions;
+  private final Courier courier;
+
+  public Finder(Partitions partitions, Courier courier) {
+    this.partitions = partitions;
+    this.courier = courier;
+  }
+
+  public Partitions partitions() {
+    return partitions;
+  }
+
+  /** Any thread may ask. */
+  public int partitionCount() {
+    return partitions.count();
+  }
+
+  /** Any thread may ask. Refuses an ID that no job could have. */
+  public JobId jobId(String text) {
+    JobId id = JobId.parse(text, partitionCount());
+    if (id != null) {
+      return id;
+    }
+    throw BatchIds.parseSweep(text, partitionCount()).isEmpty()
+        ? Refusal.noSuchJob(text)
+        : Refusal.Kind.NOT_FOUND.because(
+            "%s would be a sweep, and this call takes one job, such as %s:1."
+                .formatted(text, text));
+  }
+
+  public CompletableFuture<Job> job(JobId id, boolean brief) {
+    JobsQuery.Builder jobs = JobsQuery.newBuilder().addJobs(id.toRef()).setBrief(brief);
+    Query query = Query.newBuilder().setJobs(jobs).build();
+    Predicate<QueryReply> absent = reply -> !exists(reply.getJobs(0));
+    return ask(id.batch(), id.partition(partitionCount()), query, absent, id.toString())
+        .thenApply(reply -> reply.getJobs(0));
+  }
+
+  /** A job that does not exist is answered with its ID alone. */
+  public static boolean exists(Job job) {
+    return job.getState() != JobState.JOB_STATE_UNSPECIFIED;
+  }
+
+  /** The header of the target's batch, once its filter is known to suit it. */
+  public CompletableFuture<BatchHeader> header(Target target) {
+    PartsQuery.Builder parts = PartsQuery.newBuilder().addBatches(target.batch()).setHeader(true);
+    return partitions
+        .query(BatchIds.home(target.batch()), Query.newBuilder().setParts(parts).build())
+        .thenApply(
+            reply -> {
+              if (reply.getParts(0).getMissing()) {
+                throw Refusal.noSuchJob(target.id());
+              }
+              BatchHeader header = reply.getParts(0).getHeader();
+              if (header.hasSweep()) {
+                target.checkKeys(header);
+              }
+              return header;
+            });
+  }
+
+  /** The settings of the job or sweep that a target names, which is thereby known to exist. */
+  public CompletableFuture<JobSpec> spec(Target target) {
+    JobId job = target.job();
+    if (job == null) {
+      return header(target).thenApply(BatchHeader::getSpec);
+    }
+    return checkKeys(target).thenCompose(_ -> job(job, false)).thenApply(Job::getSpec);
+  }
+
+  /** Refuses what a scan would take for an empty selection: a missing job, or an unknown key. */
+  public CompletableFuture<?> check(Target target) {
+    JobId job = target.job();
+    return job == null ? checkKeys(target) : checkKeys(target).thenCompose(_ -> job(job, true));
+  }
+
+  /** Asks one partition about a target's jobs. */
+  public CompletableFuture<QueryReply> ask(Target target, int partition, Query query) {
+    return ask(target.batch(), partition, query, QueryReply::getMissing, target.id());
+  }
+
+  /** Asks a job's partition about it. */
+  public CompletableFuture<QueryReply> ask(JobId job, Query query) {
+    int partition = job.partition(partitionCount());
+    return ask(job.batch(), partition, query, QueryReply::getMissing, job.toString());
+  }
+
+  /** Asks each of a target's partitions, and gives the answers in their order. */
+  public CompletableFuture<List<QueryReply>> askAll(Target target, Query query) {
+    return Calls.all(target.partitions().stream().map(p -> ask(target, p, query)).toList());
+  }
+
+  /** Scans a target's partitions side by side, each to its end, with one page of each in hand. */
+  public CompletableFuture<?> scan(Target target, Scan scan) {
+    JobRef start = JobRef.getDefaultInstance();
+    return Calls.all(target.partitions().stream().map(p -> scan(target, scan, p, start)).toList());
+  }
+
+  private CompletableFuture<Boolean> scan(Target target, Scan scan, int partition, JobRef from) {
+    ScanQuery.Builder page = ScanQuery.newBuilder().setScope(target.scope()).setFrom(from);
+    return ask(target, partition, scan.query().apply(page).build())
+        .thenCompose(
+            reply -> {
+              scan.onPage().accept(reply);
+              return reply.hasNext()
+                  ? scan(target, scan, partition, reply.getNext())
+                  : completedFuture(true);
+            });
+  }
+
+  /** Completes once every partition has all that these batches' homes had committed by now. */
+  public CompletableFuture<?> settle(Stream<Long> batches) {
+    List<Integer> homes = batches.map(BatchIds::home).distinct().toList();
+    return Calls.all(homes.stream().map(home -> courier.flush(home).thenApply(_ -> true)).toList());
+  }
+
+  private CompletableFuture<?> checkKeys(Target target) {
+    boolean needed = BatchIds.isSweep(target.batch()) && target.hasOwnKeys();
+    return needed ? header(target) : completedFuture(true);
+  }
+
+  private CompletableFuture<QueryReply> ask(
+      long batch, int partition, Query query, Predicate<QueryReply> absent, String id) {
+    boolean mayBeOnItsWay = BatchIds.isSpread(batch) && partition != BatchIds.home(batch);
+    return partitions
+        .query(partition, query)
+        .thenCompose(
+            reply ->
+                mayBeOnItsWay && absent.test(reply)
+                    ? settle(Stream.of(batch)).thenCompose(_ -> partitions.query(partition, query))
+                    : completedFuture(reply))
+        .thenApply(
+            reply -> {
+              if (absent.test(reply)) {
+                throw Refusal.noSuchJob(id);
+              }
+              return reply;
+            });
+  }
+}

@@ -1,0 +1,46 @@
+package squall.server.jobs.find;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.core.BatchIds;
+
+/** How many jobs and sweeps stand, whichever each ID names, in a few queries. */
+public final class Outcomes {
+  private Outcomes() {}
+
+  /** The counts by ID, where a job counts as one. An ID that certainly names nothing is absent. */
+  public static CompletableFuture<Map<String, Counts>> read(Finder finder, List<String> ids) {
+    List<Long> sweeps =
+        ids.stream()
+            .flatMapToLong(id -> BatchIds.parseSweep(id, finder.partitionCount()).stream())
+            .boxed()
+            .toList();
+    return new JobFetch(finder, ids, JobFetch.Detail.STATE)
+        .run()
+        .thenCombine(Standings.COUNTS.read(finder, sweeps), Outcomes::byId);
+  }
+
+  private static Map<String, Counts> byId(List<Job> jobs, List<Standing> sweeps) {
+    Map<String, Counts> counts = new HashMap<>();
+    jobs.stream().filter(Finder::exists).forEach(job -> counts.put(job.getId(), counts(job)));
+    sweeps.stream()
+        .filter(Standing::exists)
+        .forEach(sweep -> counts.put(BatchIds.sweepText(sweep.batch()), sweep.counts()));
+    return counts;
+  }
+
+  private static Counts counts(Job job) {
+    Counts.Builder counts = Counts.newBuilder().setTotal(1);
+    return switch (job.getState()) {
+      case JOB_STATE_RUNNING -> counts.setRunning(1).build();
+      case JOB_STATE_SUCCEEDED -> counts.setSucceeded(1).build();
+      case JOB_STATE_FAILED -> counts.setFailed(1).build();
+      case JOB_STATE_CANCELLED -> counts.setCancelled(1).build();
+      case JOB_STATE_QUEUED, JOB_STATE_UNSPECIFIED, UNRECOGNIZED -> counts.setQueued(1).build();
+    };
+  }
+}

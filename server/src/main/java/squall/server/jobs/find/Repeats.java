@@ -1,0 +1,46 @@
+package squall.server.jobs.find;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Query;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+
+/** Gives a repeated call its first answer, even if the same call would now be refused. */
+public final class Repeats {
+  private Repeats() {}
+
+  /**
+   * The outcome of an attempt, unless that is a refusal and the partition knows the key.
+   *
+   * @param keyed has the caller's key, which may be empty, and the digest
+   */
+  public static CompletableFuture<OrderReply> orFirstReply(
+      CompletableFuture<OrderReply> attempt, Finder finder, int partition, Order keyed) {
+    if (keyed.getKey().isEmpty()) {
+      return attempt;
+    }
+    return attempt.exceptionallyCompose(
+        failure -> {
+          if (!(Calls.cause(failure) instanceof Refusal refusal)
+              || refusal.kind() == Refusal.Kind.UNAVAILABLE) {
+            return failedFuture(failure);
+          }
+          Order.Builder key =
+              Order.newBuilder().setKey(keyed.getKey()).setDigest(keyed.getDigest());
+          return finder
+              .partitions()
+              .query(partition, Query.newBuilder().setKey(key).build())
+              .thenApply(
+                  reply -> {
+                    if (!reply.hasOrder()) {
+                      throw refusal;
+                    }
+                    return reply.getOrder();
+                  });
+        });
+  }
+}

@@ -1,0 +1,50 @@
+package squall.server.jobs.find;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Function;
+import org.HdrHistogram.Histogram;
+import squall.api.Counts;
+import squall.core.BatchIds;
+import squall.core.Codecs;
+import squall.core.Scans;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.Part;
+
+/**
+ * How a sweep stands, from what each of its partitions holds.
+ *
+ * @param parts in the order of the partitions
+ */
+public record Standing(long batch, List<Part> parts) {
+  public boolean exists() {
+    return parts.stream().noneMatch(Part::getMissing);
+  }
+
+  /** The part that has the header and the reruns. */
+  public Part home() {
+    return parts.get(BatchIds.isSpread(batch) ? BatchIds.home(batch) : 0);
+  }
+
+  public BatchHeader header() {
+    return home().getHeader();
+  }
+
+  public Counts counts() {
+    Counts.Builder sum = Counts.newBuilder();
+    parts.forEach(part -> Scans.add(sum, part.getCounts()));
+    return sum.build();
+  }
+
+  public int unfinished() {
+    Counts counts = counts();
+    return counts.getQueued() + counts.getRunning();
+  }
+
+  /** One of the parts' histograms, added up. */
+  public Histogram histogram(Function<Part, ByteString> which) {
+    Histogram sum = Codecs.histogram(ByteString.EMPTY);
+    parts.forEach(part -> sum.add(Codecs.histogram(which.apply(part))));
+    return sum;
+  }
+}

@@ -1,0 +1,78 @@
+package squall.server.jobs.find;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import squall.core.BatchIds;
+import squall.core.proto.Part;
+import squall.core.proto.Query;
+import squall.core.proto.SweepsQuery;
+import squall.server.call.Calls;
+import squall.server.jobs.input.Cursor;
+
+/** One walk over the sweeps of a queue, or of all, newest first. It runs on the front's loop. */
+public final class SweepIndex {
+  private final Finder finder;
+  private final String queue;
+
+  /** By home partition: the last sweep that was passed, or 0. */
+  private final long[] before;
+
+  private boolean atEnd;
+
+  /** An empty queue means any, and an empty token the start. */
+  public SweepIndex(Finder finder, String queue, String token) {
+    this.finder = finder;
+    this.queue = queue;
+    before = Cursor.SWEEPS.decode(token, finder.partitionCount());
+  }
+
+  /** Passes up to this many sweeps, and gives those of them that are in the queue. */
+  public CompletableFuture<List<Long>> next(int count) {
+    return Calls.all(IntStream.range(0, before.length).mapToObj(p -> ask(p, count + 1)).toList())
+        .thenApply(homes -> merge(homes, count));
+  }
+
+  public boolean atEnd() {
+    return atEnd;
+  }
+
+  /** Where another walk can carry on; empty at the end. */
+  public String token() {
+    return atEnd ? "" : Cursor.SWEEPS.encode(before);
+  }
+
+  private CompletableFuture<ArrayDeque<Part>> ask(int home, int limit) {
+    SweepsQuery.Builder query = SweepsQuery.newBuilder().setBefore(before[home]).setLimit(limit);
+    return finder
+        .partitions()
+        .query(home, Query.newBuilder().setSweeps(query).build())
+        .thenApply(reply -> new ArrayDeque<>(reply.getPartsList()));
+  }
+
+  /** Clocks may jump, so each home's own order is kept, and times only choose between homes. */
+  private List<Long> merge(List<ArrayDeque<Part>> homes, int count) {
+    PriorityQueue<ArrayDeque<Part>> newestFirst =
+        new PriorityQueue<>(
+            Comparator.comparingLong(home -> -home.getFirst().getHeader().getSubmittedMs()));
+    homes.stream().filter(home -> !home.isEmpty()).forEach(newestFirst::add);
+    List<Long> sweeps = new ArrayList<>();
+    for (int passed = 0; passed < count && !newestFirst.isEmpty(); passed++) {
+      ArrayDeque<Part> home = newestFirst.remove();
+      Part sweep = home.removeFirst();
+      before[BatchIds.home(sweep.getBatch())] = sweep.getBatch();
+      if (queue.isEmpty() || queue.equals(sweep.getHeader().getSpec().getQueue())) {
+        sweeps.add(sweep.getBatch());
+      }
+      if (!home.isEmpty()) {
+        newestFirst.add(home);
+      }
+    }
+    atEnd = newestFirst.isEmpty();
+    return sweeps;
+  }
+}

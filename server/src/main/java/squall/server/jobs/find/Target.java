@@ -1,0 +1,162 @@
+package squall.server.jobs.find;
+
+import static squall.core.Selection.STATES;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.api.Selector;
+import squall.core.BatchIds;
+import squall.core.IndexRanges;
+import squall.core.JobId;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.Filter;
+import squall.core.proto.Scope;
+import squall.server.call.Refusal;
+import squall.server.jobs.input.Checks;
+
+/**
+ * A selector that has been checked, in the terms of the partitions: one job, a sweep, a queue or
+ * everything. The keys of its filter are in lower case.
+ *
+ * @param job set if it names one job
+ * @param partitions those that may hold its jobs
+ */
+public record Target(Scope scope, @Nullable JobId job, List<Integer> partitions) {
+  private static final String STATE = "state";
+  private static final String NAME = "name";
+  private static final int MAX_CONDITIONS = 64;
+
+  /** Any thread may call this. It reads nothing, so what it names may not exist. */
+  public static Target of(Selector selector, int partitionCount) {
+    String id = selector.getId();
+    if (!id.isEmpty() && !selector.getQueue().isEmpty()) {
+      throw INVALID.because("A selector has an `id` or a `queue`, not both.");
+    }
+    Checks.name("the queue's name", selector.getQueue());
+    JobId job = JobId.parse(id, partitionCount);
+    long sweep = job != null || id.isEmpty() ? 0 : sweepId(id, partitionCount);
+    Filter.Builder filter = filter(selector, sweep != 0);
+    Scope.Builder scope = Scope.newBuilder().setQueue(selector.getQueue());
+    if (job == null) {
+      scope.setBatch(sweep).setFilter(filter);
+      return new Target(scope.build(), null, holders(sweep, partitionCount));
+    }
+    scope.setBatch(job.batch()).setFilter(filter.setIndexes(Integer.toString(job.index())));
+    return new Target(scope.build(), job, List.of(job.partition(partitionCount)));
+  }
+
+  public static Target of(String id, int partitionCount) {
+    if (id.isEmpty()) {
+      throw INVALID.because("The `id` is empty. Name a job or a sweep.");
+    }
+    return of(Selector.newBuilder().setId(id).build(), partitionCount);
+  }
+
+  /** The partitions that hold a batch, or with 0 all of them. */
+  public static List<Integer> holders(long batch, int partitionCount) {
+    return batch == 0 || BatchIds.isSpread(batch)
+        ? IntStream.range(0, partitionCount).boxed().toList()
+        : List.of(BatchIds.home(batch));
+  }
+
+  /** 0 unless it names a job or a sweep. */
+  public long batch() {
+    return scope.getBatch();
+  }
+
+  public boolean isSweep() {
+    return job == null && batch() != 0;
+  }
+
+  /** The job or sweep that it names, or empty. */
+  public String id() {
+    return job != null ? job.toString() : isSweep() ? BatchIds.sweepText(batch()) : "";
+  }
+
+  /** Whether it takes all the jobs of what it names. */
+  public boolean isWhole() {
+    Filter filter = scope.getFilter();
+    return filter.getWhereCount() == 0 && (job != null || filter.getIndexes().isEmpty());
+  }
+
+  /** The states that it asks for; none if it takes any. */
+  public List<String> states() {
+    String states = scope.getFilter().getWhereOrDefault(STATE, "");
+    return Splitter.on(',').omitEmptyStrings().splitToList(states);
+  }
+
+  /** The same, but in these states instead. */
+  public Target inStates(String... states) {
+    Filter.Builder filter = scope.getFilter().toBuilder().putWhere(STATE, String.join(",", states));
+    return new Target(scope.toBuilder().setFilter(filter).build(), job, partitions);
+  }
+
+  /** Whether it asks about a column or a tag. */
+  boolean hasOwnKeys() {
+    return scope.getFilter().getWhereMap().keySet().stream()
+        .anyMatch(key -> !key.equals(STATE) && !key.equals(NAME));
+  }
+
+  /** A slip in a key would otherwise select nothing, and look like good news. */
+  void checkKeys(BatchHeader sweep) {
+    List<String> known = new ArrayList<>(List.of(STATE, NAME));
+    known.addAll(sweep.getSweep().getColumnsList());
+    known.addAll(new TreeMap<>(sweep.getSpec().getTagsMap()).keySet());
+    for (String key : scope.getFilter().getWhereMap().keySet()) {
+      if (known.stream().noneMatch(choice -> lower(choice).equals(key))) {
+        throw INVALID.because(
+            Checks.abridge(
+                "This sweep has no column or tag %s. Choose from: %s."
+                    .formatted(quote(key), String.join(", ", known))));
+      }
+    }
+  }
+
+  private static long sweepId(String id, int partitionCount) {
+    return BatchIds.parseSweep(id, partitionCount).orElseThrow(() -> Refusal.noSuchJob(id));
+  }
+
+  private static Filter.Builder filter(Selector selector, boolean ofSweep) {
+    if (!selector.getIndexes().isEmpty()) {
+      if (!ofSweep) {
+        throw INVALID.because("`indexes` narrows a sweep. Give the sweep's ID with it.");
+      }
+      var _ = Checks.parsed(() -> IndexRanges.parse(selector.getIndexes()));
+    }
+    Checks.atMost("Conditions in `where`", selector.getWhereCount(), MAX_CONDITIONS);
+    Map<String, String> where = new TreeMap<>();
+    selector
+        .getWhereMap()
+        .forEach(
+            (key, value) -> {
+              if (where.put(lower(key), lower(key).equals(STATE) ? states(value) : value) != null) {
+                throw INVALID.because("`where` has the key " + quote(lower(key)) + " twice.");
+              }
+            });
+    return Filter.newBuilder().setIndexes(selector.getIndexes()).putAllWhere(where);
+  }
+
+  private static String states(String text) {
+    List<String> states = Splitter.on(',').trimResults().splitToList(lower(text));
+    for (String state : states) {
+      if (!STATES.contains(state)) {
+        throw INVALID.because(
+            "%s is not a state. Choose from: %s."
+                .formatted(quote(state), String.join(", ", STATES)));
+      }
+    }
+    return String.join(",", states);
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

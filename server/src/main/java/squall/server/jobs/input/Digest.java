@@ -1,0 +1,57 @@
+package squall.server.jobs.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * Sums up what a call asks for, to tell a repeat from a different call under the same key. Digests
+ * are stored, so what goes into one is a stored format. Nobody gains by forging a collision, so the
+ * hash is a fast one.
+ */
+public final class Digest {
+  private final Hasher hasher = Hashing.murmur3_128().newHasher();
+
+  public Digest add(long number) {
+    hasher.putLong(number);
+    return this;
+  }
+
+  public Digest add(byte[] bytes) {
+    hasher.putInt(bytes.length).putBytes(bytes);
+    return this;
+  }
+
+  public Digest add(String text) {
+    return add(text.getBytes(UTF_8));
+  }
+
+  /** The order in which a message's maps were filled does not matter. */
+  public Digest add(MessageLite message) {
+    return add(canonical(message));
+  }
+
+  public ByteString finish() {
+    return UnsafeByteOperations.unsafeWrap(hasher.hash().asBytes());
+  }
+
+  /** The message's bytes, with its maps sorted. */
+  static byte[] canonical(MessageLite message) {
+    byte[] bytes = new byte[message.getSerializedSize()];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    output.useDeterministicSerialization();
+    try {
+      message.writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+}

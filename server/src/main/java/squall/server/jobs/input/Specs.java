@@ -1,0 +1,151 @@
+package squall.server.jobs.input;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import squall.api.JobSpec;
+import squall.api.Limits;
+import squall.api.Token;
+
+/** Checks what a job asks for, and fills in its defaults. */
+public final class Specs {
+  private static final String DEFAULT_QUEUE = "default";
+  private static final String RESERVED = "SQUALL_";
+  private static final Pattern VARIABLE = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
+  private static final List<String> SIGNALS =
+      List.of(
+          "HUP", "INT", "QUIT", "ABRT", "USR1", "USR2", "ALRM", "TERM", "CONT", "TSTP", "URG",
+          "XCPU", "WINCH", "PWR");
+
+  /** A century, which leaves room to add it to any clock. */
+  private static final long MAX_TIMEOUT_MS = 100 * 365 * 86_400_000L;
+
+  private static final int MAX_RETRIES = 1_000_000;
+
+  /** Every server keeps what waiting jobs need of a machine, so that must be small. */
+  private static final int MAX_NEEDS = 64;
+
+  private Specs() {}
+
+  /** Checks the part that differs from job to job. */
+  public static void checkCommand(JobSpec job) {
+    if (job.getCommandCount() == 0 || job.getCommand(0).isEmpty()) {
+      throw INVALID.because(
+          "The `command` is empty. Give the program and its arguments, such as [\"echo\","
+              + " \"hi\"].");
+    }
+    Checks.atMost(
+        "Bytes in a job's command and settings", job.getSerializedSize(), Limits.JOB_BYTES);
+    for (int i = 0; i < job.getCommandCount(); i++) {
+      Checks.noNul("the command", job.getCommand(i));
+    }
+  }
+
+  /** Checks all but the command, and gives the job with its defaults, in one standard form. */
+  public static JobSpec.Builder complete(JobSpec job, String filesDigest, Token token) {
+    if (!job.getUnknownFields().isEmpty()) {
+      throw INVALID.because("The job has a setting that this server does not know. Upgrade it.");
+    }
+    checkTexts(job);
+    checkNumbers(job);
+    checkEnvironment(job);
+    JobSpec.Builder complete =
+        job.toBuilder()
+            .setQueue(job.getQueue().isEmpty() ? DEFAULT_QUEUE : job.getQueue())
+            .setSlots(Math.max(1, job.getSlots()))
+            .setFilesDigest(filesDigest);
+    if (job.getSecretsCount() > 1) {
+      complete.clearSecrets().addAllSecrets(new TreeSet<>(job.getSecretsList()));
+    }
+    if (!job.getCheckpointSignal().isEmpty()) {
+      complete.setCheckpointSignal(signal(job.getCheckpointSignal()));
+    }
+    Rights.checkQueue(token, complete.getQueue());
+    Rights.checkPriority(token, job.getPriority());
+    return complete;
+  }
+
+  private static void checkTexts(JobSpec job) {
+    Checks.name("the queue's name", job.getQueue());
+    Checks.name("the job's name", job.getName());
+    Checks.name("`after`", job.getAfter());
+    Checks.noNul("`cwd`", job.getCwd());
+    Checks.noNul("the setup script", job.getSetupScript());
+    Checks.noNul("the finally script", job.getFinallyScript());
+    job.getRequireMap().forEach((label, value) -> checkPair("a required label", label, value));
+    job.getTagsMap().forEach((tag, value) -> checkPair("a tag", tag, value));
+    if (!job.getCwd().isEmpty() && !job.getCwd().startsWith("/")) {
+      throw INVALID.because("`cwd` must be an absolute path, not " + quote(job.getCwd()) + ".");
+    }
+    if (job.getAfterAny() && job.getAfter().isEmpty()) {
+      throw INVALID.because("`after_any` needs `after`, the ID of the job or sweep to wait for.");
+    }
+  }
+
+  private static void checkPair(String what, String name, String value) {
+    if (name.isEmpty()) {
+      throw INVALID.because("There is " + what + " with no name.");
+    }
+    Checks.name("the name of " + what, name);
+    Checks.name("the value of " + what, value);
+  }
+
+  private static void checkNumbers(JobSpec job) {
+    Checks.inRange("slots", job.getSlots(), Limits.SLOTS);
+    Checks.inRange("memory_mib", job.getMemoryMib(), Integer.MAX_VALUE);
+    Checks.inRange("timeout_ms", job.getTimeoutMs(), MAX_TIMEOUT_MS);
+    Checks.inRange("retries", job.getRetries(), MAX_RETRIES);
+    Checks.inRange("retry_on_limit", job.getRetryOnLimit(), MAX_RETRIES);
+    Checks.atMost("Required labels", job.getRequireCount(), MAX_NEEDS);
+    Checks.atMost("Secrets", job.getSecretsCount(), MAX_NEEDS);
+    if (job.getRetryOnList().contains(0)) {
+      throw INVALID.because("`retry_on` cannot hold 0, which means success.");
+    }
+  }
+
+  private static void checkEnvironment(JobSpec job) {
+    job.getEnvMap()
+        .forEach(
+            (name, value) -> {
+              checkVariable("variable", name);
+              Checks.noNul("a variable's value", value);
+            });
+    for (String secret : job.getSecretsList()) {
+      if (secret.contains("=")) { // It must not be echoed.
+        throw INVALID.because("Give only a secret's name. Its value belongs on the worker.");
+      }
+      checkVariable("secret", secret);
+      if (job.containsEnv(secret)) {
+        throw INVALID.because(quote(secret) + " is both a secret and in `env`. Keep one of them.");
+      }
+    }
+  }
+
+  private static void checkVariable(String what, String name) {
+    if (name.length() > Limits.NAME_BYTES || !VARIABLE.matcher(name).matches()) {
+      throw INVALID.because(
+          "%s cannot name a %s. Use up to %d letters, digits and _, with no digit first."
+              .formatted(quote(name), what, Limits.NAME_BYTES));
+    }
+    if (name.startsWith(RESERVED)) {
+      throw INVALID.because(
+          "The %s %s needs another name: those that start with %s are Squall's own."
+              .formatted(what, quote(name), RESERVED));
+    }
+  }
+
+  private static String signal(String name) {
+    String upper = name.toUpperCase(Locale.ROOT);
+    String plain = upper.startsWith("SIG") ? upper.substring("SIG".length()) : upper;
+    if (!SIGNALS.contains(plain)) {
+      throw INVALID.because(
+          "%s is not a signal that can ask a job to save. Choose from %s."
+              .formatted(quote(name), String.join(", ", SIGNALS)));
+    }
+    return plain;
+  }
+}

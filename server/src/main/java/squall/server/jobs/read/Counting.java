@@ -1,0 +1,39 @@
+package squall.server.jobs.read;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.Counts;
+import squall.api.Selector;
+import squall.core.Scans;
+import squall.core.proto.Query;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Scan;
+import squall.server.jobs.find.SharedReads;
+import squall.server.jobs.find.Target;
+
+/** Counts selected jobs by state. Callers who watch the same selection share their reads. */
+public final class Counting {
+  private final Finder finder;
+  private final SharedReads<Target, Counts> reads = new SharedReads<>(this::read);
+
+  public Counting(Finder finder) {
+    this.finder = finder;
+  }
+
+  /** Checks the selector, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<Counts>> count(Selector selector) {
+    Target target = Target.of(selector, finder.partitionCount());
+    return () -> reads.get(target);
+  }
+
+  private CompletableFuture<Counts> read(Target target) {
+    Counts.Builder sum = Counts.newBuilder();
+    Scan scan =
+        new Scan(
+            page -> Query.newBuilder().setCount(page), reply -> Scans.add(sum, reply.getCounts()));
+    return finder
+        .check(target)
+        .thenCompose(_ -> finder.scan(target, scan))
+        .thenApply(_ -> sum.build());
+  }
+}

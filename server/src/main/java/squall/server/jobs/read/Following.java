@@ -1,0 +1,122 @@
+package squall.server.jobs.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.Limits;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.server.FrontParts;
+import squall.server.call.Calls;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Cursor;
+
+/**
+ * Reads jobs as they end. Each partition numbers its ended jobs in its log's order, and a cursor is
+ * one such number for each partition, so it means the same at any server and after any failover.
+ */
+public record Following(FrontParts parts, Finder finder) {
+  private static final int DEFAULT_PAGE = 1_000;
+  private static final int MAX_WAIT_MS = 60_000;
+  private static final int POLL_MS = 25;
+
+  /** How long one call searches a long history for its matches. */
+  private static final int SEARCH_MS = 2_000;
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<FollowReply>> follow(FollowRequest request) {
+    Call call = new Call(request);
+    return () -> finder.check(call.target).thenCompose(_ -> call.read(call.target.partitions()));
+  }
+
+  private final class Call {
+    final Target target;
+    private final long[] positions;
+    private final JobPage page;
+    private final boolean brief;
+    private final long waitUntilMs;
+
+    Call(FollowRequest request) {
+      target = Target.of(request.getSelector(), finder.partitionCount());
+      positions = Cursor.ENDED.decode(request.getCursor(), finder.partitionCount());
+      if (request.getFromNow() && request.getCursor().isEmpty()) {
+        target.partitions().forEach(partition -> positions[partition] = Long.MAX_VALUE);
+      }
+      page =
+          new JobPage(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
+      brief = request.getBrief();
+      long waitMs = Math.min(MAX_WAIT_MS, Integer.toUnsignedLong(request.getWaitMs()));
+      waitUntilMs = parts.loop().nowMs() + waitMs;
+    }
+
+    CompletableFuture<FollowReply> read(List<Integer> partitions) {
+      FollowQuery.Builder query =
+          FollowQuery.newBuilder()
+              .setScope(target.scope())
+              .setBrief(brief)
+              .setLimit(Math.ceilDiv(page.room(), partitions.size()))
+              .setLimitBytes(Math.ceilDiv(page.roomBytes(), partitions.size()));
+      return Calls.all(partitions.stream().map(partition -> ask(partition, query)).toList())
+          .thenCompose(replies -> take(partitions, replies));
+    }
+
+    private CompletableFuture<QueryReply> ask(int partition, FollowQuery.Builder query) {
+      query.setPosition(positions[partition]);
+      return finder.ask(target, partition, Query.newBuilder().setFollow(query).build());
+    }
+
+    /** An answer that the page has no room for is dropped whole, so they take turns to be first. */
+    private CompletableFuture<FollowReply> take(List<Integer> asked, List<QueryReply> replies) {
+      List<Integer> behind = new ArrayList<>();
+      int first = parts.loop().random().nextInt(asked.size());
+      for (int i = first; i < first + asked.size(); i++) {
+        int partition = asked.get(i % asked.size());
+        QueryReply reply = replies.get(i % asked.size());
+        if (!page.isFull() || reply.getJobsCount() == 0) {
+          reply.getJobsList().forEach(page::add);
+          positions[partition] = reply.getPosition();
+        }
+        if (!reply.getCaughtUp()) {
+          behind.add(partition);
+        }
+      }
+      if (behind.isEmpty()) {
+        return page.jobs().isEmpty() ? await() : answer();
+      }
+      boolean late = parts.loop().nowMs() > waitUntilMs + SEARCH_MS;
+      return late || page.isMostlyFull() ? answer() : read(behind);
+    }
+
+    /** The board knows how many jobs have ended in each partition, so waiting costs no reads. */
+    private CompletableFuture<FollowReply> await() {
+      if (parts.loop().nowMs() >= waitUntilMs) {
+        return answer();
+      }
+      return Calls.after(parts.loop(), POLL_MS)
+          .thenCompose(
+              _ -> {
+                List<Integer> moved =
+                    target.partitions().stream()
+                        .filter(p -> parts.board().totals(p).getEnded() > positions[p])
+                        .toList();
+                return moved.isEmpty() ? await() : read(moved);
+              });
+    }
+
+    private CompletableFuture<FollowReply> answer() {
+      return completedFuture(
+          FollowReply.newBuilder()
+              .addAllJobs(page.jobs())
+              .setCursor(Cursor.ENDED.encode(positions))
+              .build());
+    }
+  }
+}

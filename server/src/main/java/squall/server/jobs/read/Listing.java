@@ -1,0 +1,73 @@
+package squall.server.jobs.read;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.Job;
+import squall.api.Limits;
+import squall.api.ListJobsReply;
+import squall.api.ListJobsRequest;
+import squall.core.proto.Query;
+import squall.core.proto.ScanQuery;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+
+/** Lists jobs in pages: a sweep's by index, and others partition by partition. */
+public record Listing(Finder finder) {
+  private static final int DEFAULT_PAGE = 100;
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<ListJobsReply>> list(ListJobsRequest request) {
+    Target target = Target.of(request.getSelector(), finder.partitionCount());
+    JobPage page =
+        new JobPage(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
+    ScanQuery query =
+        ScanQuery.newBuilder().setScope(target.scope()).setBrief(request.getBrief()).build();
+    Supplier<CompletableFuture<String>> fill;
+    if (request.getOldestRunning()) {
+      fill = () -> fillOldest(target, query, page);
+    } else if (target.isSweep()) {
+      fill = new IndexWalk(finder, target, query, page, request.getPageToken())::fill;
+    } else {
+      fill = new PartitionWalk(finder, target, query, page, request.getPageToken())::fill;
+    }
+    return () ->
+        finder
+            .check(target)
+            .thenCompose(_ -> fill.get())
+            .thenApply(
+                next ->
+                    ListJobsReply.newBuilder()
+                        .addAllJobs(page.jobs())
+                        .setNextPageToken(next)
+                        .build());
+  }
+
+  /** Jobs are merged by their attempts, so they are read in full. */
+  private CompletableFuture<String> fillOldest(Target target, ScanQuery query, JobPage page) {
+    ScanQuery.Builder oldest =
+        query.toBuilder()
+            .setBrief(false)
+            .setLimit(page.room())
+            .setLimitBytes(JobPage.BYTES / target.partitions().size());
+    return finder
+        .askAll(target, Query.newBuilder().setOldest(oldest).build())
+        .thenApply(
+            replies -> {
+              replies.stream()
+                  .flatMap(reply -> reply.getJobsList().stream())
+                  .sorted(comparingLong(job -> job.getAttemptsList().getLast().getStartedMs()))
+                  .limit(page.room())
+                  .forEach(job -> page.add(query.getBrief() ? brief(job) : job));
+              return "";
+            });
+  }
+
+  private static Job brief(Job job) {
+    Job.Builder brief =
+        Job.newBuilder().setId(job.getId()).setState(job.getState()).setEpoch(job.getEpoch());
+    return (job.hasIndex() ? brief.setIndex(job.getIndex()) : brief).build();
+  }
+}

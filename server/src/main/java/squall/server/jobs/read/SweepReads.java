@@ -1,0 +1,162 @@
+package squall.server.jobs.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.NOT_FOUND;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+import squall.api.Counts;
+import squall.api.ExplainReply;
+import squall.api.GetSweepRequest;
+import squall.api.ListSweepsReply;
+import squall.api.ListSweepsRequest;
+import squall.api.Spread;
+import squall.api.Sweep;
+import squall.api.Usage;
+import squall.core.BatchIds;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.Part;
+import squall.platform.Loop;
+import squall.server.call.Calls;
+import squall.server.jobs.explain.Obstacles;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.SharedReads;
+import squall.server.jobs.find.Standing;
+import squall.server.jobs.find.Standings;
+import squall.server.jobs.find.SweepIndex;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.forecast.Forecaster;
+import squall.server.jobs.input.Checks;
+
+/** Describes sweeps from their counters. Callers who watch the same sweep share their reads. */
+public final class SweepReads {
+  private static final int DEFAULT_PAGE = 50;
+
+  /** A sweep's description may take a quarter of a megabyte. */
+  private static final int MAX_PAGE = 100;
+
+  private static final int MAX_ROUNDS = 20;
+
+  private final Loop loop;
+  private final Finder finder;
+  private final Obstacles obstacles;
+  private final SharedReads<Question, Sweep> reads = new SharedReads<>(this::read);
+
+  private record Question(long sweep, boolean detail) {}
+
+  public SweepReads(Loop loop, Finder finder, Obstacles obstacles) {
+    this.loop = loop;
+    this.finder = finder;
+    this.obstacles = obstacles;
+  }
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<Sweep>> get(GetSweepRequest request) {
+    Target target = Target.of(request.getId(), finder.partitionCount());
+    if (!target.isSweep()) {
+      throw NOT_FOUND.because(target.id() + " would be a job, and this call takes a sweep.");
+    }
+    return () -> reads.get(new Question(target.batch(), request.getDetail()));
+  }
+
+  /** Likewise. */
+  public Supplier<CompletableFuture<ListSweepsReply>> list(ListSweepsRequest request) {
+    SweepIndex index = new SweepIndex(finder, request.getQueue(), request.getPageToken());
+    return () -> fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS);
+  }
+
+  private CompletableFuture<Sweep> read(Question question) {
+    return standings(question.detail)
+        .read(finder, question.sweep)
+        .thenCompose(standing -> describe(standing, question.detail));
+  }
+
+  private CompletableFuture<ListSweepsReply> fill(
+      ListSweepsRequest request, SweepIndex index, ListSweepsReply.Builder page, int roundsLeft) {
+    int room =
+        Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, MAX_PAGE) - page.getSweepsCount();
+    if (room == 0 || roundsLeft == 0 || index.atEnd()) {
+      return completedFuture(page.setNextPageToken(index.token()).build());
+    }
+    return index
+        .next(room)
+        .thenCompose(sweeps -> standings(request.getDetail()).read(finder, sweeps))
+        .thenCompose(
+            sweeps ->
+                Calls.all(
+                    sweeps.stream()
+                        .filter(Standing::exists)
+                        .filter(sweep -> !request.getUnfinishedOnly() || sweep.unfinished() > 0)
+                        .map(sweep -> describe(sweep, request.getDetail()))
+                        .toList()))
+        .thenCompose(sweeps -> fill(request, index, page.addAllSweeps(sweeps), roundsLeft - 1));
+  }
+
+  private static Standings standings(boolean detail) {
+    return detail ? Standings.WITH_DETAIL : Standings.WITH_HEADER;
+  }
+
+  /** Notes may need a question to every server, so they come only with the detail. */
+  private CompletableFuture<Sweep> describe(Standing standing, boolean detail) {
+    Sweep.Builder sweep = summary(standing);
+    if (!detail) {
+      return completedFuture(sweep.build());
+    }
+    Histogram runMs = standing.histogram(part -> part.getUsage().getRunMs());
+    if (runMs.getTotalCount() > 0) {
+      sweep.setUsage(usage(standing, runMs));
+    }
+    Forecaster.forecast(sweep, runMs, standing.histogram(Part::getStartedMs), loop.wallMs())
+        .ifPresent(sweep::setForecast);
+    return obstacles
+        .of(standing)
+        .thenApply(
+            found -> sweep.addAllNotes(found.stream().map(ExplainReply::getText).toList()).build());
+  }
+
+  private static Sweep.Builder summary(Standing standing) {
+    Counts counts = standing.counts();
+    BatchHeader header = standing.header();
+    long original = header.getSweep().getRerunOf();
+    List<Long> reruns = standing.home().getRerunsList();
+    return Sweep.newBuilder()
+        .setId(BatchIds.sweepText(standing.batch()))
+        .setTotal(counts.getTotal())
+        .setQueued(counts.getQueued())
+        .setRunning(counts.getRunning())
+        .setSucceeded(counts.getSucceeded())
+        .setFailed(counts.getFailed())
+        .setCancelled(counts.getCancelled())
+        .setHeld(counts.getHeld())
+        .setFlaky(counts.getFlaky())
+        .setJob(header.getSpec())
+        .setOptions(header.getSweep().getOptions())
+        .addAllColumns(header.getSweep().getColumnsList())
+        .setSubmittedMs(header.getSubmittedMs())
+        .setSubmittedBy(header.getSubmittedBy())
+        .setRerunOf(original == 0 ? "" : BatchIds.sweepText(original))
+        .addAllReruns(reruns.stream().map(BatchIds::sweepText).toList());
+  }
+
+  /** Workers that measure nothing leave CPU and memory absent, rather than 0. */
+  private static Usage.Builder usage(Standing standing, Histogram runMs) {
+    Usage.Builder usage = Usage.newBuilder().setRunMs(spread(runMs));
+    Histogram cpuMs = standing.histogram(part -> part.getUsage().getCpuMs());
+    if (cpuMs.getTotalCount() > 0) {
+      usage
+          .setCpuMs(spread(cpuMs))
+          .setPeakMemoryMib(spread(standing.histogram(p -> p.getUsage().getPeakMemoryMib())));
+    }
+    return usage;
+  }
+
+  private static Spread.Builder spread(Histogram histogram) {
+    return Spread.newBuilder()
+        .setP50((double) histogram.getValueAtPercentile(50))
+        .setP90((double) histogram.getValueAtPercentile(90))
+        .setP99((double) histogram.getValueAtPercentile(99))
+        .setMax((double) histogram.getMaxValue());
+  }
+}

@@ -1,0 +1,84 @@
+package squall.server.jobs.submit;
+
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.server.FrontParts;
+import squall.server.call.Refusal;
+
+/**
+ * Decides, before the log, whether there is room for a submission: on disk, on the way to its
+ * partition, and in the backlog. The heaviest queues are refused first. The front's loop owns it.
+ */
+final class Admission {
+  /**
+   * From this pressure the heaviest queue is refused, and at full pressure all but the lightest.
+   */
+  private static final double SHED_FROM = 0.5;
+
+  /** What waited through an election drains in less than this, and is no sign of overload. */
+  private static final int SUSTAINED_MS = 200;
+
+  private static final long CALM = Long.MAX_VALUE;
+  private static final int BUSY_WAIT_MS = 1_000;
+  private static final int DISK_WAIT_MS = 5_000;
+
+  private final FrontParts parts;
+  private final QueueRates rates;
+  private final Backlog backlog;
+
+  /** By partition: since when every submission has found it under pressure. */
+  private final long[] pressedSinceMs;
+
+  Admission(FrontParts parts) {
+    this.parts = parts;
+    rates = new QueueRates(parts.loop());
+    backlog = new Backlog(parts);
+    pressedSinceMs = new long[parts.partitions().count()];
+    Arrays.fill(pressedSinceMs, CALM);
+  }
+
+  /** Sends an order to submit, or throws or fails with a refusal. */
+  CompletableFuture<OrderReply> submit(int partition, Order order) {
+    Load load = Load.of(order.getSubmit());
+    check(partition, rates.offer(load));
+    return parts.config().backlogLimit() == 0
+        ? parts.partitions().order(partition, order)
+        : backlog.submit(partition, order, load);
+  }
+
+  /** Throws unless a partition has room for staged rows, which count as heavy. */
+  void checkBulk(int partition) {
+    check(partition, 0);
+  }
+
+  private void check(int partition, double lightness) {
+    if (parts.board().diskShort(partition)) {
+      throw overloaded(
+          "A server's disk is down to its reserve. Delete finished work, or add space.",
+          DISK_WAIT_MS);
+    }
+    if (sustainedPressure(partition) > SHED_FROM + (1 - SHED_FROM) * lightness) {
+      throw overloaded(
+          "Submissions arrive faster than partition %d can save them, and this queue sends many."
+              .formatted(partition),
+          BUSY_WAIT_MS);
+    }
+  }
+
+  private double sustainedPressure(int partition) {
+    double pressure = parts.partitions().submitPressure(partition);
+    if (pressure <= SHED_FROM || parts.board().isStalled(partition)) {
+      pressedSinceMs[partition] = CALM;
+      return 0;
+    }
+    long now = parts.loop().nowMs();
+    pressedSinceMs[partition] = Math.min(pressedSinceMs[partition], now);
+    return now - pressedSinceMs[partition] >= SUSTAINED_MS ? pressure : 0;
+  }
+
+  private Refusal overloaded(String cause, int meanWaitMs) {
+    return Refusal.overloaded(cause, meanWaitMs, parts.loop().random());
+  }
+}

@@ -1,0 +1,125 @@
+package squall.server.jobs.submit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.call.Refusal.Kind.NOT_FOUND;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.SubmitSweepReply;
+import squall.core.BatchIds;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.Submit;
+import squall.server.FrontParts;
+import squall.server.chores.Courier;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Outcomes;
+import squall.server.jobs.find.Repeats;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Keys;
+
+/** The way into a partition that every kind of submission takes. The front's loop owns it. */
+final class Intake {
+  private final FrontParts parts;
+  private final Finder finder;
+  private final Courier courier;
+  private final Admission admission;
+
+  Intake(FrontParts parts, Finder finder, Courier courier, Admission admission) {
+    this.parts = parts;
+    this.finder = finder;
+    this.courier = courier;
+    this.admission = admission;
+  }
+
+  /** Where a submission with this key goes. One with no key avoids a partition in trouble. */
+  int home(ByteString key) {
+    int count = parts.partitions().count();
+    if (!key.isEmpty()) {
+      return Keys.home(key, count);
+    }
+    int first = parts.loop().random().nextInt(count);
+    for (int i = 0; i < count; i++) {
+      int partition = (first + i) % count;
+      if (!parts.board().isStalled(partition)) {
+        return partition;
+      }
+    }
+    return first;
+  }
+
+  /**
+   * Saves a submission, or finds that it was saved before.
+   *
+   * @param order has the digest, and the caller's key if there is one
+   * @param contents works out what to submit, and may refuse
+   */
+  CompletableFuture<OrderReply> save(
+      int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
+    CompletableFuture<OrderReply> attempt =
+        contents
+            .get()
+            .thenCompose(this::checkAfters)
+            .thenCompose(
+                submit -> {
+                  ByteString key = Keys.orDraw(order.getKey(), parts.loop());
+                  return admission.submit(
+                      home, order.toBuilder().setKey(key).setSubmit(submit).build());
+                });
+    return Repeats.orFirstReply(attempt, finder, home, order).thenApply(Intake::accepted);
+  }
+
+  /** The same for a sweep, whose answer waits until every partition has its share. */
+  CompletableFuture<SubmitSweepReply> saveSweep(
+      int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
+    return save(home, order, contents)
+        .thenCompose(
+            reply ->
+                courier
+                    .delivered(home, reply.getNotice())
+                    .thenApply(
+                        _ ->
+                            SubmitSweepReply.newBuilder()
+                                .setId(BatchIds.sweepText(reply.getBatches(0)))
+                                .setTotal((int) reply.getChanged())
+                                .build()));
+  }
+
+  private CompletableFuture<Submit> checkAfters(Submit submit) {
+    List<String> afters =
+        submit.getBatchesList().stream()
+            .map(batch -> batch.getHeader().getSpec().getAfter())
+            .filter(after -> !after.isEmpty())
+            .distinct()
+            .toList();
+    if (afters.isEmpty()) {
+      return completedFuture(submit);
+    }
+    return Outcomes.read(finder, afters)
+        .thenApply(
+            outcomes -> {
+              for (String after : afters) {
+                if (!outcomes.containsKey(after)) {
+                  throw INVALID.because(
+                      "`after` is %s, but no job or sweep has that ID."
+                          .formatted(Checks.quote(after)));
+                }
+              }
+              return submit;
+            });
+  }
+
+  private static OrderReply accepted(OrderReply reply) {
+    if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
+      throw Keys.conflict();
+    }
+    if (reply.getRuling() != Ruling.RULING_ACCEPTED) {
+      throw NOT_FOUND.because("The sweep to rerun has been deleted.");
+    }
+    return reply;
+  }
+}

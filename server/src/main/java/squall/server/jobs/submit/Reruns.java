@@ -1,0 +1,117 @@
+package squall.server.jobs.submit;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpec;
+import squall.api.RerunRequest;
+import squall.api.SubmitSweepReply;
+import squall.api.Token;
+import squall.core.BatchIds;
+import squall.core.Codecs;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Order;
+import squall.core.proto.Submit;
+import squall.core.proto.SweepDefinition;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Indexes;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.Rights;
+
+/**
+ * Makes a new sweep of some of a sweep's jobs. It has the same home and layout as the original, so
+ * that each job finds its row where it already is.
+ */
+record Reruns(Finder finder, Intake intake) {
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
+    Target named = Target.of(request.getSelector(), finder.partitionCount());
+    if (!named.isSweep()) {
+      throw INVALID.because("A rerun needs a sweep's ID. For one of its jobs, add `indexes`.");
+    }
+    Target target = named.states().isEmpty() ? named.inStates("failed") : named;
+    request.getSetMap().values().forEach(value -> Checks.noNul("a value of `set`", value));
+    // The digest is of the request, not the selection: more jobs may have failed by a repeat.
+    Order order =
+        Order.newBuilder()
+            .setKey(Keys.hash("rerun " + target.id(), request.getKey()))
+            .setDigest(new Digest().add(request).finish())
+            .setBy(token.getName())
+            .build();
+    return () ->
+        intake.saveSweep(
+            BatchIds.home(target.batch()),
+            order,
+            () ->
+                finder
+                    .header(target)
+                    .thenApply(original -> derive(original, request, token))
+                    .thenCompose(
+                        header ->
+                            Indexes.select(finder, target)
+                                .thenApply(indexes -> submit(header, target, indexes))));
+  }
+
+  /** What the original waited for is over, so the rerun waits for nothing. */
+  private static BatchHeader derive(BatchHeader original, RerunRequest request, Token token) {
+    JobSpec.Builder spec = original.getSpec().toBuilder().clearAfter().clearAfterAny();
+    if (request.hasPriority()) {
+      spec.setPriority(request.getPriority());
+    }
+    Rights.checkQueue(token, spec.getQueue());
+    Rights.checkPriority(token, spec.getPriority());
+    Map<String, String> changes = byExactName(request.getSetMap(), original.getSweep());
+    var _ =
+        Checks.parsed(() -> Table.checkTimeout(changes.getOrDefault(spec.getTimeoutColumn(), "")));
+    BatchHeader.Builder header =
+        BatchHeader.newBuilder()
+            .setSpec(spec)
+            .setSweep(original.getSweep().toBuilder().putAllOverrides(changes));
+    long added = changes.values().stream().mapToLong(SweepHeaders::bytesInRow).sum();
+    return SweepHeaders.withLargestRow(header, original.getLargestRowBytes() + added).build();
+  }
+
+  private static Map<String, String> byExactName(Map<String, String> set, SweepDefinition sweep) {
+    List<String> columns = sweep.getColumnsList();
+    Map<String, String> changes = new TreeMap<>();
+    set.forEach(
+        (name, value) -> {
+          String column =
+              columns.stream()
+                  .filter(name::equalsIgnoreCase)
+                  .findFirst()
+                  .orElseThrow(() -> SweepHeaders.noSuchColumn("set", name, columns));
+          if (changes.put(column, value) != null) {
+            throw INVALID.because("`set` names " + Checks.quote(column) + " twice.");
+          }
+        });
+    return changes;
+  }
+
+  private static Submit submit(BatchHeader header, Target target, RoaringBitmap indexes) {
+    if (indexes.isEmpty()) {
+      throw INVALID.because(
+          "There is nothing to rerun: no selected job of %s is %s."
+              .formatted(target.id(), String.join(" or ", target.states())));
+    }
+    SweepDefinition.Builder sweep =
+        header.getSweep().toBuilder()
+            .clearIndexes()
+            .setIndexBitmap(Codecs.encode(indexes))
+            .setTotal(indexes.getCardinality())
+            .setRerunOf(target.batch());
+    return Submit.newBuilder()
+        .addBatches(NewBatch.newBuilder().setHeader(header.toBuilder().setSweep(sweep)))
+        .build();
+  }
+}

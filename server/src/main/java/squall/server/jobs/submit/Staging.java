@@ -1,0 +1,152 @@
+package squall.server.jobs.submit;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.count;
+import static squall.server.jobs.input.Checks.quote;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import squall.api.Limits;
+import squall.api.Row;
+import squall.api.StageRowsReply;
+import squall.api.StageRowsRequest;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.StagePages;
+import squall.core.proto.Staged;
+import squall.server.call.Calls;
+import squall.server.jobs.input.Checks;
+import squall.server.route.Partitions;
+
+/** Stores a sweep's rows ahead of it, each page in the partition that will hold those jobs. */
+final class Staging {
+  private final Partitions partitions;
+  private final Admission admission;
+
+  Staging(Partitions partitions, Admission admission) {
+    this.partitions = partitions;
+    this.admission = admission;
+  }
+
+  /** Checks and packs the rows, on any thread, and returns what the loop is to do. */
+  Supplier<CompletableFuture<StageRowsReply>> stage(StageRowsRequest request) {
+    Table table =
+        Table.of(request.getKey(), request.getRowSet(), request.getOptions(), partitions.count());
+    checkPlace(request);
+    Map<Integer, StagePages.Builder> shares = deal(table, request);
+    return () -> {
+      shares.keySet().forEach(admission::checkBulk);
+      List<CompletableFuture<OrderReply>> sent = new ArrayList<>();
+      shares.forEach(
+          (partition, pages) ->
+              sent.add(partitions.order(partition, Order.newBuilder().setStage(pages).build())));
+      return Calls.all(sent).thenApply(_ -> StageRowsReply.getDefaultInstance());
+    };
+  }
+
+  /** Refuses unless every row is stored and suits the timeout column. Gives the largest's size. */
+  CompletableFuture<Integer> checkStaged(Table table, String timeoutColumn) {
+    Query query = Query.newBuilder().setStaged(table.id()).build();
+    return Calls.all(
+            IntStream.range(0, Math.min(table.pages(), partitions.count()))
+                .map(page -> table.partitionOf(page, partitions.count()))
+                .distinct()
+                .mapToObj(p -> partitions.query(p, query).thenApply(QueryReply::getStaged))
+                .toList())
+        .thenApply(shares -> judge(table, timeoutColumn, shares));
+  }
+
+  private static int judge(Table table, String timeoutColumn, List<Staged> shares) {
+    int pages = shares.stream().mapToInt(Staged::getPages).sum();
+    if (pages < table.pages()) {
+      throw INVALID.because(
+          ("Only %d of %s of 64 rows are stored. Send all rows to StageRows first, with the same"
+                  + " `key`, row set and `options`.")
+              .formatted(pages, count(table.pages(), "page")));
+    }
+    int timeouts = table.rows().getColumnsList().indexOf(timeoutColumn);
+    if (timeouts >= 0
+        && shares.stream().anyMatch(s -> s.getNotDurationsList().contains(timeouts))) {
+      throw INVALID.because(
+          "The column %s has values that are not durations. Give each a unit, such as 90s or 10m."
+              .formatted(quote(timeoutColumn)));
+    }
+    return shares.stream().mapToInt(Staged::getLargestRowBytes).max().orElse(0);
+  }
+
+  private static void checkPlace(StageRowsRequest request) {
+    long offset = Integer.toUnsignedLong(request.getOffset());
+    long end = offset + request.getRowsCount();
+    int total = request.getRowSet().getCount();
+    if (end > total) {
+      throw INVALID.because("These rows end at %d, but the row set has %d.".formatted(end, total));
+    }
+    if (offset % Limits.ROWS_IN_PAGE != 0 || (end % Limits.ROWS_IN_PAGE != 0 && end < total)) {
+      throw INVALID.because(
+          "`offset` must be a multiple of %d, and so must the number of rows, but for the last."
+              .formatted(Limits.ROWS_IN_PAGE));
+    }
+  }
+
+  private Map<Integer, StagePages.Builder> deal(Table table, StageRowsRequest request) {
+    Pages pages = new Pages();
+    BitSet notDurations = new BitSet();
+    for (Row row : request.getRowsList()) {
+      checkRow(row, request.getOffset() + pages.rows() + 1, table.rows().getColumnsCount());
+      markNotDurations(row, notDurations);
+      pages.add(row.toByteString());
+    }
+    StagePages common =
+        StagePages.newBuilder()
+            .setRowsId(table.id())
+            .setLargestRowBytes(pages.largestRowBytes())
+            .addAllNotDurations(notDurations.stream().boxed().toList())
+            .build();
+    Map<Integer, StagePages.Builder> shares = new TreeMap<>();
+    int number = request.getOffset() / Limits.ROWS_IN_PAGE;
+    for (byte[] page : pages.finish()) {
+      shares
+          .computeIfAbsent(table.partitionOf(number, partitions.count()), _ -> common.toBuilder())
+          .addNumbers(number++)
+          .addPages(Pages.wrap(page));
+    }
+    return shares;
+  }
+
+  private static void checkRow(Row row, int index, int columns) {
+    if (row.getValuesCount() != columns) {
+      throw INVALID.because(
+          "Row %d has %s, for %s."
+              .formatted(index, count(row.getValuesCount(), "value"), count(columns, "column")));
+    }
+    if (row.getSerializedSize() > Limits.ROW_BYTES) {
+      Checks.atMost("Bytes in row " + index, row.getSerializedSize(), Limits.ROW_BYTES);
+    }
+    for (int column = 0; column < columns; column++) {
+      if (row.getValues(column).indexOf('\0') >= 0) {
+        Checks.noNul("row " + index, row.getValues(column));
+      }
+    }
+  }
+
+  /** Which column holds the time limits is not known yet. Most are ruled out by their first row. */
+  private static void markNotDurations(Row row, BitSet notDurations) {
+    for (int column = notDurations.nextClearBit(0);
+        column < row.getValuesCount();
+        column = notDurations.nextClearBit(column + 1)) {
+      try {
+        var _ = Table.checkTimeout(row.getValues(column));
+      } catch (IllegalArgumentException _) {
+        notDurations.set(column);
+      }
+    }
+  }
+}

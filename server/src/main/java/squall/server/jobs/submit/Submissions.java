@@ -1,0 +1,127 @@
+package squall.server.jobs.submit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.RerunRequest;
+import squall.api.StageRowsReply;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepReply;
+import squall.api.SubmitSweepRequest;
+import squall.api.Token;
+import squall.core.JobId;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Submit;
+import squall.server.FrontParts;
+import squall.server.chores.Courier;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.ShippedFiles;
+
+/**
+ * The calls that make jobs. Each checks and encodes its request on the caller's thread, and returns
+ * the little that is left for the front's loop.
+ */
+public final class Submissions {
+  private final Finder finder;
+  private final Intake intake;
+  private final Staging staging;
+  private final Reruns reruns;
+
+  public Submissions(FrontParts parts, Finder finder, Courier courier) {
+    this.finder = finder;
+    Admission admission = new Admission(parts);
+    intake = new Intake(parts, finder, courier, admission);
+    staging = new Staging(parts.partitions(), admission);
+    reruns = new Reruns(finder, intake);
+  }
+
+  public Supplier<CompletableFuture<SubmitReply>> submit(SubmitRequest request, Token token) {
+    Order order =
+        PlainJobs.order(request, token)
+            .setKey(hashKey(request.getKey()))
+            .setBy(token.getName())
+            .build();
+    Submit submit = order.getSubmit();
+    return () ->
+        intake
+            .save(intake.home(order.getKey()), order, () -> completedFuture(submit))
+            .thenApply(reply -> ids(submit, reply));
+  }
+
+  public Supplier<CompletableFuture<StageRowsReply>> stageRows(StageRowsRequest request) {
+    return staging.stage(request);
+  }
+
+  public Supplier<CompletableFuture<SubmitSweepReply>> submitSweep(
+      SubmitSweepRequest request, Token token) {
+    ShippedFiles files = ShippedFiles.of(request.getFiles());
+    BatchHeader.Builder header = SweepHeaders.of(request, files.digest(), token);
+    Order order =
+        Order.newBuilder()
+            .setKey(hashKey(request.getKey()))
+            .setDigest(new Digest().add(withoutDeadline(header)).add(request.getRows()).finish())
+            .setBy(token.getName())
+            .build();
+    Supplier<CompletableFuture<BatchHeader.Builder>> ready =
+        request.hasRows() ? withRows(request, header) : () -> completedFuture(header);
+    return () ->
+        intake.saveSweep(
+            intake.home(order.getKey()),
+            order,
+            () -> ready.get().thenApply(whole -> sweep(whole, files)));
+  }
+
+  public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
+    return reruns.rerun(request, token);
+  }
+
+  /** Jobs and sweeps share their keys, so that one key never stands for both. */
+  static ByteString hashKey(String key) {
+    return Keys.hash("submit", key);
+  }
+
+  private Supplier<CompletableFuture<BatchHeader.Builder>> withRows(
+      SubmitSweepRequest request, BatchHeader.Builder header) {
+    Table table =
+        Table.of(
+            request.getKey(), request.getRows(), request.getOptions(), finder.partitionCount());
+    header.getSweepBuilder().setRowsId(table.id());
+    return () ->
+        staging
+            .checkStaged(table, request.getJob().getTimeoutColumn())
+            .thenApply(largest -> SweepHeaders.withLargestRow(header, largest));
+  }
+
+  /** A deadline is often given as "in 8 hours", and so differs in a repeat. */
+  private static BatchHeader withoutDeadline(BatchHeader.Builder header) {
+    BatchHeader.Builder copy = header.build().toBuilder();
+    copy.getSweepBuilder().getOptionsBuilder().clearDeadlineMs();
+    return copy.build();
+  }
+
+  private static Submit sweep(BatchHeader.Builder header, ShippedFiles files) {
+    return Submit.newBuilder()
+        .addBatches(NewBatch.newBuilder().setHeader(header))
+        .setFiles(files.bytes())
+        .build();
+  }
+
+  private static SubmitReply ids(Submit submit, OrderReply reply) {
+    SubmitReply.Builder ids = SubmitReply.newBuilder();
+    for (int batch = 0; batch < submit.getBatchesCount(); batch++) {
+      for (int index = 0; index < submit.getBatches(batch).getCount(); index++) {
+        ids.addIds(new JobId(reply.getBatches(batch), index).toString());
+      }
+    }
+    return ids.build();
+  }
+}
