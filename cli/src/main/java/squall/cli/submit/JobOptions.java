@@ -12,6 +12,7 @@ import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.cli.CliException;
 import squall.cli.Converters;
+import squall.cli.Quantities;
 import squall.cli.Terminal;
 import squall.cli.select.Pairs;
 

@@ -16,6 +16,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.cli.CliException;
 import squall.cli.Converters;
+import squall.cli.Quantities;
 import squall.cli.Terminal;
 import squall.cli.rows.RowFile;
 import squall.cli.rows.RowFileOptions;

@@ -71,7 +71,8 @@ final class StandIn {
         .directExecutor()
         .addService(service(JobsGrpc.getServiceDescriptor()))
         .addService(service(FleetsGrpc.getServiceDescriptor()))
-        .addService(service(AdminGrpc.getServiceDescriptor()));
+        .addService(service(AdminGrpc.getServiceDescriptor()))
+        .addService(new OneLease());
   }
 
   private static ServerServiceDefinition service(ServiceDescriptor descriptor) {

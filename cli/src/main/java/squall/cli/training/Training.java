@@ -1,17 +1,22 @@
 package squall.cli.training;
 
 import io.grpc.Server;
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import squall.cli.Libraries;
 import squall.cli.Main;
 import squall.cli.Terminal;
+import squall.server.host.security.Authority;
 
 /**
  * The run from which the build makes the JVM's ahead-of-time cache. Whatever is loaded here is
@@ -43,30 +48,51 @@ public final class Training {
           "queue",
           "status --help");
 
+  private static final Duration WORKER_PATIENCE = Duration.ofSeconds(10);
+
   private Training() {}
 
   /** Takes a scratch folder. */
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] args) throws IOException, InterruptedException {
     Libraries.prepare();
     Path dir = Path.of(args[0]);
-    Server plain = StandIn.builder().build().start();
-    Files.writeString(
-        dir.resolve("cluster.json"),
-        "{\"token\": \"t\", \"servers\": [{\"url\": \"http://127.0.0.1:%d\"}]}"
-            .formatted(plain.getPort()));
-    COMMANDS.forEach(command -> run(command, Map.of("SQUALL_CLUSTER", dir.toString())));
-    System.exit(0);
+    Map<String, String> plain = plainCluster(dir);
+    COMMANDS.forEach(command -> run(plain, command.split(" ")));
+    run(clusterWithTls(), "status", "s1");
+    String[] worker = {"worker", "--idle-exit", "500ms", "--work-dir", dir.toString()};
+    Thread.ofPlatform().daemon().start(() -> run(plain, worker)).join(WORKER_PATIENCE);
+    // The cache is written all the same, and the worker's shutdown hook cannot hold up the build.
+    Runtime.getRuntime().halt(0);
   }
 
-  private static void run(String command, Map<String, String> environment) {
-    Terminal terminal =
-        new Terminal(
-            new ByteArrayInputStream("a,b\n1,2\n".getBytes(StandardCharsets.UTF_8)),
-            OutputStream.nullOutputStream(),
-            System.err,
-            environment,
-            false,
-            false);
-    Main.run(terminal, command.split(" "));
+  private static Map<String, String> plainCluster(Path dir) throws IOException {
+    Server server = StandIn.builder().build().start();
+    Files.writeString(
+        dir.resolve("cluster.json"),
+        """
+        {"token": "t", "workerToken": "w", "servers": [{"url": "http://127.0.0.1:%d"}]}
+        """
+            .formatted(server.getPort()));
+    return Map.of("SQUALL_CLUSTER", dir.toString());
+  }
+
+  private static Map<String, String> clusterWithTls() throws IOException {
+    Authority authority = Authority.create("training");
+    Authority.Issued issued = authority.issue("server", List.of("127.0.0.1"));
+    SslContextBuilder tls = SslContextBuilder.forServer(issued.key(), issued.chain());
+    Server server =
+        StandIn.builder()
+            .sslContext(GrpcSslContexts.configure(tls, SslProvider.JDK).build())
+            .build()
+            .start();
+    return Map.of(
+        "SQUALL_SERVERS", "https://127.0.0.1:" + server.getPort(),
+        "SQUALL_TOKEN", "t." + authority.pin());
+  }
+
+  private static void run(Map<String, String> environment, String... args) {
+    var input = new ByteArrayInputStream("a,b\n1,2\n".getBytes(StandardCharsets.UTF_8));
+    var output = OutputStream.nullOutputStream();
+    Main.run(new Terminal(input, output, System.err, environment, false, false), args);
   }
 }

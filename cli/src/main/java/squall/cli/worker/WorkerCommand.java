@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 import squall.api.Limits;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
+import squall.cli.Quantities;
 import squall.cli.Terminal;
 import squall.cli.select.Pairs;
 import squall.client.ConnectionSettings;
@@ -157,7 +158,8 @@ public final class WorkerCommand implements Callable<Integer> {
       throw CliException.usage("--idle-exit must be above zero. Leave it out to stay for good.");
     }
     // A tenth is left for the system, the worker, and jobs that reserve nothing.
-    long memoryMib = memory != null ? mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
+    long memoryMib =
+        memory != null ? Quantities.mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
     return new Settings(
         name != null ? name : Hardware.hostName() + "-" + ProcessHandle.current().pid(),
         slots,
@@ -179,7 +181,7 @@ public final class WorkerCommand implements Callable<Integer> {
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,
         grace,
         finallyTime,
-        (long) mebibytes(cacheSize) << 20);
+        (long) Quantities.mebibytes(cacheSize) << 20);
   }
 
   private Map<String, String> variables(String option, List<String> names) {
@@ -214,12 +216,5 @@ public final class WorkerCommand implements Callable<Integer> {
     return cloud == null
         ? null
         : new WorkerProcess.Notices(cloud, noticeUrl != null ? noticeUrl : Cloud.METADATA_ADDRESS);
-  }
-
-  private static int mebibytes(String size) {
-    if (!size.matches("\\d{1,6}[MG]")) {
-      throw CliException.usage("'%s' is not a size. Give a unit, as in 512M or 2G.", size);
-    }
-    return Integer.parseInt(size.substring(0, size.length() - 1)) * (size.endsWith("G") ? 1024 : 1);
   }
 }

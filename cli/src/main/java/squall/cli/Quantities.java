@@ -1,4 +1,4 @@
-package squall.cli.submit;
+package squall.cli;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -11,16 +11,15 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.api.Durations;
-import squall.cli.CliException;
 
 /** Sizes and times as users type them. */
-final class Quantities {
+public final class Quantities {
   private static final Pattern SIZE = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) ?([KMGT])(?:I?B?)");
 
   private Quantities() {}
 
   /** A size such as 512M or 1.5GiB, rounded up. Units are binary, as in Slurm. */
-  static int mebibytes(String text) {
+  public static int mebibytes(String text) {
     Matcher size = SIZE.matcher(text.strip().toUpperCase(Locale.ROOT));
     if (!size.matches()) {
       throw CliException.usage("'%s' is not a size. Give a unit, as in 512M or 2G.", text);
@@ -31,13 +30,13 @@ final class Quantities {
             .multiply(kibibytes)
             .divide(BigDecimal.valueOf(1024), 0, RoundingMode.CEILING);
     if (mebibytes.compareTo(BigDecimal.valueOf(Integer.MAX_VALUE)) > 0) {
-      throw CliException.usage("No machine has %s of memory.", text);
+      throw CliException.usage("%s is more than any machine has.", text);
     }
     return mebibytes.intValue();
   }
 
   /** A duration from now, the next time that the clock shows HH:MM, or a date with a time. */
-  static Instant deadline(String text, ZonedDateTime now) {
+  public static Instant deadline(String text, ZonedDateTime now) {
     if (!text.contains(":")) {
       return now.toInstant().plus(Durations.parse(text));
     }
