@@ -39,7 +39,7 @@ choose_flags() {
     -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError)
   case $2 in
     server | rig)
-      flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxRAMPercentage=40 -Xms256m
+      flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5
         -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem)
       return
       ;;
