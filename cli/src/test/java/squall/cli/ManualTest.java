@@ -7,10 +7,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
@@ -81,7 +81,10 @@ class ManualTest {
                 command.positionalParameters().stream(),
                 command.options().stream().sorted(Comparator.comparingInt(OptionSpec::order)))
             .filter(ManualTest::isListed)
-            .map(argument -> "| `%s` | %s |\n".formatted(cell(usage(argument)), cell(prose(argument.description()))))
+            .map(
+                argument ->
+                    "| `%s` | %s |\n"
+                        .formatted(cell(usage(argument)), cell(prose(argument.description()))))
             .toList();
     if (!rows.isEmpty()) {
       text.append("\n| Argument | Meaning |\n|---|---|\n").append(String.join("", rows));

@@ -57,9 +57,9 @@ record Dialect(char delimiter, boolean declared, boolean padded) {
       if (having > 0 && 2 * having >= below.size() && (other == usual || usual == ',')) {
         throw new BadRow(
             line,
-            "This line has one column, but %s divides those below. If it is a title or a comment, pass over"
-                + " it with --skip-lines %d. If there is only one column, name a --delimiter that"
-                + " its values do not hold.",
+            "This line has one column, but %s divides those below. If it is a title or a comment,"
+                + " pass over it with --skip-lines %d. If there is only one column, name a"
+                + " --delimiter that its values do not hold.",
             other == '\t' ? "a tab" : "'" + other + "'",
             line);
       }
