@@ -1,0 +1,232 @@
+package squall.server.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static squall.api.JobState.JOB_STATE_QUEUED;
+import static squall.api.JobState.JOB_STATE_RUNNING;
+import static squall.server.ToyFleet.job;
+import static squall.server.ToyMachine.hello;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.LeaseRequest;
+import squall.api.SetFleetRequest;
+import squall.api.SetQueueRequest;
+import squall.server.TestCluster;
+import squall.server.ToyFleet;
+import squall.server.ToyMachine;
+
+class DispatchTest {
+  private static final long FOR_EVER_MS = 3_600_000;
+
+  private final ToyFleet fleet = new ToyFleet();
+  private final TestCluster cluster = fleet.cluster;
+  private final Random random = new Random(1);
+
+  private List<String> acquire(int server, int slots) {
+    var request = LeaseRequest.newBuilder().setWorker("w").setSlots(slots).build();
+    var reply = cluster.call(cluster.front(server).leases()::acquire, request);
+    return reply.getLeasesList().stream().map(Lease::getJobId).toList();
+  }
+
+  private void set(SetQueueRequest.Builder settings) {
+    cluster.call(cluster.front(1).fleets()::setQueue, settings.build());
+  }
+
+  /** One submission, with run times that keep its jobs from ending together. */
+  private void submitVaried(JobSpec.Builder job, int count) {
+    fleet.submit(
+        IntStream.range(0, count)
+            .mapToObj(_ -> job.setCommand(1, "" + random.nextInt(2_000, 8_000)).build())
+            .toList());
+  }
+
+  @Test
+  void aCallAtAnyServerSeesEveryEarlierSubmissionByPriorityAndThenAge() {
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 9; i++) {
+      expected.addAll(fleet.submit(job("q", 1), 1));
+    }
+    expected.addFirst(fleet.submit(job("q", 1).setPriority(1), 1).getFirst());
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(acquire(i, 1)).containsExactly(expected.get(i));
+    }
+    assertThat(acquire(0, 1)).isEmpty();
+  }
+
+  @Test
+  void jobsInOnePartitionFillEverySlotAtEveryServer() {
+    fleet.submit(job("q", FOR_EVER_MS), 2_000);
+    fleet.add(60, 25);
+    cluster.advance(500);
+
+    assertThat(fleet.running()).hasSize(1_500);
+  }
+
+  @Test
+  void anUrgentJobTakesOneOfTheNextFreeSlots() {
+    fleet.sweep(job("bulk", 5_000), 3_000_000);
+    fleet.add(9, 4);
+    cluster.advance(4_000);
+    String urgent = fleet.submit(job("bulk", FOR_EVER_MS).setPriority(1), 1).getFirst();
+    cluster.advance(1_200);
+
+    assertThat(fleet.job(urgent).getState()).isEqualTo(JOB_STATE_RUNNING);
+  }
+
+  @Test
+  void queuesShareSlotsByWeightWhereverTheirJobsAreStored() {
+    set(SetQueueRequest.newBuilder().setName("two").setWeight(2));
+    set(SetQueueRequest.newBuilder().setName("four").setWeight(4));
+    fleet.sweep(job("one", 4_700), 1_000_000);
+    submitVaried(job("two", 0), 10_000);
+    IntStream.range(0, 20).forEach(_ -> submitVaried(job("four", 0), 500));
+    fleet.add(28, 25);
+    cluster.advance(30_000);
+
+    assertThat(fleet.running("one")).isCloseTo(100, withinPercentage(5));
+    assertThat(fleet.running("two")).isCloseTo(200, withinPercentage(5));
+    assertThat(fleet.running("four")).isCloseTo(400, withinPercentage(5));
+
+    set(SetQueueRequest.newBuilder().setName("one").setWeight(8));
+    cluster.advance(15_000);
+    assertThat(fleet.running("one")).isCloseTo(400, withinPercentage(5));
+  }
+
+  @Test
+  void oneSlotAlternatesBetweenQueues() {
+    fleet.submit(job("a", 100), 50);
+    fleet.submit(job("b", 100), 50);
+    fleet.add(1, 1);
+    cluster.advance(3_000);
+
+    List<Lease> granted = fleet.machines.getFirst().granted.subList(0, 20);
+    assertThat(granted).filteredOn(lease -> lease.getSpec().getQueue().equals("b")).hasSize(10);
+  }
+
+  @Test
+  void aSmallSweepIsNotStuckBehindALargeOneInTheSameQueue() {
+    fleet.sweep(job("q", 1_000), 3_000_000);
+    fleet.add(3, 4);
+    String small = fleet.sweep(job("q", 1_000), 12);
+    cluster.advance(4_500);
+
+    assertThat(fleet.status(small).getSucceeded()).isEqualTo(12);
+  }
+
+  @Test
+  void tenThousandQueuesEachGetASlotBeforeAnyGetsTwo() {
+    for (int round = 0; round < 2; round++) {
+      fleet.submit(
+          IntStream.range(0, 10_000).mapToObj(i -> job("q" + i, FOR_EVER_MS).build()).toList());
+    }
+    cluster.advance(100);
+    fleet.add(hello("large", 10_000));
+    cluster.advance(2_000);
+
+    assertThat(fleet.running().map(lease -> lease.getSpec().getQueue()).distinct()).hasSize(10_000);
+  }
+
+  @Test
+  void jobsGoOnlyWhereTheyFitAndThoseThatFitNowhereBlockNothing() {
+    String nowhere =
+        fleet.submit(job("q", FOR_EVER_MS).putRequire("gpu", "yes"), 10_000).getFirst();
+    fleet.submit(job("q", FOR_EVER_MS).setSlots(64), 100);
+    fleet.submit(job("big", FOR_EVER_MS).setMemoryMib(3_000), 10);
+    fleet.submit(job("arm", FOR_EVER_MS).putRequire("arch", "arm"), 3);
+    fleet.submit(job("q", FOR_EVER_MS), 10);
+    ToyMachine plain = fleet.add(hello("plain", 16).setMemoryMib(7_000));
+    ToyMachine arm = fleet.add(hello("arm", 16).setMemoryMib(2_000).putLabels("arch", "arm"));
+    cluster.advance(500);
+
+    assertThat(fleet.running("q")).isEqualTo(10);
+    assertThat(plain.running).filteredOn(l -> l.getSpec().getQueue().equals("big")).hasSize(2);
+    assertThat(arm.running).filteredOn(l -> l.getSpec().getQueue().equals("arm")).hasSize(3);
+    assertThat(fleet.running()).hasSize(15);
+    assertThat(fleet.job(nowhere).getState()).isEqualTo(JOB_STATE_QUEUED);
+  }
+
+  @Test
+  void aWholeMachineJobStartsAmongEndlessNarrowOnesWithinAboutTheLongestJob() {
+    IntStream.range(0, 3).forEach(_ -> submitVaried(job("q", 0), 10_000));
+    fleet.add(6, 16);
+    cluster.advance(10_000);
+    String wide = fleet.submit(job("q", FOR_EVER_MS).setSlots(16), 1).getFirst();
+    cluster.advance(11_000);
+
+    assertThat(fleet.job(wide).getState()).isEqualTo(JOB_STATE_RUNNING);
+    assertThat(fleet.machines).allMatch(machine -> machine.busySlots() >= 15);
+  }
+
+  @Test
+  void aQueuesCapIsNeverExceededAndIsUsedInFull() {
+    set(SetQueueRequest.newBuilder().setName("licensed").setMaxRunning(5));
+    fleet.add(6, 8);
+    int[] most = {0};
+    cluster
+        .world()
+        .afterEachStep(() -> most[0] = (int) Math.max(most[0], fleet.running("licensed")));
+    List<String> ids = new ArrayList<>();
+    IntStream.range(0, 50).forEach(_ -> ids.addAll(fleet.submit(job("licensed", 1_000), 1)));
+    cluster.advance(12_000);
+
+    assertThat(most[0]).isEqualTo(5);
+    assertThat(ids).allMatch(id -> fleet.job(id).hasResult());
+  }
+
+  @Test
+  void nothingStartsUnderTheBrake() {
+    fleet.add(3, 4);
+    cluster.call(
+        cluster.front(0).fleets()::setFleet, SetFleetRequest.newBuilder().setBraked(true).build());
+    fleet.sweep(job("q", FOR_EVER_MS), 5_000);
+    cluster.advance(2_000);
+    assertThat(fleet.running()).isEmpty();
+
+    cluster.call(
+        cluster.front(1).fleets()::setFleet, SetFleetRequest.newBuilder().setBraked(false).build());
+    cluster.advance(200);
+    assertThat(fleet.running()).hasSize(12);
+  }
+
+  @Test
+  void aMachineThatMissesARenewalGetsNoMoreJobs() {
+    ToyMachine dead = fleet.add(hello("dead", 4));
+    cluster.advance(1_500);
+    dead.vanish();
+    cluster.advance(2_500);
+    String id = fleet.submit(job("q", 1), 1).getFirst();
+    cluster.advance(500);
+
+    assertThat(fleet.job(id).getEpoch()).isZero();
+  }
+
+  @Test
+  void newWorkFillsBusyMachinesFirst() {
+    ToyMachine first = new ToyMachine(cluster, 0, hello("first", 8));
+    ToyMachine second = new ToyMachine(cluster, 0, hello("second", 8));
+    for (int i = 0; i < 8; i++) {
+      fleet.submit(job("q", FOR_EVER_MS), 1);
+      cluster.advance(300);
+    }
+
+    assertThat(List.of(first.busySlots(), second.busySlots())).containsExactlyInAnyOrder(8, 0);
+  }
+
+  @Test
+  void otherPartitionsKeepMachinesBusyWhileOneIsDown() {
+    fleet.sweep(job("q", FOR_EVER_MS), 100_000);
+    cluster.advance(100);
+    cluster.partition(0).setDown(true);
+    fleet.add(6, 16);
+    cluster.advance(5_000);
+
+    assertThat(fleet.running()).hasSize(96);
+  }
+}

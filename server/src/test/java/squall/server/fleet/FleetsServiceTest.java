@@ -1,0 +1,139 @@
+package squall.server.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.ToyFleet.job;
+import static squall.server.ToyMachine.hello;
+
+import io.grpc.Status;
+import org.junit.jupiter.api.Test;
+import squall.api.Drain;
+import squall.api.Fleet;
+import squall.api.FleetRequest;
+import squall.api.Machine;
+import squall.api.Sample;
+import squall.api.SetFleetRequest;
+import squall.api.SetQueueRequest;
+import squall.api.TimelineRequest;
+import squall.api.Token;
+import squall.server.TestCluster;
+import squall.server.ToyFleet;
+import squall.server.ToyMachine;
+
+class FleetsServiceTest {
+  private static final long FOR_EVER_MS = 3_600_000;
+
+  private final ToyFleet fleet = new ToyFleet();
+  private final TestCluster cluster = fleet.cluster;
+
+  private Fleet look() {
+    return cluster.call(
+        cluster.front(2).fleets()::getFleet, FleetRequest.newBuilder().setMachines(9).build());
+  }
+
+  private void set(SetFleetRequest.Builder change) {
+    cluster.call(cluster.front(1).fleets()::setFleet, change.build());
+  }
+
+  @Test
+  void figuresAreMergedFromEveryServer() {
+    fleet.add(hello("a1", 4).putLabels("zone", "a"));
+    fleet.add(hello("a2", 4).putLabels("zone", "a"));
+    fleet.add(hello("b1", 2).putLabels("zone", "b"));
+    fleet.submit(job("q", FOR_EVER_MS).setSlots(2), 30);
+    cluster.advance(500);
+
+    assertThat(look().getTotal().getBusySlots()).isEqualTo(10);
+    assertThat(look().getByLabelOrThrow("zone=a").getSlots()).isEqualTo(8);
+    assertThat(look().getWantedSlots()).isEqualTo(60);
+  }
+
+  @Test
+  void aServerThatDoesNotAnswerIsNamed() {
+    fleet.add(3, 4);
+    cluster.setDeaf(0, true);
+
+    assertThat(look().getTotal().getMachines()).isEqualTo(2);
+    assertThat(look().getSilentServersList()).hasSize(1);
+  }
+
+  @Test
+  void aJobThatFitsNowhereIsToldWhatIsLacking() {
+    fleet.add(3, 4);
+
+    var fit = cluster.call(cluster.front(0).fleets()::fit, job("q", 1).setSlots(8).build());
+    assertThat(fit.getLack()).isEqualTo("3 of 3 have fewer than 8 slots");
+  }
+
+  @Test
+  void aDrainedMachineIsSafeToStopOnlyOnceItsJobsHaveEnded() {
+    ToyMachine drained = fleet.add(hello("m", 4).putLabels("zone", "a"));
+    fleet.sweep(job("q", 3_000), 2_000);
+    cluster.advance(100);
+    Drain.Builder zone = Drain.newBuilder().setLabel("zone=a");
+    set(SetFleetRequest.newBuilder().setDrain(zone));
+    assertThat(look().getMachinesList()).noneMatch(Machine::getSafeToStop);
+
+    cluster.advance(4_000);
+    assertThat(look().getMachines(0).getSafeToStop()).isTrue();
+    assertThat(drained.granted).hasSize(4);
+
+    set(SetFleetRequest.newBuilder().setUndrain(zone));
+    cluster.advance(200);
+    assertThat(drained.running).hasSize(4);
+  }
+
+  @Test
+  void aMachineThatJoinsUnderADrainGetsNothing() {
+    set(SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("late")));
+    fleet.submit(job("q", FOR_EVER_MS), 4);
+    ToyMachine late = fleet.add(hello("late", 4));
+    cluster.advance(2_000);
+
+    assertThat(late.granted).isEmpty();
+  }
+
+  @Test
+  void nearlyEmptyMachinesLeaveOnlyOnRequestAndTheirJobsRunOn() {
+    for (int machine = 0; machine < 6; machine++) {
+      fleet.submit(job("q", FOR_EVER_MS), 2);
+      fleet.submit(job("q", 20_000), 6);
+      fleet.add(1, 8);
+    }
+    cluster.advance(30_000);
+    assertThat(fleet.machines).allMatch(machine -> machine.busySlots() == 2);
+
+    set(SetFleetRequest.newBuilder().setConsolidate(true));
+    cluster.advance(15_000);
+    assertThat(fleet.machines).filteredOn(machine -> !machine.isGone()).hasSize(2);
+    assertThat(fleet.running()).hasSize(12);
+  }
+
+  @Test
+  void aLossOfMachinesShowsInTheTimelineWithinSecondsAndItsRequeuesLater() {
+    fleet.add(6, 4);
+    fleet.submit(job("q", FOR_EVER_MS), 24);
+    cluster.advance(10_000);
+    fleet.machines.subList(0, 2).forEach(ToyMachine::vanish);
+    cluster.advance(5_000);
+    var all = TimelineRequest.getDefaultInstance();
+    var samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
+    assertThat(samples.stream().mapToInt(Sample::getLosses).sum()).isEqualTo(2);
+
+    cluster.advance(30_000);
+    samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
+    assertThat(samples.stream().mapToInt(Sample::getRequeues).sum()).isEqualTo(8);
+    assertThat(samples.getLast().getQueued()).isEqualTo(8);
+  }
+
+  @Test
+  void aLimitedTokenCannotOutweighOrStopOthers() {
+    cluster.useToken(Token.newBuilder().setName("team").setQueuePrefix("team-").build());
+    var heavier = SetQueueRequest.newBuilder().setName("team-tests").setWeight(100).build();
+    var brake = SetFleetRequest.newBuilder().setBraked(true).build();
+
+    assertThat(cluster.refusal(cluster.front(0).fleets()::setQueue, heavier).getStatus().getCode())
+        .isEqualTo(Status.Code.PERMISSION_DENIED);
+    assertThat(cluster.refusal(cluster.front(0).fleets()::setFleet, brake).getStatus().getCode())
+        .isEqualTo(Status.Code.PERMISSION_DENIED);
+  }
+}
