@@ -46,6 +46,26 @@ public record Scenario(
   /** Status reads, of which a share is a submitter reading its own latest change. */
   public record Readers(double perMs, double own) {}
 
+  /** No machines, jobs or faults: for a cluster whose load comes from elsewhere. */
+  public static Scenario uneventful() {
+    Fleet none = new Fleet(List.of(1), new Weights(1), new Weights(1), 0, 0, 0, 0, false);
+    return new Scenario(
+        0,
+        1,
+        1,
+        0,
+        0,
+        0,
+        0,
+        0,
+        none,
+        new Reclaim(0, 0, 0),
+        List.of(),
+        new Readers(0, 0),
+        List.of(),
+        List.of());
+  }
+
   public boolean partitionsServers() {
     return serverFaults.stream().anyMatch(fault -> fault.effect().isCut());
   }

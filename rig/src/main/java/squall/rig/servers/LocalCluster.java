@@ -79,6 +79,14 @@ public final class LocalCluster implements AutoCloseable {
     return List.copyOf(servers);
   }
 
+  /** The CPU time that the running servers have used. */
+  public long cpuMs() {
+    return servers.stream()
+        .map(ServerProcess::process)
+        .mapToLong(process -> process == null ? 0 : Processes.cpuMs(process.toHandle()))
+        .sum();
+  }
+
   public ConnectionSettings workerSettings() throws IOException {
     return settings("worker.token");
   }
