@@ -6,8 +6,7 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -37,12 +36,12 @@ public final class Channels implements AutoCloseable {
   private final EventLoopGroup loops;
 
   /** Starts {@code threads} daemon threads, each when it is first needed. */
+  // Outside this build gRPC brings Netty 4.1, which lacks the successor of NioEventLoopGroup.
+  @SuppressWarnings("deprecation")
   public Channels(ConnectionSettings settings, int threads) {
     this.settings = settings;
     this.tls = settings.servers().stream().anyMatch(ServerUrl::tls) ? tlsContext(settings) : null;
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("squall-io", true), NioIoHandler.newFactory());
+    this.loops = new NioEventLoopGroup(threads, new DefaultThreadFactory("squall-io", true));
   }
 
   public ConnectionSettings settings() {

@@ -103,7 +103,7 @@ public final class Bench {
         ledger.firstErrors(),
         counts.getQueued() + counts.getRunning(),
         counts.getSucceeded(),
-        ledger.errors() == 0 && measured.lifecycles() > 0);
+        ledger.errors() == 0 && ledger.lifecycles() > 0);
   }
 
   private static double round(double value, int places) {
