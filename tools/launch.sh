@@ -49,7 +49,7 @@ choose_flags() {
     *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;
   esac
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
-    -Dpicocli.disable.closures=true '-Dpicocli.converters.excludes=java.sql.*')
+    -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true '-Dpicocli.converters.excludes=java.sql.*')
   if [[ -f $1/squall.aot ]]; then
     # Compiling all that training found hot would cost a short command more than it saves.
     flags+=("-XX:AOTCache=$1/squall.aot" '-Xlog:aot*=off:stderr'

@@ -4,8 +4,14 @@ import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -30,6 +36,7 @@ import squall.api.Result;
 import squall.api.SubmitReply;
 import squall.api.SubmitSweepReply;
 import squall.api.Sweep;
+import squall.server.host.security.Authority;
 
 /** Gives every call one fixed answer, so that commands can be run through without a cluster. */
 final class StandIn {
@@ -65,8 +72,20 @@ final class StandIn {
 
   private StandIn() {}
 
-  /** A server on a free port of the loopback address, yet to be built. */
-  static NettyServerBuilder builder() {
+  /** Prints a plain URL, one with TLS and a token, and serves until its input is closed. */
+  static void main(String[] args) throws IOException {
+    Authority authority = Authority.create("training");
+    Authority.Issued issued = authority.issue("server", List.of("127.0.0.1"));
+    var tls = SslContextBuilder.forServer(issued.key(), issued.chain());
+    SslContext context = GrpcSslContexts.configure(tls, SslProvider.JDK).build();
+    IO.println("http://127.0.0.1:" + builder().build().start().getPort());
+    IO.println("https://127.0.0.1:" + builder().sslContext(context).build().start().getPort());
+    IO.println("t." + authority.pin());
+    System.in.transferTo(OutputStream.nullOutputStream());
+    System.exit(0);
+  }
+
+  private static NettyServerBuilder builder() {
     return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
         .directExecutor()
         .addService(service(JobsGrpc.getServiceDescriptor()))

@@ -1,9 +1,6 @@
 package squall.cli.training;
 
-import io.grpc.Server;
-import io.grpc.netty.GrpcSslContexts;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,7 +13,6 @@ import java.util.Map;
 import squall.cli.Libraries;
 import squall.cli.Main;
 import squall.cli.Terminal;
-import squall.server.host.security.Authority;
 
 /**
  * The run from which the build makes the JVM's ahead-of-time cache. Whatever is loaded here is
@@ -56,38 +52,32 @@ public final class Training {
   public static void main(String[] args) throws IOException, InterruptedException {
     Libraries.prepare();
     Path dir = Path.of(args[0]);
-    Map<String, String> plain = plainCluster(dir);
+    BufferedReader standIn = startStandIn().inputReader();
+    Map<String, String> plain = localCluster(dir, standIn.readLine());
     COMMANDS.forEach(command -> run(plain, command.split(" ")));
-    run(clusterWithTls(), "status", "s1");
+    var tls = Map.of("SQUALL_SERVERS", standIn.readLine(), "SQUALL_TOKEN", standIn.readLine());
+    run(tls, "status", "s1");
     String[] worker = {"worker", "--idle-exit", "500ms", "--work-dir", dir.toString()};
     Thread.ofPlatform().daemon().start(() -> run(plain, worker)).join(WORKER_PATIENCE);
     // The cache is written all the same, and the worker's shutdown hook cannot hold up the build.
     Runtime.getRuntime().halt(0);
   }
 
-  private static Map<String, String> plainCluster(Path dir) throws IOException {
-    Server server = StandIn.builder().build().start();
-    Files.writeString(
-        dir.resolve("cluster.json"),
-        """
-        {"token": "t", "workerToken": "w", "servers": [{"url": "http://127.0.0.1:%d"}]}
-        """
-            .formatted(server.getPort()));
-    return Map.of("SQUALL_CLUSTER", dir.toString());
+  /** In a JVM of its own, as every class in the cache is loaded at every start. */
+  private static Process startStandIn() throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classPath = System.getProperty("java.class.path");
+    return new ProcessBuilder(java, "-cp", classPath, "squall.cli.training.StandIn")
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 
-  private static Map<String, String> clusterWithTls() throws IOException {
-    Authority authority = Authority.create("training");
-    Authority.Issued issued = authority.issue("server", List.of("127.0.0.1"));
-    SslContextBuilder tls = SslContextBuilder.forServer(issued.key(), issued.chain());
-    Server server =
-        StandIn.builder()
-            .sslContext(GrpcSslContexts.configure(tls, SslProvider.JDK).build())
-            .build()
-            .start();
-    return Map.of(
-        "SQUALL_SERVERS", "https://127.0.0.1:" + server.getPort(),
-        "SQUALL_TOKEN", "t." + authority.pin());
+  private static Map<String, String> localCluster(Path dir, String url) throws IOException {
+    Files.writeString(
+        dir.resolve("cluster.json"),
+        "{\"token\": \"t\", \"workerToken\": \"w\", \"servers\": [{\"url\": \"%s\"}]}"
+            .formatted(url));
+    return Map.of("SQUALL_CLUSTER", dir.toString());
   }
 
   private static void run(Map<String, String> environment, String... args) {
