@@ -65,6 +65,21 @@ public final class Calls {
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /**
+   * For the steps after one that saved something, or may have. An overload would tell the caller
+   * that nothing was saved, so it becomes "repeat it".
+   */
+  public static <T> CompletableFuture<T> afterSaving(CompletableFuture<T> steps) {
+    return steps.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                Refusal.Kind.OVERLOADED.explains(failure)
+                    ? Refusal.Kind.UNAVAILABLE.because(
+                        "The cluster is too busy to finish this call, which may have been saved."
+                            + " Repeat it.")
+                    : failure));
+  }
+
   /** Completes on the loop after a delay. Call it on that loop. */
   public static CompletableFuture<Boolean> after(Loop loop, long delayMs) {
     CompletableFuture<Boolean> elapsed = new CompletableFuture<>();

@@ -42,6 +42,11 @@ public final class Refusal extends RuntimeException {
     public Refusal because(String message) {
       return new Refusal(this, message, 0);
     }
+
+    /** Whether a future's failure is a refusal of this kind. */
+    public boolean explains(Throwable failure) {
+      return Calls.cause(failure) instanceof Refusal refusal && refusal.kind == this;
+    }
   }
 
   private final Kind kind;

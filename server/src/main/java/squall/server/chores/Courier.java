@@ -54,8 +54,7 @@ public final class Courier {
     if (notice == 0) {
       return completedFuture(0L);
     }
-    return deliverThrough(home, notice)
-        .thenCompose(_ -> outbox(home, notice))
+    return Calls.afterSaving(deliverThrough(home, notice).thenCompose(_ -> outbox(home, notice)))
         .thenApply(OutboxState::getChanged);
   }
 

@@ -93,8 +93,7 @@ public record ActionLog(Finder finder) {
         .thenApply(header -> byId.or(action -> isOnQueueOf(action, header)))
         .exceptionallyCompose(
             failure ->
-                Calls.cause(failure) instanceof Refusal refusal
-                        && refusal.kind() == Refusal.Kind.NOT_FOUND
+                Refusal.Kind.NOT_FOUND.explains(failure)
                     ? completedFuture(byId)
                     : CompletableFuture.failedFuture(failure));
   }

@@ -19,6 +19,7 @@ import squall.core.proto.ActOnBatch;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.server.FrontParts;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.chores.Courier;
 import squall.server.jobs.find.Finder;
@@ -54,14 +55,15 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                 job -> {
                   Rights.checkQueue(token, job.getSpec().getQueue());
                   return isUnfinished(job)
-                      ? send(deed, job.getSpec()).thenCompose(_ -> finder.job(id, false))
+                      ? send(deed, job.getSpec())
+                          .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
                       : completedFuture(job);
                 });
   }
 
   private CompletableFuture<Long> onQueue(Deed deed) {
     Rights.checkQueue(deed.token(), deed.target().scope().getQueue());
-    return new QueueAct(parts, finder, courier, keyed(deed)).run();
+    return Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run());
   }
 
   private CompletableFuture<Long> onBatch(Deed deed) {

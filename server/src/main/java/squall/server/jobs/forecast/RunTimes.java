@@ -96,17 +96,20 @@ final class RunTimes {
     return Math.max(0, found >= 0 ? found : -found - 2);
   }
 
-  /** A running job in a bucket has not got through it, so it says nothing about that bucket. */
+  /**
+   * A running job is half way through its bucket, on average. But where more jobs have ended in the
+   * last bucket than still run in it, that is a wall such as a timeout, and none gets past it.
+   */
   private void estimate(NavigableMap<Double, Bucket> buckets, long jobs) {
     survival[0] = 1;
     long left = jobs;
     int i = 1;
     for (var entry : buckets.entrySet()) {
       Bucket bucket = entry.getValue();
-      left -= bucket.running;
+      boolean wall = i == buckets.size() && bucket.ended >= bucket.running;
       times[i] = entry.getKey();
-      survival[i] = survival[i - 1] * (1 - (double) bucket.ended / Math.max(1, left));
-      left -= bucket.ended;
+      survival[i] = survival[i - 1] * (wall ? 0 : 1 - bucket.ended / (left - bucket.running / 2.0));
+      left -= bucket.ended + bucket.running;
       i++;
     }
   }

@@ -2,9 +2,10 @@ package squall.server.jobs.submit;
 
 import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static squall.server.call.Refusal.Kind.OVERLOADED;
 
 import com.google.protobuf.ByteString;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import squall.core.Codecs;
@@ -60,17 +61,15 @@ final class Backlog {
     }
     HandOver submission = HandOver.newBuilder().setPartition(partition).setOrder(order).build();
     // A flood is refused where it arrives, and never reaches the one server.
+    // A flood is refused where it arrives, and never reaches the one server.
     CompletableFuture<Boolean> mayFit =
         limit.fits(load, 0)
             ? completedFuture(true)
             : limit.refresh().thenApply(_ -> limit.fits(load, 0));
-    return mayFit
-        .thenCompose(fits -> fits ? handOver(submission) : completedFuture(Optional.empty()))
-        .thenApply(reply -> reply.orElseThrow(limit::full));
+    return mayFit.thenCompose(fits -> fits ? handOver(submission) : failedFuture(limit.full()));
   }
 
-  /** The order has a key, so if the other server fails it is safe to send it from here. */
-  private CompletableFuture<Optional<OrderReply>> handOver(HandOver submission) {
+  private CompletableFuture<OrderReply> handOver(HandOver submission) {
     Cluster cluster = parts.cluster();
     String keeper =
         cluster.members().stream()
@@ -85,28 +84,33 @@ final class Backlog {
     cluster.call(
         keeper, SERVICE, submission.toByteString(), HAND_OVER_MS, parts.loop(), answer::complete);
     return answer.thenCompose(
-        heard -> {
-          HandOverReply reply =
-              heard instanceof Answer.Value(var bytes)
-                  ? Codecs.parse(HandOverReply.parser(), bytes)
-                  : HandOverReply.getDefaultInstance();
-          if (reply.getFull()) {
-            return completedFuture(Optional.empty());
-          }
-          return reply.hasReply()
-              ? completedFuture(Optional.of(reply.getReply()))
-              : turnstile.pass(submission);
-        });
+        heard ->
+            switch (heard) {
+              case Answer.Value(var bytes) ->
+                  heed(Codecs.parse(HandOverReply.parser(), bytes), submission);
+              case Answer.Refused _ -> turnstile.pass(submission);
+              case Answer.Unknown _ -> sendAgain(submission);
+            });
+  }
+
+  private CompletableFuture<OrderReply> heed(HandOverReply reply, HandOver submission) {
+    if (reply.getFull()) {
+      return failedFuture(limit.full());
+    }
+    return reply.hasReply() ? completedFuture(reply.getReply()) : sendAgain(submission);
+  }
+
+  /** Its key makes this safe. But the other server may yet save it, so it cannot be refused. */
+  private CompletableFuture<OrderReply> sendAgain(HandOver submission) {
+    return Calls.afterSaving(turnstile.pass(submission));
   }
 
   private void takeOver(ByteString request, Consumer<ByteString> answer) {
+    HandOverReply.Builder reply = HandOverReply.newBuilder();
     Calls.whenDone(
         turnstile.pass(Codecs.parse(HandOver.parser(), request)),
-        outcome -> {
-          HandOverReply.Builder reply = HandOverReply.newBuilder().setFull(outcome.isEmpty());
-          outcome.ifPresent(reply::setReply);
-          answer.accept(reply.build().toByteString());
-        },
-        _ -> answer.accept(ByteString.EMPTY));
+        saved -> answer.accept(reply.setReply(saved).build().toByteString()),
+        failure ->
+            answer.accept(reply.setFull(OVERLOADED.explains(failure)).build().toByteString()));
   }
 }

@@ -1,10 +1,9 @@
 package squall.server.jobs.submit;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.OrderReply;
 import squall.server.FrontParts;
@@ -40,10 +39,10 @@ final class Turnstile {
     this.limit = limit;
   }
 
-  /** Sends the order, or gives nothing if there is no room for it. */
-  CompletableFuture<Optional<OrderReply>> pass(HandOver submission) {
+  /** Sends the order, or refuses it if there is no room for it. */
+  CompletableFuture<OrderReply> pass(HandOver submission) {
     if (waitingBytes > parts.config().bufferBytes() / MEMORY_DIVISOR) {
-      return completedFuture(Optional.empty());
+      return failedFuture(limit.full());
     }
     Load load = Load.of(submission.getOrder().getSubmit());
     Waiter waiter =
@@ -55,15 +54,14 @@ final class Turnstile {
       round();
     }
     return waiter.verdict.thenCompose(
-        fits -> fits ? send(submission, load) : completedFuture(Optional.empty()));
+        fits -> fits ? send(submission, load) : failedFuture(limit.full()));
   }
 
-  private CompletableFuture<Optional<OrderReply>> send(HandOver submission, Load load) {
+  private CompletableFuture<OrderReply> send(HandOver submission, Load load) {
     return parts
         .partitions()
         .order(submission.getPartition(), submission.getOrder())
-        .whenComplete((_, _) -> answered += load.jobs())
-        .thenApply(Optional::of);
+        .whenComplete((_, _) -> answered += load.jobs());
   }
 
   private void round() {
