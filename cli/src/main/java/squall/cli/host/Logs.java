@@ -3,13 +3,17 @@ package squall.cli.host;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.logging.ConsoleHandler;
+import java.util.logging.Filter;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
 import java.util.logging.Level;
@@ -42,6 +46,7 @@ public final class Logs {
     Handler stderr = new ConsoleHandler();
     stderr.setLevel(Level.ALL);
     stderr.setFormatter(new Lines(format));
+    stderr.setFilter(new Ration());
     root.addHandler(stderr);
     root.setLevel(Level.WARNING);
     setLevel("io.microraft", level.equals("debug") ? Level.INFO : Level.SEVERE);
@@ -65,6 +70,25 @@ public final class Logs {
 
     @Override
     public void reset() {}
+  }
+
+  /** Libraries log each bad connection, so a port scan or a confused fleet could fill the disk. */
+  static final class Ration implements Filter {
+    static final int LINES_A_MINUTE = 10;
+
+    private final Multiset<String> linesByLogger = HashMultiset.create();
+    private Instant minute = Instant.EPOCH;
+
+    @Override
+    public synchronized boolean isLoggable(LogRecord event) {
+      Instant now = event.getInstant().truncatedTo(ChronoUnit.MINUTES);
+      if (!now.equals(minute)) {
+        minute = now;
+        linesByLogger.clear();
+      }
+      String logger = String.valueOf(event.getLoggerName());
+      return logger.startsWith("squall.") || linesByLogger.add(logger, 1) < LINES_A_MINUTE;
+    }
   }
 
   private static final class Lines extends Formatter {

@@ -1,16 +1,23 @@
 package squall.server.host.http;
 
 import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpObject;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.stream.SubscriptionOption;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.reactivestreams.Subscriber;
+import org.reactivestreams.Subscription;
 import squall.api.Limits;
-import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
-/** Reads request bodies within a budget. Each is charged as it arrives, until it is answered. */
+/**
+ * Reads request bodies within a budget. Each is charged before it is read, until it is done with.
+ */
 final class Bodies {
   /** Stands for a call's headers and bookkeeping, so that empty bodies are bounded too. */
   private static final int BYTES_PER_CALL = 1 << 10;
@@ -18,7 +25,7 @@ final class Bodies {
   /** Large bodies cannot take the last of the room, so small calls always pass them. */
   private static final int SMALL_BYTES = 64 << 10;
 
-  private static final int GRPC_FRAME_BYTES = 5;
+  private static final int MAX_BYTES = Limits.REQUEST_BYTES + GrpcDialect.FRAME_BYTES;
   private static final int MEAN_WAIT_MS = 500;
 
   private final long largeLimit;
@@ -26,62 +33,105 @@ final class Bodies {
   private final AtomicLong used = new AtomicLong();
 
   Bodies(long bytes) {
-    largeLimit = Math.max(bytes * 3 / 4, Limits.REQUEST_BYTES + SMALL_BYTES);
+    largeLimit = Math.max(bytes * 3 / 4, MAX_BYTES + (1 << 20));
     smallLimit = largeLimit * 4 / 3;
   }
 
-  /** Fails with a {@link Refusal}. Call it on the call's event loop. */
-  CompletableFuture<byte[]> read(ServiceRequestContext call, HttpRequest request) {
-    checkSize(request.headers().contentLength());
-    Charge charge = new Charge();
-    var _ = call.log().whenComplete().thenRun(charge::refund);
-    charge.add(BYTES_PER_CALL);
-    return request
-        .peekData(charge::addPart)
-        .aggregate(call.eventLoop())
-        .handle(
-            (whole, failure) -> {
-              if (failure == null) {
-                return whole.content().array();
-              }
-              charge.refund();
-              throw Calls.cause(failure) instanceof Refusal refusal
-                  ? refusal
-                  : Refusal.Kind.UNAVAILABLE.because("The request did not arrive whole, in time.");
-            });
+  /** Hands the whole body to {@code use}, or fails with a {@link Refusal}. On the event loop. */
+  CompletableFuture<HttpResponse> read(
+      ServiceRequestContext call, Function<byte[], CompletableFuture<HttpResponse>> use) {
+    Body body = new Body();
+    body.makeRoom(Math.max(0, call.request().headers().contentLength()), 0);
+    call.request().subscribe(body, call.eventLoop(), SubscriptionOption.WITH_POOLED_OBJECTS);
+    CompletableFuture<HttpResponse> reply = body.whole.thenCompose(_ -> use.apply(body.take()));
+    // A caller may leave while its body still waits to be parsed.
+    var _ =
+        CompletableFuture.allOf(reply, call.log().whenComplete())
+            .whenComplete((_, _) -> body.refund());
+    return reply;
   }
 
-  private static void checkSize(long bytes) {
-    if (bytes > Limits.REQUEST_BYTES + GRPC_FRAME_BYTES) {
-      throw Refusal.Kind.TOO_LARGE.because(
-          "The request is over the limit of %d bytes. Send it in smaller parts."
-              .formatted(Limits.REQUEST_BYTES));
-    }
-  }
+  /** One body on its way in. Its event loop owns it until it is whole or has failed. */
+  private final class Body implements Subscriber<HttpObject> {
+    final CompletableFuture<Boolean> whole = new CompletableFuture<>();
+    private byte[] bytes = new byte[0];
+    private int size;
+    private long charged;
 
-  /** One call's share. Its event loop owns it. */
-  private final class Charge {
-    private long bytes;
-
-    void addPart(HttpData part) {
-      checkSize(bytes - BYTES_PER_CALL + part.length());
-      add(part.length());
-    }
-
-    void add(int more) {
-      bytes += more;
-      if (used.addAndGet(more) > (bytes > SMALL_BYTES ? largeLimit : smallLimit)) {
-        refund();
+    /** Room for {@code needed} bytes, and for {@code wished} within the limit on one request. */
+    void makeRoom(long needed, long wished) {
+      if (needed > MAX_BYTES) {
+        throw Refusal.Kind.TOO_LARGE.because(
+            "The request is over the limit of %d bytes. Send it in smaller parts."
+                .formatted(Limits.REQUEST_BYTES));
+      }
+      int capacity = Math.clamp(wished, (int) needed, MAX_BYTES);
+      long more = BYTES_PER_CALL + capacity - charged;
+      if (used.addAndGet(more) > (capacity > SMALL_BYTES ? largeLimit : smallLimit)) {
+        used.addAndGet(-more);
         throw Refusal.overloaded(
             "This server's memory for requests is full.",
             MEAN_WAIT_MS,
             ThreadLocalRandom.current());
       }
+      charged += more;
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+
+    /** Lets go of the bytes, since a connection may hold on to its last call for long. */
+    byte[] take() {
+      byte[] taken = size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+      bytes = new byte[0];
+      return taken;
     }
 
     void refund() {
-      used.addAndGet(-bytes);
-      bytes = 0;
+      used.addAndGet(-charged);
+      charged = 0;
+    }
+
+    @Override
+    public void onSubscribe(Subscription subscription) {
+      subscription.request(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onNext(HttpObject part) {
+      if (part instanceof HttpData data) {
+        try (data) {
+          if (!whole.isDone()) {
+            append(data);
+          }
+        } catch (Refusal refusal) {
+          fail(refusal);
+        }
+      }
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      fail(Refusal.Kind.UNAVAILABLE.because("The request did not arrive whole, in time."));
+    }
+
+    @Override
+    public void onComplete() {
+      whole.complete(true);
+    }
+
+    private void append(HttpData data) {
+      if (size + data.length() > bytes.length) {
+        makeRoom((long) size + data.length(), 2L * bytes.length);
+      }
+      data.byteBuf().readBytes(bytes, size, data.length());
+      size += data.length();
+    }
+
+    private void fail(Refusal refusal) {
+      if (!whole.isDone()) {
+        bytes = new byte[0];
+        refund();
+        whole.completeExceptionally(refusal);
+      }
     }
   }
 }

@@ -64,13 +64,13 @@ final class Door implements ServerInterceptor {
     Rights rights = Rights.of(method);
     Bodies bodies =
         LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) ? workersBodies : usersBodies;
-    return (call, request) -> {
+    return (call, _) -> {
       meters.watch(call, rights.action(), true);
       return guard(
           call,
           rights,
           dialect::refuse,
-          () -> bodies.read(call, request).thenCompose(body -> dialect.serve(call, body)));
+          () -> bodies.read(call, body -> dialect.serve(call, body)));
     };
   }
 

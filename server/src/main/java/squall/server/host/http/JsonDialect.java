@@ -12,6 +12,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import squall.server.call.Refusal;
 
 /**
  * One method's calls as JSON, handed to the very handler that serves gRPC.
@@ -50,7 +51,7 @@ record JsonDialect<Q, R>(
 
   @SuppressWarnings("unchecked") // The request was built from this method's own prototype.
   private CompletableFuture<Message> invoke(ServiceRequestContext context, Message request) {
-    Call call = new Call(context);
+    Call call = new Call();
     try (var _ = context.push()) {
       ServerCall.Listener<Q> listener =
           method.getServerCallHandler().startCall(call, new Metadata());
@@ -64,19 +65,17 @@ record JsonDialect<Q, R>(
   /** Takes the handler's answer, on any thread. */
   private final class Call extends ServerCall<Q, R> {
     final CompletableFuture<Message> reply = new CompletableFuture<>();
-    private final ServiceRequestContext context;
     private @Nullable Message message;
-
-    Call(ServiceRequestContext context) {
-      this.context = context;
-    }
+    private volatile boolean left;
 
     /** A caller that has left must not be granted jobs, so the service is told. */
     void finish(Listener<Q> listener) {
-      if (reply.isDone()) {
-        listener.onComplete();
-      } else {
+      left = !reply.isDone();
+      if (left) {
+        reply.completeExceptionally(Refusal.Kind.UNAVAILABLE.because("The caller has left."));
         listener.onCancel();
+      } else {
+        listener.onComplete();
       }
     }
 
@@ -96,7 +95,7 @@ record JsonDialect<Q, R>(
 
     @Override
     public boolean isCancelled() {
-      return !reply.isDone() && context.log().isComplete();
+      return left;
     }
 
     @Override

@@ -19,7 +19,9 @@ import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
 
@@ -38,11 +40,11 @@ final class JsonRequests {
   /** Throws a {@link Refusal} that names what is wrong. */
   static Message parse(Message prototype, ServiceRequestContext call, byte[] body) {
     Message.Builder request = prototype.newBuilderForType();
-    String json = call.method() == HttpMethod.GET ? fromQuery(prototype, call) : fromBody(body);
+    byte[] json = call.method() == HttpMethod.GET ? fromQuery(prototype, call) : body;
     try {
-      if (!json.isBlank()) {
-        checkSyntax(json);
-        JsonFormat.parser().merge(json, request);
+      if (json.length > 0 && holdsObject(json)) {
+        JsonFormat.parser()
+            .merge(new InputStreamReader(new ByteArrayInputStream(json), UTF_8), request);
       }
     } catch (JacksonException e) {
       throw invalid("The body is not valid JSON", e.getOriginalMessage());
@@ -57,18 +59,10 @@ final class JsonRequests {
     return request.build();
   }
 
-  private static String fromBody(byte[] body) {
-    if (!Utf8.isWellFormed(body)) {
-      throw Refusal.Kind.INVALID.because("The body is not JSON in UTF-8.");
-    }
-    String text = new String(body, UTF_8);
-    return text.startsWith("\ufeff") ? text.substring(1) : text;
-  }
-
-  private static String fromQuery(Message prototype, ServiceRequestContext call) {
+  private static byte[] fromQuery(Message prototype, ServiceRequestContext call) {
     QueryParams query = call.queryParams();
     if (query.isEmpty()) {
-      return "";
+      return new byte[0];
     }
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     query.forEach((String name, String value) -> json.put(name, value));
@@ -79,13 +73,22 @@ final class JsonRequests {
         }
       }
     }
-    return json.toString();
+    return json.toString().getBytes(UTF_8);
   }
 
-  /** Protobuf's parser would pass unquoted words, repeated keys and text after the end. */
-  private static void checkSyntax(String json) throws IOException {
+  /**
+   * False if the text is blank, and throws if it is anything but one object. Protobuf's parser
+   * would pass unquoted words, repeated keys and text after the end.
+   */
+  private static boolean holdsObject(byte[] json) throws IOException {
+    if (!Utf8.isWellFormed(json)) {
+      throw Refusal.Kind.INVALID.because("The body is not JSON in UTF-8.");
+    }
     try (JsonParser parser = STRICT.createParser(json)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
+      if (parser.nextToken() == null) {
+        return false;
+      }
+      if (!parser.isExpectedStartObjectToken()) {
         throw Refusal.Kind.INVALID.because("The body must be a JSON object, in braces.");
       }
       int values = 0;
@@ -99,6 +102,7 @@ final class JsonRequests {
       if (parser.nextToken() != null) {
         throw Refusal.Kind.INVALID.because("The body goes on after the end of its JSON object.");
       }
+      return true;
     }
   }
 

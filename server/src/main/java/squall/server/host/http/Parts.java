@@ -12,8 +12,8 @@ import squall.server.call.Refusal;
  * limit on bytes could still fill the heap. Large ones have their parts counted before parsing.
  */
 final class Parts {
-  /** Values in one request: several for each of the most items that a call may hold. */
-  static final int MAX_VALUES = 1_000_000;
+  /** Several for each of the most items that a call may hold, unless the heap is under 512 MiB. */
+  static final long MAX_VALUES = Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
 
   /** A message within a message counts as this many values. */
   static final int MESSAGE_WEIGHT = 4;
@@ -24,7 +24,7 @@ final class Parts {
 
   /** Throws a refusal if the encoded message has too many parts. */
   static void check(Descriptor type, byte[] bytes, int offset) {
-    if (bytes.length / 2 * MESSAGE_WEIGHT <= MAX_VALUES) {
+    if (bytes.length / 2L * MESSAGE_WEIGHT <= MAX_VALUES) {
       return;
     }
     try {

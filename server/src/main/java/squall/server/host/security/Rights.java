@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
+import squall.api.FleetsGrpc;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Role;
@@ -44,7 +45,9 @@ public record Rights(String action, Set<Role> roles) {
     if (READS.contains(name)) {
       roles.addAll(Set.of(Role.ROLE_USER, Role.ROLE_READ_ONLY));
     }
-    if (JobsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+    // These services themselves hold a limited token to its queues.
+    if (JobsGrpc.SERVICE_NAME.equals(method.getServiceName())
+        || FleetsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
       roles.add(Role.ROLE_USER);
     }
     if (LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) || FOR_WORKERS.contains(name)) {

@@ -41,6 +41,12 @@ class JsonApiTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", " \n", "\ufeff{}"})
+  void anEmptyBodyOrAByteOrderMarkIsNoError(String body) {
+    assertReply(server.post(USER, "/v1/jobs", body), 200, "user");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"s1:7", "s1%3A7"})
   void anIdMayHoldAColon(String id) {
     assertReply(server.get(USER, "/v1/jobs/" + id), 200, "\"id\":\"s1:7\"");

@@ -60,14 +60,21 @@ class TokenTableTest {
   }
 
   @Test
-  void aReaderChangesNothingAndAUserOnlyJobs() {
+  void aReaderChangesNothingAndAUserOnlyJobsAndTheFleet() {
     assertThat(methodsOf(Role.ROLE_READ_ONLY))
         .allMatch(name -> name.matches("(Get|List).*|Explain|Count|Follow|Failures|Fit"))
         .doesNotContain("ListTokens");
     assertThat(methodsOf(Role.ROLE_USER))
         .filteredOn(name -> !methodsOf(Role.ROLE_READ_ONLY).contains(name))
         .containsExactlyInAnyOrder(
-            "Submit", "CancelJob", "StageRows", "SubmitSweep", "Rerun", "Act");
+            "Submit",
+            "CancelJob",
+            "StageRows",
+            "SubmitSweep",
+            "Rerun",
+            "Act",
+            "SetFleet",
+            "SetQueue");
   }
 
   private static List<String> methodsOf(Role role) {
