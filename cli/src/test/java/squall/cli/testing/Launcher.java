@@ -83,7 +83,7 @@ public final class Launcher {
   private static Path writeScript() {
     try {
       Path build = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "launcher");
-      writeClassPathJar(Files.createDirectory(build.resolve("lib")).resolve("all.jar"));
+      writeClassPathJar(Files.createDirectory(build.resolve("lib")).resolve("squall.jar"));
       Path script = build.resolve("squall");
       Files.writeString(
           script,
