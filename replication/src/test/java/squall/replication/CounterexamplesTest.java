@@ -7,6 +7,9 @@ import org.junit.jupiter.api.Test;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
 import squall.replication.Wires.Sent;
+import squall.replication.wire.Append;
+import squall.replication.wire.Ballot;
+import squall.replication.wire.Envelope;
 
 /** The traces with which a model checker broke simpler restart rules, played on the real code. */
 class CounterexamplesTest {
@@ -205,6 +208,66 @@ class CounterexamplesTest {
     wires.open();
 
     assertThat(cluster.leader(0)).isEqualTo(b);
+  }
+
+  @Test
+  void anOldDiskNeverVotesInATermThatItMayHaveVotedIn() {
+    SimDisk.Backup old = b.host.disk().backup();
+    a.kill();
+    a.start();
+    cluster.settle();
+    int term = currentTerm();
+    wires.blockPulses();
+    wires.block(sent -> sent.message().hasAppend() || sent.message().hasBallot());
+    b.losePower();
+    b.host.disk().restore(old);
+    b.start();
+    cluster.world.runFor(300);
+
+    assertThat(grantsVote(b, term)).isFalse();
+    assertThat(grantsVote(b, term + 1)).isTrue();
+  }
+
+  @Test
+  void aVoteWaitsUntilItsTermIsSynced() {
+    int term = currentTerm();
+    b.host.disk().setStalled(true);
+
+    assertThat(grantsVote(b, term + 1)).isFalse();
+    b.host.disk().setStalled(false);
+    assertThat(wires.await(sent -> sent.message().hasVote()).message().getVote().getGranted())
+        .isTrue();
+  }
+
+  @Test
+  void whatMatchedOneLeadersLogIsNotAcknowledgedToTheNext() {
+    int term = currentTerm();
+    wires.block(sent -> sent.message().hasAppend() || sent.message().hasBallot());
+    a.kill();
+    cluster.world.runFor(500);
+    Envelope.Builder beat = Envelope.newBuilder().setAppend(Append.getDefaultInstance());
+
+    wires.deliver(new Sent(c.name, b.name, beat.setTerm(term + 1).build()));
+
+    assertThat(wires.await(sent -> sent.message().hasAck()).message().getAck().getIndex()).isZero();
+  }
+
+  private int currentTerm() {
+    cluster.propose(a, 0, 100, _ -> {});
+    int term = wires.await(sent -> sent.message().hasAck()).message().getTerm();
+    cluster.world.runFor(50);
+    return term;
+  }
+
+  /** Asks on behalf of a candidate whose log is beyond doubt. */
+  private boolean grantsVote(Box voter, int term) {
+    Ballot.Builder best = Ballot.newBuilder().setInvited(true).setLastTerm(term).setLastIndex(1000);
+    wires.seen.clear();
+    wires.deliver(
+        new Sent(c.name, voter.name, Envelope.newBuilder().setTerm(term).setBallot(best).build()));
+    cluster.world.runFor(50);
+    return wires.seen.stream()
+        .anyMatch(sent -> sent.from(voter) && sent.message().getVote().getGranted());
   }
 
   private void useVoters(int count) {

@@ -75,6 +75,18 @@ class DiskTest {
   }
 
   @Test
+  void nothingIsAnsweredBeforeAMajorityHasSyncedIt() {
+    for (int servers : List.of(1, 3)) {
+      var stalled = SimCluster.of(servers, 1, 3);
+      Box leader = stalled.leader(0);
+      leader.host.disk().setStalled(true);
+      stalled.others(leader).stream().limit(1).forEach(box -> box.host.disk().setStalled(true));
+
+      assertThat(stalled.propose(leader, 0)).isInstanceOf(Answer.Unknown.class);
+    }
+  }
+
+  @Test
   void theOnlyCopyIsNeverSetAside() {
     var alone = SimCluster.of(1, 1, 3);
     Box only = alone.box("a");

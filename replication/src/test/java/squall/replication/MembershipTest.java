@@ -124,20 +124,26 @@ class MembershipTest {
   }
 
   @Test
-  void serversThatGaveTheirCopiesUpNeverHelpAnOldDiskToLead() {
+  void aServerThatGaveItsCopyUpNeverHelpsStaleOnesToLead() {
     var cluster = SimCluster.of(3, 1, 3);
     Box a = cluster.box("a");
     SimDisk.Backup founded = a.host.disk().backup();
     List<Box> founders = cluster.boxes();
     List<Box> heirs = List.of(join(cluster, ""), join(cluster, ""), join(cluster, ""));
-    founders.forEach(box -> cluster.remove(heirs.getFirst(), box, false));
-    cluster.within(60_000, () -> heirs.getFirst().view().servers().size() == 3);
-    cluster.write(heirs.getFirst(), 3);
+    Box heir = heirs.getFirst();
+    Box asleep = cluster.box("b");
+    asleep.losePower();
+    cluster.world.runFor(3000);
+    founders.forEach(box -> cluster.remove(heir, box, false));
+    cluster.within(60_000, () -> heir.view().servers().size() == 3);
+    founders.forEach(box -> cluster.add(heir, box));
+    cluster.write(heir, 3);
 
     heirs.forEach(box -> cluster.world.network().isolate(box.host));
     a.losePower();
     a.host.disk().restore(founded);
     a.start();
+    asleep.start();
     cluster.world.runFor(20_000);
 
     assertThat(founders).noneMatch(box -> box.node().leadsHere(0));
@@ -159,7 +165,11 @@ class MembershipTest {
     }
     cluster.write(heir, 3);
 
+    cluster.boxes().forEach(box -> cluster.world.network().cut(absent.host, box.host));
     absent.start();
+    cluster.world.runFor(3000);
+    assertThat(absent.node().counters().leaders()).isZero();
+    cluster.world.network().heal();
     cluster.world.runFor(3000);
 
     assertThat(cluster.query(absent, 0)).isInstanceOf(Answer.Value.class);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import squall.platform.sim.Host.Crash;
 import squall.platform.sim.SimDisk;
 import squall.platform.sim.SimNetwork;
@@ -34,6 +35,8 @@ final class Storm {
   private final Set<Box> tainted = new LinkedHashSet<>();
 
   private final List<Runnable> faults = new ArrayList<>();
+  private @Nullable Box lost;
+  private boolean hasLostOne;
   private boolean resized;
   private boolean healed;
 
@@ -64,6 +67,7 @@ final class Storm {
             this::slowDisk,
             this::fillDisk,
             this::resize,
+            this::loseServer,
             this::handOver);
     kinds.forEach(kind -> IntStream.range(0, shape.nextInt(4)).forEach(_ -> faults.add(kind)));
     faults.add(this::crash);
@@ -84,7 +88,6 @@ final class Storm {
     heal();
     world.runFor(2000);
     load.stop();
-    restartDamaged();
     cluster.settle();
     return world.steps() * 31 + load.answered;
   }
@@ -151,9 +154,31 @@ final class Storm {
     }
   }
 
+  /** It stays down until the cluster is whole without it, and may then be added again. */
+  private void loseServer() {
+    Box box = any();
+    if (tainted.isEmpty() && !hasLostOne && !box.name.equals("a")) {
+      note(box + " is gone for good");
+      hasLostOne = resized = true;
+      lost = box;
+      box.losePower();
+      later(() -> declareLost(box));
+    }
+  }
+
+  private void declareLost(Box box) {
+    Box via = cluster.box("a");
+    if (box.equals(lost) && via.host.isUp()) {
+      via.node().removeServer(box.name, true, cluster.clients, _ -> {});
+    }
+    if (box.equals(lost)) {
+      world.after(1000, () -> declareLost(box));
+    }
+  }
+
   /** Two at once only from a healthy cluster of five replicas, where two are a minority. */
   private List<Box> victims() {
-    if (tainted.isEmpty()) {
+    if (tainted.isEmpty() && lost == null) {
       if (replicas == 5 && !resized && healthy() && random.nextBoolean()) {
         tainted.add(any());
       }
@@ -163,11 +188,12 @@ final class Storm {
   }
 
   private void clearTaints() {
-    if (!tainted.isEmpty() && healthy()) {
+    if ((!tainted.isEmpty() || lost != null) && healthy()) {
       // A replica applies entries before they are synced.
       world.runFor(500);
       if (healthy()) {
         tainted.clear();
+        lost = null;
       }
     }
   }
@@ -181,12 +207,17 @@ final class Storm {
           .status(
               cluster.clients,
               view -> {
+                all[0] &= view.servers().stream().noneMatch(s -> isLost(s.server().name()));
                 all[0] &= view.healthy() && !box.host.disk().isStalled() && !box.node().diskFull();
                 asked[0]++;
               });
     }
     world.runFor(2);
     return all[0] && asked[0] == watched.size();
+  }
+
+  private boolean isLost(String name) {
+    return lost != null && lost.name.equals(name);
   }
 
   private void isolate() {
@@ -291,10 +322,6 @@ final class Storm {
     }
   }
 
-  private void restartDamaged() {
-    cluster.boxes().forEach(this::start);
-  }
-
   /** A start may fail on a full disk. Nothing else may stop a server whose data is sound. */
   private void halted(World.Halt halt) {
     note(halt.host() + " halted: " + halt.reason());
@@ -307,7 +334,7 @@ final class Storm {
   }
 
   private void start(Box box) {
-    if (!box.host.isUp()) {
+    if (!box.host.isUp() && !isLost(box.name)) {
       note(box + " starts");
       box.start();
     }

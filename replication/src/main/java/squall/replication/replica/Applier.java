@@ -22,10 +22,8 @@ final class Applier implements Machine.CommandLog {
   private static final int SLICE_BYTES = 1 << 20;
   private static final int SLICE_ENTRIES = 64;
 
-  /** In buffers: how much may gather during a save, and how much a restart may have to replay. */
+  /** How much may gather in the keyspace while a save is being written. */
   private static final int BUFFERS_BEFORE_WAITING = 4;
-
-  private static final int BUFFERS_OF_LOG_BETWEEN_SAVES = 16;
 
   /** The leader, which waits for entries. */
   interface Audience {
@@ -45,7 +43,6 @@ final class Applier implements Machine.CommandLog {
   private Saved saved;
 
   private long applied;
-  private long bytesSinceSave;
   private boolean due;
   private boolean closed;
 
@@ -89,10 +86,8 @@ final class Applier implements Machine.CommandLog {
 
   void saveIfDue() {
     long limit = seat.site.tuning.saveBytes();
-    if (!keyspace.saving()
-        && (keyspace.bufferedBytes() >= limit
-            || bytesSinceSave >= limit * BUFFERS_OF_LOG_BETWEEN_SAVES
-            || machine.wantsSave())) {
+    if (!keyspace.saving() && (keyspace.bufferedBytes() >= limit || machine.wantsSave())) {
+
       save(0, () -> {});
     }
   }
@@ -151,7 +146,6 @@ final class Applier implements Machine.CommandLog {
       answer = machine.apply(index, log.body(entry), wanted);
     }
     applied = index;
-    bytesSinceSave += entry.bytes();
     if (audience != null) {
       audience.applied(index, answer);
     }
@@ -162,7 +156,6 @@ final class Applier implements Machine.CommandLog {
     saved = record;
     machine.save(record.getReleased());
     Supplier<List<Change>> frozen = keyspace.freeze();
-    bytesSinceSave = 0;
     seat.site.saves.increment();
     // An entry may be applied before it is synced here, and the saved state may refer to it.
     log.afterSync(

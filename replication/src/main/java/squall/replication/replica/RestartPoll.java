@@ -145,12 +145,16 @@ final class RestartPoll {
   /** With no membership to trust, only hearing from every server shows that none knows better. */
   private List<String> needed(Heard best, boolean stranded) {
     List<String> servers =
-        best.blank() || stranded
+        best.blank() || stranded || soleSurvivor(best.latest())
             ? roster.names()
             : best.answer().getMembershipsList().stream()
                 .flatMap(membership -> Memberships.members(membership).stream())
                 .toList();
     return servers.stream().distinct().filter(server -> !roster.lost(server)).toList();
+  }
+
+  private static boolean soleSurvivor(Membership membership) {
+    return membership.getEra() > 0 && membership.getVotersCount() == 1;
   }
 
   /** If most voters hold nothing, an entry may have been committed that nobody remembers. */
