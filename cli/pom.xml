@@ -30,6 +30,17 @@
             <manifest><addClasspath>true</addClasspath><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
           </archive>
         </configuration>
+        <executions>
+          <execution>
+            <!-- The same classes, without the class path that would bring the server's jars along. -->
+            <id>worker</id>
+            <goals><goal>jar</goal></goals>
+            <configuration>
+              <classifier>worker</classifier>
+              <archive><manifest><addClasspath>false</addClasspath></manifest></archive>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

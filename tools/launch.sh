@@ -33,8 +33,10 @@ TEXT
   exit 2
 }
 
-# Sets `flags` for the command $2, given the build in the folder $1.
+# Sets `flags` and `classpath` for the command $2, given the build in the folder $1.
 choose_flags() {
+  local cache=$1/squall.aot
+  classpath=$1/lib/squall.jar
   flags=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError)
   case $2 in
@@ -43,21 +45,33 @@ choose_flags() {
         -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem)
       return
       ;;
-    worker) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms8m -Xmn4m -Xmx1g -Xss512k) ;;
+    worker)
+      flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms8m -Xmn2m -Xmx1g -Xss512k
+        -XX:TrimNativeHeapInterval=6000 -Dio.netty.allocator.maxOrder=4
+        # At its usual address the cache needs no patching, so a host's workers share its pages.
+        -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0)
+      # Every open jar and cached class costs memory, so a worker has only those that it needs.
+      if [[ -f $1/worker.classpath ]]; then
+        classpath=$(<"$1/worker.classpath")
+        classpath=${classpath//LIB/"$1/lib"}
+        cache=$1/worker.aot
+      fi
+      ;;
     # These may pass millions of jobs, which repays the optimising compiler.
     submit | results | export) flags+=(-XX:CICompilerCount=3 -Xms96m -Xmn64m -Xmx1g) ;;
     *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;
   esac
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
-    -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true '-Dpicocli.converters.excludes=java.sql.*')
-  if [[ -f $1/squall.aot ]]; then
+    -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
+    '-Dpicocli.converters.excludes=java.sql.*')
+  if [[ -f $cache ]]; then
     # Compiling all that training found hot would cost a short command more than it saves.
-    flags+=("-XX:AOTCache=$1/squall.aot" '-Xlog:aot*=off:stderr'
+    flags+=("-XX:AOTCache=$cache" '-Xlog:aot*=off:stderr'
       -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
   fi
 }
 
-# Makes the cache that starts commands and workers quickly, for the build in the folder $1. They run
+# Makes the cache that starts commands quickly, for the build in the folder $1. They run
 # without it too, only slower, so a failure here is not the build's.
 make_aot_cache() {
   local scratch
@@ -67,6 +81,19 @@ make_aot_cache() {
     squall.cli.training.Training "$scratch" </dev/null >"$1/training.log" 2>&1 ||
     echo "squall: commands will start slowly; see $1/training.log." >&2
   rm -rf "$scratch"
+}
+
+# The same for workers, from one job over TLS. Run it in a subshell, whose end stops the stand-in.
+make_worker_cache() {
+  local url token
+  [[ $OSTYPE == linux* ]] || return 0
+  coproc "$jdk/bin/java" -cp "$1/lib/squall.jar" squall.cli.training.StandIn 2>/dev/null
+  choose_flags "$1" worker
+  { read -r _ && read -r url && read -r token; } <&"${COPROC[0]}" &&
+    "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/worker.aot" -cp "$classpath" \
+      squall.cli.Main worker --servers "$url" --token "$token" --idle-exit 2s \
+      </dev/null >"$1/worker-training.log" 2>&1 ||
+    echo "squall: workers will start slowly; see $1/worker-training.log." >&2
 }
 
 # Replaces this shell with Squall: $1 is the launcher's path, $2 the build, the rest its arguments.
@@ -80,5 +107,5 @@ launch() {
   [[ $OSTYPE == darwin* ]] || export LC_ALL=C.UTF-8
   read -ra extra <<<"${SQUALL_JAVA_OPTS:-}"
   exec "$jdk/bin/java" "${flags[@]}" ${extra[@]+"${extra[@]}"} "-Dsquall.launcher=$launcher" \
-    -cp "$build/lib/squall.jar" squall.cli.Main "$@"
+    -cp "$classpath" squall.cli.Main "$@"
 }

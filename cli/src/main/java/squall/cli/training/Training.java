@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import squall.cli.Libraries;
@@ -44,12 +43,10 @@ public final class Training {
           "queue",
           "status --help");
 
-  private static final Duration WORKER_PATIENCE = Duration.ofSeconds(10);
-
   private Training() {}
 
   /** Takes a scratch folder. */
-  public static void main(String[] args) throws IOException, InterruptedException {
+  public static void main(String[] args) throws IOException {
     Libraries.prepare();
     Path dir = Path.of(args[0]);
     BufferedReader standIn = startStandIn().inputReader();
@@ -57,10 +54,7 @@ public final class Training {
     COMMANDS.forEach(command -> run(plain, command.split(" ")));
     var tls = Map.of("SQUALL_SERVERS", standIn.readLine(), "SQUALL_TOKEN", standIn.readLine());
     run(tls, "status", "s1");
-    String[] worker = {"worker", "--idle-exit", "500ms", "--work-dir", dir.toString()};
-    Thread.ofPlatform().daemon().start(() -> run(plain, worker)).join(WORKER_PATIENCE);
-    // The cache is written all the same, and the worker's shutdown hook cannot hold up the build.
-    Runtime.getRuntime().halt(0);
+    System.exit(0);
   }
 
   /** In a JVM of its own, as every class in the cache is loaded at every start. */

@@ -100,13 +100,8 @@ final class WorkerProcess implements Observer {
 
   private void greet() {
     onNote(
-        "Worker "
-            + settings.name()
-            + " offers "
-            + settings.slots()
-            + " slots and "
-            + settings.memoryMib()
-            + " MiB.");
+        "Worker %s offers %d slots and %d MiB."
+            .formatted(settings.name(), settings.slots(), settings.memoryMib()));
     if (Self.userId() == 0 && running.user() instanceof JobUser.Same) {
       onNote("Jobs will run as root. Use --job-user to keep them from this machine's secrets.");
     }
@@ -122,10 +117,11 @@ final class WorkerProcess implements Observer {
 
   /** The JVM runs this on TERM, INT and HUP, and on its way out in any case. */
   private void onSignal(Worker worker) {
-    if (!exitCode.isDone()) {
-      onNote("Told to stop: handing jobs back.");
-      scheduler.execute(() -> worker.leave(Duration.ZERO));
+    if (tidy.isDone()) {
+      return;
     }
+    onNote("Told to stop: handing jobs back.");
+    scheduler.execute(() -> worker.leave(Duration.ZERO));
     tidy.join();
     // Left to itself the JVM would report the signal, though we did as we were asked.
     Runtime.getRuntime().halt(exitCode.getNow(ExitCode.BUG));
