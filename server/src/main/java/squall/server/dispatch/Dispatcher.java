@@ -34,6 +34,12 @@ public final class Dispatcher {
 
   private static final int MAX_JOBS_IN_GRANT = 10_000;
 
+  /**
+   * While this many jobs are being granted, further pulls wait their turn. That keeps a stampede
+   * from delaying renewals, and bounds the leases that a failure can strand on their way.
+   */
+  private static final int MAX_JOBS_IN_FLIGHT = 10_000;
+
   private final Loop loop;
   private final Board board;
   private final Partitions partitions;
@@ -43,6 +49,7 @@ public final class Dispatcher {
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
   private final SequencedSet<ShapeGroup> newWork = new LinkedHashSet<>();
   private boolean roundQueued;
+  private long jobsInFlight;
 
   /** {@code machines} counts those connected to this server. */
   public Dispatcher(FrontParts parts, IntSupplier machines) {
@@ -76,7 +83,7 @@ public final class Dispatcher {
   }
 
   private void queueRound() {
-    if (!roundQueued) {
+    if (!roundQueued && hasRoom() && !(fresh.isEmpty() && newWork.isEmpty())) {
       roundQueued = true;
       loop.execute(this::round);
     }
@@ -85,15 +92,17 @@ public final class Dispatcher {
   private void round() {
     roundQueued = false;
     int budget = PULLS_IN_ROUND;
-    while (budget > 0 && !newWork.isEmpty()) {
+    while (budget > 0 && !newWork.isEmpty() && hasRoom()) {
       budget -= 1 + wake(newWork.removeFirst());
     }
-    for (int served = 0; served < PULLS_IN_ROUND && !fresh.isEmpty(); served++) {
+    for (int served = 0; served < PULLS_IN_ROUND && !fresh.isEmpty() && hasRoom(); served++) {
       serve(fresh.removeFirst());
     }
-    if (!fresh.isEmpty() || !newWork.isEmpty()) {
-      queueRound();
-    }
+    queueRound();
+  }
+
+  private boolean hasRoom() {
+    return jobsInFlight < MAX_JOBS_IN_FLIGHT;
   }
 
   /** Wakes only as many parked pulls as the work needs, and returns how many. */
@@ -151,6 +160,7 @@ public final class Dispatcher {
     int jobs = (int) Math.min(wanted, Math.min(lane.available(), pull.roomFor(shape)));
     pull.occupy(shape, jobs);
     pull.grantsInFlight++;
+    jobsInFlight += jobs;
     board.asked(lane, jobs);
     Grant grant =
         Grant.newBuilder()
@@ -191,12 +201,16 @@ public final class Dispatcher {
     private void settle(List<Lease> leases) {
       board.settled(lane, jobs);
       pull.grantsInFlight--;
+      jobsInFlight -= jobs;
+      queueRound();
       pull.occupy(shape, leases.size() - (long) jobs);
       if (!leases.isEmpty()) {
         pull.taker.take(leases);
       }
-      if (leases.size() < jobs || !pull.awaitsGrants()) {
+      if (leases.size() < jobs) {
         revisit(pull);
+      } else if (!pull.awaitsGrants() && !fresh.contains(pull)) {
+        pull.taker.settled();
       }
     }
   }

@@ -39,6 +39,7 @@ public final class Session implements Pull.Taker {
   long heardMs;
   private long renewedMs;
   private int renewEveryMs;
+  private int gatherMs;
   private WorkerStatus status = WorkerStatus.getDefaultInstance();
 
   /** The last offer that was not closed. */
@@ -50,6 +51,13 @@ public final class Session implements Pull.Taker {
   private boolean closed;
   private ServerMessage.@Nullable Builder unsent;
   private long unsentLeaseBytes;
+  private boolean flushQueued;
+
+  /** Reports and renewals that are not yet answered. */
+  private int awaited;
+
+  /** It is among the sessions whose answers wait for company. */
+  boolean gathering;
 
   Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
     this.sessions = sessions;
@@ -69,7 +77,8 @@ public final class Session implements Pull.Taker {
     }
     if (renewal != null) {
       long renewalId = message.getRenewal().getId();
-      renewal.send(true, answer -> out().addRenewals(answer.setId(renewalId)));
+      awaited++;
+      renewal.send(true, answer -> answerOut(false).addRenewals(answer.setId(renewalId)));
     }
     if (message.hasStatus()) {
       hear(message.getStatus());
@@ -107,10 +116,10 @@ public final class Session implements Pull.Taker {
   }
 
   private void tellPace() {
-    int pace = sessions.renewEveryMs();
-    if (pace != renewEveryMs) {
-      renewEveryMs = pace;
-      out().setRenewEveryMs(pace);
+    if (sessions.renewEveryMs() != renewEveryMs || sessions.gatherMs() != gatherMs) {
+      renewEveryMs = sessions.renewEveryMs();
+      gatherMs = sessions.gatherMs();
+      out().setRenewEveryMs(renewEveryMs).setGatherMs(gatherMs);
     }
   }
 
@@ -182,19 +191,37 @@ public final class Session implements Pull.Taker {
 
   /** The next message, which leaves once the loop has done what else is waiting. */
   private ServerMessage.Builder out() {
+    if (!flushQueued) {
+      flushQueued = true;
+      sessions.loop.execute(this::flush);
+    }
+    return unsent();
+  }
+
+  /** Answers come from many partitions. Unless one is urgent, it waits a little for the others. */
+  private ServerMessage.Builder answerOut(boolean urgent) {
+    awaited--;
+    if (urgent || gatherMs == 0 || (awaited == 0 && !pull.awaitsGrants())) {
+      return out();
+    }
+    sessions.flushLater(this);
+    return unsent();
+  }
+
+  private ServerMessage.Builder unsent() {
     if (unsent == null) {
       unsent = ServerMessage.newBuilder();
-      sessions.loop.execute(this::flush);
     }
     return unsent;
   }
 
-  private void flush() {
+  void flush() {
     if (unsent != null && !closed) {
       worker.onNext(unsent.build());
     }
     unsent = null;
     unsentLeaseBytes = 0;
+    flushQueued = false;
   }
 
   public long id() {
@@ -241,10 +268,16 @@ public final class Session implements Pull.Taker {
       this.reportId = reportId;
     }
 
+    /** Counts the report among those that await an answer. */
+    Receipt expect() {
+      awaited++;
+      return this;
+    }
+
     @Override
     public void answered(Ruling ruling) {
       switch (ruling) {
-        case RULING_ACCEPTED -> out().addAccepted(reportId);
+        case RULING_ACCEPTED -> answerOut(false).addAccepted(reportId);
         case RULING_CANCELLED -> reject(Rejection.Kind.KIND_CANCELLED);
         case RULING_OLD_SEQUENCE -> reject(Rejection.Kind.KIND_OLD_SEQUENCE);
         default -> reject(Rejection.Kind.KIND_STALE);
@@ -263,7 +296,7 @@ public final class Session implements Pull.Taker {
     }
 
     private Rejection.Builder reject(Rejection.Kind kind) {
-      return out().addRejectedBuilder().setId(reportId).setKind(kind);
+      return answerOut(true).addRejectedBuilder().setId(reportId).setKind(kind);
     }
   }
 }

@@ -1,5 +1,6 @@
 package squall.server.lease;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,14 @@ public final class Sessions {
   private static final int BRISK_RENEWAL_MS = 1_000;
 
   private static final int SMALL_FLEET_SLOTS = 2_000;
+
+  /** From here a server's load is mostly its number of messages, so both ends send fewer. */
+  private static final int MANY_WORKERS = 500;
+
+  /** Leaves a second of the three within which a save is to be accepted. */
+  private static final int LONGEST_GATHER_MS = 2_000;
+
+  private static final int ANSWERS_GATHER_MS = 100;
   private static final int SWEEP_MS = 1_000;
 
   final Loop loop;
@@ -38,12 +47,15 @@ public final class Sessions {
 
   private final int leaseMs;
   private final Map<Long, Session> open = new LinkedHashMap<>();
+  private final ArrayDeque<Gathering> gathering = new ArrayDeque<>();
   private Consumer<Session> onJoin = _ -> {};
   private volatile int count;
   private long lastId;
   private long slots;
   private long joins;
   private boolean stopping;
+
+  private record Gathering(Session session, long untilMs) {}
 
   public Sessions(FrontParts parts) {
     loop = parts.loop();
@@ -83,6 +95,33 @@ public final class Sessions {
   int renewEveryMs() {
     int usual = leaseMs / RENEWALS_IN_LEASE;
     return slots <= SMALL_FLEET_SLOTS ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
+  }
+
+  int gatherMs() {
+    return open.size() < MANY_WORKERS ? 0 : Math.min(LONGEST_GATHER_MS, leaseMs / 15);
+  }
+
+  /** Sends a session's gathered answers within a moment, if nothing else has by then. */
+  void flushLater(Session session) {
+    if (!session.gathering) {
+      session.gathering = true;
+      if (gathering.isEmpty()) {
+        loop.schedule(ANSWERS_GATHER_MS, this::flushGathered);
+      }
+      gathering.add(new Gathering(session, loop.nowMs() + ANSWERS_GATHER_MS));
+    }
+  }
+
+  private void flushGathered() {
+    long now = loop.nowMs();
+    while (!gathering.isEmpty() && gathering.getFirst().untilMs <= now) {
+      Session session = gathering.removeFirst().session;
+      session.gathering = false;
+      session.flush();
+    }
+    if (!gathering.isEmpty()) {
+      loop.schedule(Math.max(10, gathering.getFirst().untilMs - now), this::flushGathered);
+    }
   }
 
   /** Sends every worker to another server, now and from now on. */

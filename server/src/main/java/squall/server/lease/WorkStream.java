@@ -110,9 +110,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
             case RELEASE -> reports.release(report.getRelease());
             case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
           };
-      return () -> reports.send(checked, receipt);
+      return () -> reports.send(checked, receipt.expect());
     } catch (Refusal refusal) {
-      return () -> receipt.failed(refusal);
+      return () -> receipt.expect().failed(refusal);
     }
   }
 
