@@ -17,6 +17,7 @@ import squall.server.fleet.SurveyedMachines;
 import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
+import squall.server.lease.Shepherd;
 import squall.server.partition.PartitionMachine;
 
 /**
@@ -37,6 +38,7 @@ public final class Front {
     Courier courier = new Courier(parts);
     var _ = new PermitBroker(parts, courier);
     sessions = new Sessions(parts);
+    new Shepherd(parts, sessions).start();
     Machines machines = new SurveyedMachines(parts, sessions);
     jobs = new JobsService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);
