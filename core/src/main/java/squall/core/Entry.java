@@ -24,7 +24,7 @@ public record Entry(Commands commands, int dataOffset) {
     return UnsafeByteOperations.unsafeWrap(entry.array());
   }
 
-  static Entry decode(ByteString entry) {
+  public static Entry decode(ByteString entry) {
     ByteBuffer prefix = entry.substring(0, PREFIX_BYTES).asReadOnlyByteBuffer();
     byte format = prefix.get();
     if (format != FORMAT) {

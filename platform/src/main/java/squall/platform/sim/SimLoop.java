@@ -71,6 +71,10 @@ final class SimLoop implements Loop {
     }
   }
 
+  String place() {
+    return run == null ? name : run.host() + " " + name;
+  }
+
   private void takeTurnIn(long micros) {
     turnDue = true;
     world.at(world.nowMicros() + 1 + micros, turn);

@@ -78,6 +78,11 @@ public final class World {
     return steps;
   }
 
+  /** For a trace: the host and the loop whose task is running, or empty. */
+  public String place() {
+    return running == null ? "" : running.place();
+  }
+
   /** Runs an action of the test's, such as a fault, after a delay and outside any loop. */
   public void after(long delayMs, Runnable action) {
     at(nowMicros + delayMs * 1000, action);

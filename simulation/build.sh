@@ -1,0 +1,22 @@
+# shellcheck shell=bash
+# Sourced by the simulation's commands. Builds if need be, and sets `root`, `jdk` and `classpath`.
+
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+# shellcheck source=tools/launch.sh
+source "$root/tools/launch.sh"
+find_jdk
+
+built=$root/simulation/target/built
+if [[ ! -f $built || -n $(find "$root"/*/src/main -newer "$built" -print -quit) ]]; then
+  echo "Building, which takes a minute or so..." >&2
+  (cd "$root" && mvn --quiet --threads 1C --projects simulation --also-make package \
+    -Dmaven.test.skip -Dexec.skip </dev/null >&2)
+  touch "$built"
+fi
+classpath=$root/simulation/target/classes:$(<"$root/simulation/target/classpath")
+
+# $1 is a class path, and the rest are the simulator's arguments.
+simulate() {
+  "$jdk/bin/java" -XX:+UseParallelGC -Xms1g --sun-misc-unsafe-memory-access=allow \
+    -cp "$1" squall.simulation.Simulator "${@:2}"
+}

@@ -1,0 +1,84 @@
+package squall.simulation;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import squall.replication.Tuning;
+import squall.simulation.cluster.Setup;
+import squall.simulation.fault.Fault;
+
+/**
+ * The shape of one seed's run. Most runs are small, and each leaves much out: a few kinds of fault
+ * that meet again and again find more than all kinds that seldom do.
+ *
+ * @param stormMs how long faults and submissions go on
+ * @param mishapChance that a client's call or its answer is lost or late
+ * @param lastingFault after the storm, more jobs must end while one server stays broken
+ */
+record Plan(
+    Setup setup,
+    List<Fault> faults,
+    int stormMs,
+    int faultGapMs,
+    int submitGapMs,
+    int workers,
+    int unrulyWorkers,
+    double mishapChance,
+    boolean spreadSweep,
+    boolean steering,
+    boolean caps,
+    boolean following,
+    boolean lastingFault) {
+
+  static Plan of(long seed) {
+    RandomGenerator random = new SplittableRandom(seed).split().split();
+    Setup setup = setup(random);
+    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+    Collections.shuffle(faults, random);
+    return new Plan(
+        setup,
+        faults.stream().limit(pick(random, 1, 2, 3, 4, 6, 10, faults.size())).sorted().toList(),
+        setup.leaseMs() + random.nextInt(2_000, 12_000),
+        pick(random, 300, 700, 1_500, 2_500),
+        setup.leaseMs() / pick(random, 8, 15, 30),
+        random.nextInt(1, 4),
+        pick(random, 0, 1, 1, 2),
+        pick(random, 0, 0, 2, 15) / 100.0,
+        random.nextInt(8) == 0,
+        random.nextBoolean(),
+        random.nextInt(4) == 0,
+        random.nextInt(4) == 0,
+        setup.replicas() > 1 && random.nextInt(4) == 0);
+  }
+
+  private static Setup setup(RandomGenerator random) {
+    int replicas = random.nextInt(5) == 0 ? 5 : random.nextInt(40) == 0 ? 1 : 3;
+    return new Setup(
+        replicas + pick(random, 0, 0, 0, 1, replicas == 5 ? 0 : 2),
+        replicas,
+        pick(random, 1, 2, 2, 3, 4),
+        random.nextInt(40) == 0 ? 30_000 : 5_000,
+        random.nextInt(6) == 0 ? random.nextInt(5, 60) : 0,
+        random.nextInt(4) == 0 ? 64 << 10 : 256 << 20,
+        random.nextInt(10) == 0 ? Tuning.DEFAULT : tinyTuning(random));
+  }
+
+  /** Saves, cuts of the log, snapshots and votings-out then happen all the time. */
+  private static Tuning tinyTuning(RandomGenerator random) {
+    int voteOutMs = pick(random, 2_500, 4_000, 6_000);
+    return new Tuning(
+        voteOutMs,
+        (long) voteOutMs * pick(random, 1, 2),
+        pick(random, 300, 1_000, 4_000),
+        4 << 10,
+        pick(random, 16 << 10, 1 << 20),
+        pick(random, 1 << 10, 4 << 10),
+        pick(random, 64 << 10, 1 << 20));
+  }
+
+  private static int pick(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

@@ -1,0 +1,177 @@
+package squall.simulation;
+
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.api.GetJobsReply;
+import squall.api.GetJobsRequest;
+import squall.api.Job;
+import squall.api.JobState;
+import squall.api.Outcome;
+import squall.core.Entry;
+import squall.core.proto.Commands;
+import squall.simulation.check.Check;
+import squall.simulation.check.ServerLogs;
+import squall.simulation.check.Trace;
+import squall.simulation.check.Truth;
+import squall.simulation.client.Submission.Receipt;
+import squall.simulation.client.Submitter;
+import squall.simulation.cluster.Reply;
+import squall.simulation.cluster.ServerProcess;
+import squall.simulation.cluster.Servers;
+import squall.simulation.cluster.Setup;
+import squall.simulation.cluster.Stage;
+import squall.simulation.cluster.Wire;
+
+/**
+ * A whole cluster on simulated time, with every check on. Time passes only in the methods here,
+ * which throw a {@link squall.simulation.check.Breach} as soon as a check fails.
+ */
+public final class Simulation {
+  /** How long a cluster with no fault left may take over anything. */
+  private static final int PATIENCE_MS = 300_000;
+
+  private static final int POLL_MS = 100;
+
+  private final Stage stage;
+  private final Trace trace;
+  private final Servers servers;
+  private final Wire wire;
+  private final Submitter submitter;
+
+  public Simulation(long seed, Setup setup, @Nullable PrintStream story) {
+    stage = Stage.of(seed, setup, story);
+    trace = stage.trace();
+    servers = new Servers(stage);
+    wire = new Wire(stage, servers);
+    submitter = new Submitter(stage, wire);
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  public Servers servers() {
+    return servers;
+  }
+
+  /** The users' way to the servers. */
+  public Wire wire() {
+    return wire;
+  }
+
+  public Submitter submitter() {
+    return submitter;
+  }
+
+  public Truth truth() {
+    return stage.audit().truth();
+  }
+
+  public void runFor(long ms) {
+    var _ = runUntil(() -> false, ms);
+  }
+
+  /** Tests the condition after every step, and says whether it came to hold in time. */
+  public boolean runUntil(BooleanSupplier condition, long limitMs) {
+    BooleanSupplier stop = () -> trace.isBreached() || condition.getAsBoolean();
+    boolean held = ServerLogs.during(trace, () -> stage.world().runUntil(stop, limitMs));
+    trace.throwIfBreached();
+    return held;
+  }
+
+  /** Runs until a condition holds that a sound cluster must reach. */
+  public void await(String what, BooleanSupplier condition) {
+    long deadlineMs = stage.nowMs() + PATIENCE_MS;
+    while (!condition.getAsBoolean()) {
+      if (stage.nowMs() > deadlineMs) {
+        giveUp(what);
+      }
+      runFor(POLL_MS);
+    }
+  }
+
+  public void awaitHealthy() {
+    var _ = this.<Boolean>awaitAnswer(done -> servers.whenHealthy(() -> done.accept(true)));
+  }
+
+  /** Makes a call, again if need be, and runs until it has a certain answer. */
+  public <T> Reply<T> ask(Wire.Call<T> call) {
+    return awaitAnswer(done -> wire.insist(call, done));
+  }
+
+  /** Begins something, and runs until the very step in which it gives its answer. */
+  public <T> T awaitAnswer(Consumer<Consumer<T>> begin) {
+    List<T> answers = new ArrayList<>();
+    begin.accept(answers::add);
+    if (!runUntil(() -> !answers.isEmpty(), PATIENCE_MS)) {
+      giveUp("an answer");
+    }
+    return answers.getFirst();
+  }
+
+  public void awaitEnd() {
+    await("every job to end", () -> submitter.isIdle() && truth().unfinished() == 0);
+  }
+
+  /** Reads every accepted job back, and compares all replicas. No job may move meanwhile. */
+  public void verify() {
+    awaitHealthy();
+    submitter.repeatAll();
+    List<String> ids =
+        submitter.receipts().stream().map(Receipt::ids).flatMap(List::stream).toList();
+    GetJobsRequest request = GetJobsRequest.newBuilder().addAllIds(ids).build();
+    Reply<GetJobsReply> jobs = ask((front, caller) -> front.jobs().getJobs(request, caller));
+    jobs.value().getJobsList().forEach(job -> readBack(job, jobs.sentMs()));
+    stage.history().finish();
+    long exist = truth().submitted();
+    trace.require(
+        exist == ids.size(), Check.KEYS, "%d jobs exist, of %d accepted.", exist, ids.size());
+    compareReplicas();
+    trace.throwIfBreached();
+  }
+
+  private void giveUp(String what) {
+    String detail =
+        "Waited in vain for %s, with %d jobs unfinished. %s"
+            .formatted(what, truth().unfinished(), servers.describe());
+    trace.fail(Check.RECOVERS, detail, null);
+    trace.throwIfBreached();
+  }
+
+  private void readBack(Job job, long sentMs) {
+    stage.history().read(job, sentMs);
+    trace.require(job.equals(truth().job(job.getId())), Check.SAVED, "The last read gave %s", job);
+    long failures =
+        job.getAttemptsList().stream()
+            .filter(a -> a.getOutcome() == Outcome.OUTCOME_FAILED)
+            .count();
+    int retries = job.getSpec().getRetries();
+    boolean failedByItself =
+        job.getState() == JobState.JOB_STATE_FAILED
+            && job.getResult().getOutcome() == Outcome.OUTCOME_FAILED;
+    boolean allKept = job.getAttemptsCount() == job.getEpoch();
+    boolean right = failedByItself ? failures == retries + 1 || !allKept : failures <= retries;
+    trace.require(right, Check.RETRIES, "%s failed %d times.", job.getId(), failures);
+  }
+
+  /** Replicas are compared as they apply an entry, so each partition is sent empty ones. */
+  private void compareReplicas() {
+    stage.audit().compareAll();
+    await(
+        "every replica to apply the last entry",
+        () -> {
+          ServerProcess process = servers.any().process();
+          for (int partition = 0;
+              process != null && partition < stage.setup().partitions();
+              partition++) {
+            var nothing = Entry.encode(Commands.getDefaultInstance(), List.of());
+            process.node().propose(partition, nothing, PATIENCE_MS, process.loop(), _ -> {});
+          }
+          return stage.audit().hasCompared(stage.setup().replicas());
+        });
+  }
+}

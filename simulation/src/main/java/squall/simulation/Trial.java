@@ -1,0 +1,128 @@
+package squall.simulation;
+
+import com.google.common.collect.Multiset;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.simulation.client.Campaign;
+import squall.simulation.client.Follower;
+import squall.simulation.client.Reader;
+import squall.simulation.client.SimWorker;
+import squall.simulation.client.Steerer;
+import squall.simulation.client.UnrulyWorker;
+import squall.simulation.cluster.Stage;
+import squall.simulation.cluster.Wire;
+import squall.simulation.fault.Fault;
+import squall.simulation.fault.Nemesis;
+
+/** One seed's run: a storm of faults under load, then a calm in which every job must end. */
+final class Trial {
+  private static final int READ_GAP_MS = 40;
+  private static final int RESCUE_SLOTS = 48;
+  private static final int LAST_SUBMISSIONS_MS = 3_000;
+
+  /** What a run came to. It has a failure if a check failed, or if the simulation itself threw. */
+  record Verdict(
+      long seed, @Nullable Throwable failure, long fingerprint, Multiset<String> tallies) {}
+
+  private final Plan plan;
+  private final Simulation simulation;
+  private final Stage stage;
+  private final Wire wire;
+  private final Campaign campaign;
+  private final Steerer steerer;
+  private final List<SimWorker> workers = new ArrayList<>();
+  private final List<UnrulyWorker> unruly = new ArrayList<>();
+
+  private Trial(long seed, @Nullable PrintStream story) {
+    plan = Plan.of(seed);
+    simulation = new Simulation(seed, plan.setup(), story);
+    stage = simulation.stage();
+    wire = simulation.wire();
+    campaign = new Campaign(stage, wire, simulation.submitter());
+    steerer = new Steerer(stage, wire, simulation.submitter());
+  }
+
+  static Verdict run(long seed, @Nullable PrintStream story) {
+    Trial trial = new Trial(seed, story);
+    Throwable failure = null;
+    try {
+      trial.play();
+    } catch (AssertionError | RuntimeException e) {
+      failure = e;
+    }
+    var trace = trial.stage.trace();
+    trial.simulation.servers().closeBooks();
+    trace.count("steps", trial.stage.world().steps());
+    trace.count("simulated seconds", trial.stage.nowMs() / 1000);
+    return new Verdict(seed, failure, trace.fingerprint(), trace.tallies());
+  }
+
+  private void play() {
+    stage.trace().note("%s", plan);
+    Follower follower =
+        plan.following() ? new Follower(stage, new Wire(stage, simulation.servers())) : null;
+    Nemesis nemesis = new Nemesis(stage, simulation.servers(), workers);
+    startWorkers();
+    startUsers();
+    nemesis.unleash(plan.faults(), plan.faultGapMs());
+    simulation.runFor(plan.stormMs());
+
+    nemesis.heal();
+    wire.setMishapChance(0);
+    unruly.forEach(UnrulyWorker::stop);
+    workers.add(new SimWorker(stage, simulation.servers(), RESCUE_SLOTS));
+    simulation.await("the last repair", () -> nemesis.isDone() && steerer.isIdle());
+    if (plan.lastingFault()) {
+      workDespiteOneServer(nemesis);
+    }
+    simulation.awaitEnd();
+    if (stage.oneIn(3)) {
+      nemesis.cause(Fault.POWER_LOSS_EVERYWHERE);
+    }
+    simulation.verify();
+    if (follower != null) {
+      simulation.await("the cursor", () -> follower.seen() == simulation.truth().submitted());
+    }
+  }
+
+  /** Healing everything would hide a cluster that needs all its servers to make progress. */
+  private void workDespiteOneServer(Nemesis nemesis) {
+    simulation.awaitHealthy();
+    nemesis.breakOneServerForGood();
+    long untilMs = stage.nowMs() + LAST_SUBMISSIONS_MS;
+    stage.repeat(LAST_SUBMISSIONS_MS / 5, () -> stage.nowMs() < untilMs, campaign::submitAny);
+    simulation.runFor(LAST_SUBMISSIONS_MS);
+    simulation.awaitEnd();
+    nemesis.heal();
+  }
+
+  private void startWorkers() {
+    for (int i = 0; i < plan.workers(); i++) {
+      workers.add(new SimWorker(stage, simulation.servers(), stage.between(2, 8)));
+    }
+    for (int i = 0; i < plan.unrulyWorkers(); i++) {
+      unruly.add(new UnrulyWorker(stage, simulation.servers(), plan.mishapChance()));
+    }
+  }
+
+  private void startUsers() {
+    BooleanSupplier storming = () -> stage.nowMs() < plan.stormMs();
+
+    wire.setMishapChance(plan.mishapChance());
+    var _ = new Reader(stage, wire, READ_GAP_MS);
+    stage.repeat(plan.submitGapMs(), storming, campaign::submitAny);
+    stage.repeat(3 * plan.submitGapMs(), storming, simulation.submitter()::repeatAny);
+    if (plan.spreadSweep()) {
+      stage.after(stage.between(0, plan.stormMs() - 1), campaign::submitSpread);
+    }
+    if (plan.steering()) {
+      stage.repeat(2 * plan.submitGapMs(), storming, steerer::actOnAny);
+    }
+    if (plan.caps()) {
+      stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package squall.simulation.check;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.core.Entry;
+import squall.core.proto.Commands;
+import squall.core.proto.Replies;
+import squall.platform.sim.World;
+import squall.replication.Machine;
+
+/** The checks that look inside the servers. They run each time that a replica applies an entry. */
+public final class Audit {
+  private final Trace trace;
+  private final Truth truth;
+  private final StartRules starts;
+  private final List<LeaseRules> leases;
+
+  /** From {@link #compareAll} on: the servers that have been compared, by partition. */
+  private @Nullable SetMultimap<Integer, String> compared;
+
+  public Audit(World world, Trace trace, int partitions, int leaseMs) {
+    this.trace = trace;
+    truth = new Truth(partitions);
+    starts = new StartRules(trace, truth);
+    leases =
+        IntStream.range(0, partitions)
+            .mapToObj(_ -> new LeaseRules(world, trace, truth, leaseMs))
+            .toList();
+  }
+
+  public Truth truth() {
+    return truth;
+  }
+
+  public StartRules starts() {
+    return starts;
+  }
+
+  public Machine.Factory watch(String server, Machine.Factory machines) {
+    return (partition, loop, state, log) ->
+        new WatchedMachine(this, server, partition, machines.open(partition, loop, state, log));
+  }
+
+  /** Some time has passed in which every partition certainly had a majority. */
+  public void calmFor(long ms) {
+    leases.forEach(rules -> rules.calmFor(ms));
+  }
+
+  /** Has each replica compared with the reference, when next it applies the newest entry. */
+  public void compareAll() {
+    compared = HashMultimap.create();
+  }
+
+  public boolean hasCompared(int replicas) {
+    SetMultimap<Integer, String> done = compared;
+    return done != null
+        && IntStream.range(0, leases.size()).allMatch(p -> done.get(p).size() >= replicas);
+  }
+
+  Trace trace() {
+    return trace;
+  }
+
+  boolean awaits(int partition, String server) {
+    return compared != null && !compared.containsEntry(partition, server);
+  }
+
+  void compared(int partition, String server) {
+    if (compared != null) {
+      compared.put(partition, server);
+    }
+  }
+
+  /** The first replica to apply an entry has done so. */
+  void committed(int partition, long index, ByteString command) {
+    Reference reference = truth.partition(partition);
+    Replies replies = reference.apply(index, command).replies();
+    Commands commands = Entry.decode(command).commands();
+    trace.mix(command.hashCode());
+    if (trace.isTold()) {
+      trace.note("entry %d.%d: %s", partition, index, Entries.describe(commands, replies));
+    }
+    leases.get(partition).applied(commands, replies, reference.justChanged());
+    replies.getGrantsList().forEach(grant -> starts.granted(grant.getLeasesList()));
+  }
+}

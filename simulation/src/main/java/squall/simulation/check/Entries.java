@@ -1,0 +1,61 @@
+package squall.simulation.check;
+
+import java.util.StringJoiner;
+import squall.api.Lease;
+import squall.api.LeaseReply;
+import squall.core.JobId;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.Order;
+import squall.core.proto.Replies;
+import squall.core.proto.Save;
+
+/** Puts a log entry into one line of a trace. */
+final class Entries {
+  private Entries() {}
+
+  static String describe(Commands commands, Replies replies) {
+    StringJoiner line = new StringJoiner("; ");
+    if (commands.hasTickMs()) {
+      line.add("tick " + commands.getTickMs());
+    }
+    int renewals = commands.getRenewals().getEpochsCount();
+    if (renewals > 0) {
+      line.add("renew %d, of which %d lost".formatted(renewals, replies.getLostCount()));
+    }
+    for (int i = 0; i < commands.getSavesCount(); i++) {
+      Save save = commands.getSaves(i);
+      JobId job = new JobId(save.getBatch(), save.getIndex());
+      line.add(
+          "save %s@%d #%d %s"
+              .formatted(job, save.getEpoch(), save.getSequence(), replies.getSaves(i)));
+    }
+    for (int i = 0; i < commands.getFinishesCount(); i++) {
+      Finish end = commands.getFinishes(i);
+      JobId job = new JobId(end.getBatch(), end.getIndex());
+      line.add(
+          "end %s@%d %s %s"
+              .formatted(
+                  job, end.getEpoch(), end.getVerdict().getOutcome(), replies.getFinishes(i)));
+    }
+    for (int i = 0; i < commands.getOrdersCount(); i++) {
+      line.add(kind(commands.getOrders(i)) + " " + replies.getOrders(i).getRuling());
+    }
+    for (LeaseReply grant : replies.getGrantsList()) {
+      for (Lease lease : grant.getLeasesList()) {
+        line.add("grant " + lease.getJobId() + "@" + lease.getEpoch());
+      }
+    }
+    return line.toString();
+  }
+
+  private static String kind(Order order) {
+    return order.getKindCase()
+        + switch (order.getKindCase()) {
+          case DELIVER -> " " + order.getDeliver().getKindCase();
+          case ACT_ON_BATCH -> " " + order.getActOnBatch().getAct().getVerb();
+          case ACT_ON_QUEUE -> " " + order.getActOnQueue().getAct().getVerb();
+          default -> "";
+        };
+  }
+}

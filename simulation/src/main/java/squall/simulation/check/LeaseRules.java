@@ -1,0 +1,142 @@
+package squall.simulation.check;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import squall.api.Job;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.LeaseReply;
+import squall.core.JobId;
+import squall.core.proto.Commands;
+import squall.core.proto.Finish;
+import squall.core.proto.Renewals;
+import squall.core.proto.Replies;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+import squall.platform.sim.World;
+
+/**
+ * Keeps its own list of one partition's leases, and holds each entry against it. Unlike a client,
+ * it knows the moment at which a lease ends, and the rulings that never reached anyone.
+ */
+final class LeaseRules {
+  /**
+   * Two ticks of up to a second may count time from before a renewal that a stalled leader was slow
+   * to apply.
+   */
+  private static final long EARLY_MS = 2_000;
+
+  private static final long LATE_MS = 3_000;
+
+  private record Held(JobId job, int epoch) {}
+
+  private record Renewed(long atMs, long atCalmMs) {}
+
+  private final World world;
+  private final Trace trace;
+  private final Truth truth;
+  private final int leaseMs;
+  private final Map<Held, Renewed> live = new LinkedHashMap<>();
+  private long calmMs;
+
+  LeaseRules(World world, Trace trace, Truth truth, int leaseMs) {
+    this.world = world;
+    this.trace = trace;
+    this.truth = truth;
+    this.leaseMs = leaseMs;
+  }
+
+  void calmFor(long ms) {
+    calmMs += ms;
+    live.forEach(
+        (lease, renewed) -> {
+          if (calmMs - renewed.atCalmMs > leaseMs + LATE_MS) {
+            trace.fail(Check.REQUEUE_AND_REFUSE, lease + " should have run out by now.", null);
+          }
+        });
+  }
+
+  void applied(Commands commands, Replies replies, boolean movedJobs) {
+    renewals(commands.getRenewals(), new HashSet<>(replies.getLostList()));
+    reports(commands, replies);
+    if (movedJobs && commands.hasTickMs()) {
+      live.entrySet().removeIf(lease -> expired(lease.getKey(), lease.getValue()));
+    } else if (movedJobs && (commands.getOrdersCount() > 0 || hasFailure(commands))) {
+      live.keySet().removeIf(lease -> now(lease).getState() == JobState.JOB_STATE_CANCELLED);
+    }
+    for (LeaseReply grant : replies.getGrantsList()) {
+      grant.getLeasesList().forEach(this::granted);
+    }
+  }
+
+  private void renewals(Renewals renewals, Set<Integer> lost) {
+    for (int i = 0; i < renewals.getEpochsCount(); i++) {
+      JobId job = new JobId(renewals.getBatches(i), renewals.getIndexes(i));
+      Held lease = new Held(job, renewals.getEpochs(i));
+      boolean isLive = live.replace(lease, new Renewed(world.nowMs(), calmMs)) != null;
+      if (isLive && lost.contains(i)) {
+        trace.fail(Check.LEASE_LASTS, lease + " is live, but was called lost.", null);
+      } else if (!isLive && !lost.contains(i)) {
+        stale("A renewal", lease);
+      }
+    }
+  }
+
+  private void reports(Commands commands, Replies replies) {
+    for (int i = 0; i < commands.getSavesCount(); i++) {
+      Save save = commands.getSaves(i);
+      Held lease = new Held(new JobId(save.getBatch(), save.getIndex()), save.getEpoch());
+      if (replies.getSaves(i) == Ruling.RULING_ACCEPTED && !live.containsKey(lease)) {
+        stale("A checkpoint", lease);
+      }
+    }
+    for (int i = 0; i < commands.getFinishesCount(); i++) {
+      Finish end = commands.getFinishes(i);
+      Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());
+      if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
+        trace.count("stale reports refused", 1);
+      } else if (live.remove(lease) == null && now(lease).getResult().getEpoch() != lease.epoch) {
+        stale("A result or a release", lease);
+      }
+    }
+  }
+
+  private void granted(Lease granted) {
+    Held lease = new Held(truth.parse(granted.getJobId()), granted.getEpoch());
+    boolean clashes =
+        live.put(lease, new Renewed(world.nowMs(), calmMs)) != null
+            || live.containsKey(new Held(lease.job, lease.epoch - 1));
+    trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
+  }
+
+  private boolean expired(Held lease, Renewed renewed) {
+    if (now(lease).getState() == JobState.JOB_STATE_RUNNING) {
+      return false;
+    }
+    long lastedMs = world.nowMs() - renewed.atMs;
+    trace.count("leases that ran out", 1);
+    trace.note("%s ran out", lease);
+    trace.require(
+        lastedMs >= leaseMs - EARLY_MS,
+        Check.LEASE_LASTS,
+        "%s ran out after %d ms.",
+        lease,
+        lastedMs);
+    return true;
+  }
+
+  /** A failure may reach its sweep's limit, and so cancel other jobs. */
+  private static boolean hasFailure(Commands commands) {
+    return commands.getFinishesList().stream().anyMatch(end -> end.getVerdict().getExitCode() != 0);
+  }
+
+  private Job now(Held lease) {
+    return truth.job(lease.job, true);
+  }
+
+  private void stale(String report, Held lease) {
+    trace.fail(Check.ONE_RESULT, report + " was accepted for " + lease + ", which is over.", null);
+  }
+}

@@ -1,0 +1,99 @@
+package squall.simulation.check;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import squall.api.Counts;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.core.BatchIds;
+import squall.core.JobId;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueueHint;
+import squall.core.proto.QueuePolicy;
+
+/** What must hold at the moment when a job is granted. */
+public final class StartRules {
+  private final Trace trace;
+  private final Truth truth;
+  private final Multiset<String> held = HashMultiset.create();
+
+  StartRules(Trace trace, Truth truth) {
+    this.trace = trace;
+    this.truth = truth;
+  }
+
+  /** A hold of a job, a sweep or a queue has been acknowledged. */
+  public void held(String target) {
+    held.add(target);
+  }
+
+  /** Its release is about to be asked for. */
+  public void releasing(String target) {
+    held.remove(target);
+  }
+
+  /** The jobs of one grant are of one queue. */
+  void granted(List<Lease> leases) {
+    if (!leases.isEmpty()) {
+      checkQueueCap(leases.getFirst().getSpec().getQueue());
+    }
+    for (Lease lease : leases) {
+      JobId job = truth.parse(lease.getJobId());
+      String sweep = BatchIds.sweepText(job.batch());
+      for (String target : List.of(lease.getJobId(), sweep, lease.getSpec().getQueue())) {
+        trace.require(
+            !held.contains(target), Check.MAY_START, "%s began with %s held.", job, target);
+      }
+      if (BatchIds.isSweep(job.batch())) {
+        checkSweepCap(job.batch());
+      }
+      if (!lease.getSpec().getAfter().isEmpty()) {
+        checkAfter(job, lease.getSpec());
+      }
+    }
+  }
+
+  /** A cap is acknowledged, and binds, once every partition has it. */
+  private void checkQueueCap(String queue) {
+    List<QueueHint> parts = truth.queue(queue);
+    QueuePolicy policy = parts.getFirst().getPolicy();
+    if (policy.getMaxRunning() > 0
+        && parts.stream().allMatch(p -> p.getPolicy().getGeneration() == policy.getGeneration())) {
+      int running = parts.stream().mapToInt(QueueHint::getRunning).sum();
+      checkCap("Queue " + queue, running, policy.getMaxRunning());
+    }
+  }
+
+  private void checkSweepCap(long sweep) {
+    PartsQuery.Builder header = PartsQuery.newBuilder().addBatches(sweep).setHeader(true);
+    int cap =
+        truth
+            .partition(BatchIds.home(sweep))
+            .query(Query.newBuilder().setParts(header))
+            .getParts(0)
+            .getHeader()
+            .getSweep()
+            .getOptions()
+            .getMaxRunning();
+    if (cap > 0) {
+      checkCap("Sweep " + BatchIds.sweepText(sweep), truth.counts(sweep).getRunning(), cap);
+    }
+  }
+
+  private void checkCap(String what, int running, int cap) {
+    trace.count("grants under a cap", 1);
+    trace.require(
+        running <= cap, Check.MAY_START, "%s runs %d with a cap of %d.", what, running, cap);
+  }
+
+  private void checkAfter(JobId job, JobSpec spec) {
+    Counts before = truth.counts(spec.getAfter());
+    boolean ready =
+        spec.getAfterAny()
+            ? before.getQueued() + before.getRunning() == 0
+            : before.getSucceeded() == before.getTotal();
+    trace.require(ready, Check.MAY_START, "%s did not wait for %s.", job, spec.getAfter());
+  }
+}

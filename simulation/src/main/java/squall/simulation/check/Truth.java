@@ -1,0 +1,117 @@
+package squall.simulation.check;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.JobState;
+import squall.core.BatchIds;
+import squall.core.JobId;
+import squall.core.Scans;
+import squall.core.proto.Hints;
+import squall.core.proto.HintsQuery;
+import squall.core.proto.JobsQuery;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.QueueHint;
+
+/** The jobs as they are after every entry that any replica has applied. No server sees this. */
+public final class Truth {
+  private final List<Reference> partitions;
+
+  Truth(int count) {
+    partitions = IntStream.range(0, count).mapToObj(p -> new Reference(p, count)).toList();
+  }
+
+  Reference partition(int number) {
+    return partitions.get(number);
+  }
+
+  JobId parse(String id) {
+    JobId job = JobId.parse(id, partitions.size());
+    if (job == null) {
+      throw new IllegalArgumentException(id + " is not a job's ID");
+    }
+    return job;
+  }
+
+  public int partitionOf(String id) {
+    return parse(id).partition(partitions.size());
+  }
+
+  public Job job(String id) {
+    return job(parse(id), false);
+  }
+
+  Job job(JobId id, boolean brief) {
+    JobsQuery.Builder one = JobsQuery.newBuilder().addJobs(id.toRef()).setBrief(brief);
+    return partition(id.partition(partitions.size()))
+        .query(Query.newBuilder().setJobs(one))
+        .getJobs(0);
+  }
+
+  /** Of a sweep or of one job. */
+  public Counts counts(String id) {
+    OptionalLong sweep = BatchIds.parseSweep(id, partitions.size());
+    if (sweep.isPresent()) {
+      return counts(sweep.getAsLong());
+    }
+    JobState state = job(parse(id), true).getState();
+    Counts.Builder one = Counts.newBuilder().setTotal(1);
+    return switch (state) {
+      case JOB_STATE_RUNNING -> one.setRunning(1).build();
+      case JOB_STATE_SUCCEEDED -> one.setSucceeded(1).build();
+      case JOB_STATE_FAILED -> one.setFailed(1).build();
+      case JOB_STATE_CANCELLED -> one.setCancelled(1).build();
+      default -> one.setQueued(1).build();
+    };
+  }
+
+  Counts counts(long batch) {
+    Counts.Builder sum = Counts.newBuilder();
+    askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))
+        .forEach(reply -> Scans.add(sum, reply.getParts(0).getCounts()));
+    return sum.build();
+  }
+
+  /** A queue's part in each partition. */
+  List<QueueHint> queue(String name) {
+    return hints()
+        .map(
+            hints ->
+                hints.getQueuesList().stream()
+                    .filter(queue -> queue.getName().equals(name))
+                    .findAny()
+                    .orElse(QueueHint.getDefaultInstance()))
+        .toList();
+  }
+
+  public long submitted() {
+    return hints().mapToLong(hints -> hints.getTotals().getSubmitted()).sum();
+  }
+
+  public long unfinished() {
+    return submitted() - hints().mapToLong(hints -> hints.getTotals().getEnded()).sum();
+  }
+
+  public long running() {
+    return hints().flatMap(h -> h.getQueuesList().stream()).mapToLong(QueueHint::getRunning).sum();
+  }
+
+  /** Leases that ran out or were handed back. */
+  public long requeued() {
+    return hints().mapToLong(hints -> hints.getTotals().getRequeued()).sum();
+  }
+
+  private Stream<Hints> hints() {
+    return askAll(Query.newBuilder().setHints(HintsQuery.getDefaultInstance()))
+        .map(QueryReply::getHints);
+  }
+
+  private Stream<QueryReply> askAll(Query.Builder query) {
+    return partitions.stream().map(partition -> partition.query(query));
+  }
+}

@@ -1,0 +1,134 @@
+package squall.simulation.check;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import squall.api.Job;
+import squall.core.Codecs;
+import squall.core.proto.HintsQuery;
+import squall.core.proto.OutboxQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Replies;
+import squall.core.proto.ScanQuery;
+import squall.replication.Machine;
+
+/**
+ * One replica's real state machine, held against the {@link Reference}: each entry and each answer,
+ * and its whole state after a start or a snapshot, and when the {@link Audit} asks.
+ */
+final class WatchedMachine implements Machine {
+  /** Keeps a comparison quick in a run with a huge sweep. */
+  private static final int JOBS_COMPARED = 500;
+
+  private final Audit audit;
+  private final String server;
+  private final int partition;
+  private final Machine machine;
+  private final Reference reference;
+  private long applied;
+  private boolean compared;
+
+  WatchedMachine(Audit audit, String server, int partition, Machine machine) {
+    this.audit = audit;
+    this.server = server;
+    this.partition = partition;
+    this.machine = machine;
+    reference = audit.truth().partition(partition);
+    applied = ask(hints()).getHints().getVersion();
+  }
+
+  @Override
+  public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
+    ByteString answer = machine.apply(index, command, wantsAnswer);
+    if (index > reference.last() && applied == reference.last()) {
+      audit.committed(partition, index, command);
+    }
+    Reference.Committed entry = reference.at(index);
+    if (entry == null || entry.previous() != applied || !entry.command().equals(command)) {
+      fail(
+          Check.ONE_LOG,
+          "applied an entry %d after %d that others did not".formatted(index, applied));
+    } else if (wantsAnswer && !withoutHints(answer).equals(entry.replies())) {
+      fail(Check.REPLICAS_EQUAL, "gave another answer to entry " + index);
+    } else if (index == reference.last() && (!compared || audit.awaits(partition, server))) {
+      compareState();
+    }
+    applied = index;
+    return answer;
+  }
+
+  @Override
+  public void query(ByteString query, Consumer<ByteString> answer) {
+    machine.query(query, answer);
+  }
+
+  @Override
+  public boolean wantsSave() {
+    return machine.wantsSave();
+  }
+
+  @Override
+  public void save(long releaseThrough) {
+    machine.save(releaseThrough);
+  }
+
+  @Override
+  public void lead(Leadership leadership) {
+    audit.trace().count("elections", 1);
+    machine.lead(leadership);
+  }
+
+  @Override
+  public void follow() {
+    machine.follow();
+  }
+
+  private void compareState() {
+    compare(hints());
+    compare(Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance()));
+    compare(Query.newBuilder().setActions(0));
+    compare(Query.newBuilder().setWatches(0));
+    Query.Builder list = Query.newBuilder().setList(ScanQuery.newBuilder().setLimit(JOBS_COMPARED));
+    for (Job job : compare(list).getJobsList()) {
+      if (job.hasCheckpoint()) {
+        compare(Query.newBuilder().setCheckpoint(audit.truth().parse(job.getId()).toRef()));
+      }
+    }
+    compared = true;
+    audit.compared(partition, server);
+  }
+
+  private QueryReply compare(Query.Builder query) {
+    QueryReply expected = reference.query(query);
+    QueryReply.Builder found = ask(query).toBuilder();
+    if (found.hasHints()) {
+      found.getHintsBuilder().clearDiskShort();
+    }
+    if (!found.build().toByteString().equals(expected.toByteString())) {
+      String question = TextFormat.printer().emittingSingleLine(true).printToString(query);
+      audit.trace().note("Expected %s but found %s", expected, found);
+      fail(Check.REPLICAS_EQUAL, "gives another answer to " + question);
+    }
+    return expected;
+  }
+
+  private QueryReply ask(Query.Builder query) {
+    AtomicReference<ByteString> answer = new AtomicReference<>(ByteString.EMPTY);
+    machine.query(query.build().toByteString(), answer::set);
+    return Codecs.parse(QueryReply.parser(), answer.get());
+  }
+
+  private void fail(Check check, String what) {
+    audit.trace().fail(check, "Partition %d on %s %s.".formatted(partition, server, what), null);
+  }
+
+  private static Query.Builder hints() {
+    return Query.newBuilder().setHints(HintsQuery.getDefaultInstance());
+  }
+
+  private static Replies withoutHints(ByteString answer) {
+    return Codecs.parse(Replies.parser(), answer).toBuilder().clearHints().build();
+  }
+}

@@ -1,0 +1,108 @@
+package squall.simulation.client;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import squall.api.JobSpec;
+import squall.api.Row;
+import squall.api.RowSet;
+import squall.api.StageRowsReply;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitSweepRequest;
+import squall.api.SweepOptions;
+import squall.simulation.check.Check;
+import squall.simulation.client.Submission.Receipt;
+import squall.simulation.cluster.Stage;
+import squall.simulation.cluster.Wire;
+
+/** Makes up submissions of every kind. */
+public final class Campaign {
+  static final List<String> QUEUES = List.of("north", "south", "east");
+
+  /** Just enough jobs that a sweep is dealt over all partitions. */
+  private static final int SPREAD = 1_025;
+
+  private final Stage stage;
+  private final Wire wire;
+  private final Submitter submitter;
+
+  public Campaign(Stage stage, Wire wire, Submitter submitter) {
+    this.stage = stage;
+    this.wire = wire;
+    this.submitter = submitter;
+  }
+
+  public void submitAny() {
+    if (stage.oneIn(5)) {
+      SweepOptions.Builder options = SweepOptions.newBuilder();
+      options.setMaxRunning(stage.oneIn(3) ? stage.between(1, 4) : 0);
+      submitSweep(stage.between(1, 12), anyScript(), options);
+    } else {
+      submitPlain(stage.anyScale(1, 6));
+    }
+  }
+
+  /** Its jobs are brief, as there are so many. */
+  public void submitSpread() {
+    Script brief = new Script(stage.between(5, 60), 0, stage.oneIn(3) ? 1 : 0);
+    submitSweep(SPREAD + stage.between(0, 40), brief, SweepOptions.newBuilder());
+  }
+
+  private void submitPlain(int count) {
+    int number = submitter.nextNumber();
+    JobSpec settings = anySettings();
+    Script script = anyScript();
+    List<JobSpec> jobs =
+        IntStream.range(0, count)
+            .mapToObj(index -> script.job(number, "" + index).mergeFrom(settings))
+            .map(job -> job.setPriority(stage.oneIn(6) ? 1 : 0).build())
+            .toList();
+    submitter.offer(Submission.plain(number, jobs));
+  }
+
+  private void submitSweep(int total, Script script, SweepOptions.Builder options) {
+    int number = submitter.nextNumber();
+    boolean hasRows = stage.oneIn(3);
+    SubmitSweepRequest.Builder sweep =
+        SubmitSweepRequest.newBuilder()
+            .setJob(script.job(number, hasRows ? "{row}" : "{index}").mergeFrom(anySettings()))
+            .setOptions(options.setMaxFailures(stage.oneIn(3) ? stage.between(1, 4) : 0));
+    if (!hasRows) {
+      submitter.offer(Submission.sweep(number, total, sweep.setIndexes("1-" + total)));
+      return;
+    }
+    sweep.setRows(RowSet.newBuilder().addColumns("row").setCount(total).setDigest("rows"));
+    StageRowsRequest.Builder rows =
+        StageRowsRequest.newBuilder()
+            .setKey(Submission.key(number))
+            .setRowSet(sweep.getRows())
+            .setOptions(options);
+    IntStream.rangeClosed(1, total)
+        .forEach(row -> rows.addRows(Row.newBuilder().addValues("" + row)));
+    wire.<StageRowsReply>demand(
+        "Staging rows",
+        Check.SAVED,
+        (front, caller) -> front.jobs().stageRows(rows.build(), caller),
+        _ -> submitter.offer(Submission.sweep(number, total, sweep)));
+  }
+
+  private Script anyScript() {
+    int runMs = stage.anyScale(20, 4_000);
+    int saveEveryMs = stage.oneIn(2) ? 1 + runMs / stage.between(2, 6) : 0;
+    return new Script(runMs, saveEveryMs, stage.oneIn(4) ? 40 : 0);
+  }
+
+  private JobSpec anySettings() {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setQueue(stage.any(QUEUES))
+            .setSlots(stage.oneIn(10) ? 2 : 1)
+            .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
+            .setKeepCheckpoint(stage.oneIn(4));
+    if (stage.oneIn(15) && !submitter.receipts().isEmpty()) {
+      Receipt before = stage.any(submitter.receipts());
+      spec.setAfter(before.sweep().isEmpty() ? stage.any(before.ids()) : before.sweep());
+      spec.setAfterAny(stage.oneIn(2));
+    }
+    return spec.build();
+  }
+}

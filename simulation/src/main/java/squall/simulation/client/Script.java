@@ -1,0 +1,62 @@
+package squall.simulation.client;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.rig.history.Granted;
+
+/**
+ * What a simulated job does. It is written in the job's command, so a worker learns it only from
+ * the servers.
+ *
+ * @param saveEveryMs 0 for no checkpoints
+ * @param failPercent the chance that an attempt fails
+ */
+public record Script(int runMs, int saveEveryMs, int failPercent) {
+  private static final String PROGRAM = "script";
+
+  /** A job that succeeds and saves nothing. */
+  public static Script lasting(int runMs) {
+    return new Script(runMs, 0, 0);
+  }
+
+  /** {@code index} is a number, or a placeholder that the servers are to fill in. */
+  public JobSpec.Builder job(int submission, String index) {
+    return JobSpec.newBuilder()
+        .addAllCommand(
+            List.of(
+                PROGRAM, "" + submission, index, "" + runMs, "" + saveEveryMs, "" + failPercent));
+  }
+
+  static Script of(Lease lease) {
+    return new Script(argument(lease, 3), argument(lease, 4), argument(lease, 5));
+  }
+
+  static long token(int submission, int index) {
+    return (long) submission << Integer.SIZE | index;
+  }
+
+  static Granted.Builder describe(Lease lease) {
+    return Granted.newBuilder().setToken(tokenOf(lease)).setRunMs(of(lease).runMs).setSlots(1);
+  }
+
+  int exitCode(Lease lease) {
+    return new SplittableRandom(tokenOf(lease) * 31 + lease.getEpoch()).nextInt(100) < failPercent
+        ? 1
+        : 0;
+  }
+
+  /** How much of the work is done at its next checkpoint, or at its end. */
+  int nextStopMs(int doneMs) {
+    return saveEveryMs == 0 ? runMs : Math.min(runMs, doneMs + saveEveryMs);
+  }
+
+  private static long tokenOf(Lease lease) {
+    return token(argument(lease, 1), argument(lease, 2));
+  }
+
+  private static int argument(Lease lease, int position) {
+    return Integer.parseInt(lease.getCommand(position));
+  }
+}

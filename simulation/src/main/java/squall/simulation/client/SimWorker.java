@@ -1,0 +1,134 @@
+package squall.simulation.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import squall.api.Lease;
+import squall.rig.check.WorkerTap;
+import squall.rig.history.Mark;
+import squall.simulation.check.Check;
+import squall.simulation.cluster.Gate;
+import squall.simulation.cluster.Servers;
+import squall.simulation.cluster.SimLink;
+import squall.simulation.cluster.Stage;
+import squall.simulation.cluster.Wire;
+import squall.worker.Exit;
+import squall.worker.Scheduler;
+import squall.worker.Settings;
+import squall.worker.Witness;
+import squall.worker.Worker;
+
+/** A machine that runs the real worker, and all that can happen to it. */
+public final class SimWorker {
+  private final Stage stage;
+  private final int number;
+  private final Gate awake = new Gate();
+  private final Scheduler scheduler = new Timers();
+  private final Wire wire;
+  private final SimLink link;
+  private final ScriptRunner runner;
+  private final Worker worker;
+  private boolean gone;
+
+  public SimWorker(Stage stage, Servers servers, int slots) {
+    this.stage = stage;
+    number = stage.history().machineJoined(slots);
+    wire = new Wire(stage, servers);
+    WorkerTap tap = new WorkerTap(number, Script::describe, stage.history()::workerHeard);
+    link = new SimLink(stage, servers, wire, scheduler, tap);
+    runner = new ScriptRunner(scheduler);
+    Settings settings = Settings.of("w" + number, slots);
+    worker = new Worker(settings, scheduler, link, runner, Witness.NONE, this::exited);
+    scheduler.execute(worker::start);
+  }
+
+  public SimLink link() {
+    return link;
+  }
+
+  /** The leases whose jobs it has started, oldest first. */
+  public List<Lease> started() {
+    return runner.started();
+  }
+
+  public int running() {
+    return runner.running();
+  }
+
+  public void pause(long forMs) {
+    spell(List.of(awake), Mark.MARK_PAUSED, Mark.MARK_RESUMED, forMs);
+  }
+
+  public void cutOff(long forMs) {
+    spell(List.of(wire.out(), wire.back()), Mark.MARK_CUT_OFF, Mark.MARK_HEALED, forMs);
+  }
+
+  /** It hears nothing, though the servers hear it. */
+  public void deafen(long forMs) {
+    spell(List.of(wire.back()), Mark.MARK_CUT_OFF, Mark.MARK_HEALED, forMs);
+  }
+
+  public void mute(long forMs) {
+    spell(List.of(wire.out()), Mark.MARK_CUT_OFF, Mark.MARK_HEALED, forMs);
+  }
+
+  /** A reclaim warning. */
+  public void warn() {
+    scheduler.execute(() -> worker.leave(Duration.ZERO));
+  }
+
+  public void vanish() {
+    end(Mark.MARK_VANISHED);
+  }
+
+  private void exited(Exit exit) {
+    stage.trace().require(exit instanceof Exit.Left, Check.NO_SERVER_ERROR, "A worker: %s", exit);
+    end(Mark.MARK_EXITED);
+  }
+
+  private void end(Mark how) {
+    if (!gone) {
+      gone = true;
+      stage.history().machineChanged(number, how);
+    }
+  }
+
+  private void spell(List<Gate> gates, Mark begun, Mark over, long forMs) {
+    stage.history().machineChanged(number, begun);
+    gates.forEach(Gate::shut);
+    stage.after(
+        forMs,
+        () -> {
+          stage.history().machineChanged(number, over);
+          gates.forEach(Gate::open);
+        });
+  }
+
+  private final class Timers implements Scheduler {
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      stage.after(
+          Math.max(0, delayMs),
+          () -> {
+            if (!gone) {
+              awake.pass(task);
+            }
+          });
+    }
+
+    @Override
+    public long nowMs() {
+      return stage.nowMs();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return stage.random();
+    }
+  }
+}

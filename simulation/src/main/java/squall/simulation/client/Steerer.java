@@ -1,0 +1,146 @@
+package squall.simulation.client;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.Queue;
+import squall.api.Selector;
+import squall.api.SetQueueRequest;
+import squall.api.Verb;
+import squall.simulation.check.Check;
+import squall.simulation.client.Submission.Receipt;
+import squall.simulation.cluster.Stage;
+import squall.simulation.cluster.Wire;
+
+/** A person who cancels, holds and reprioritises jobs, and caps queues. */
+public final class Steerer {
+  private final Stage stage;
+  private final Wire wire;
+  private final Submitter submitter;
+
+  /** One hold at a time in each queue, since a release of many jobs undoes the holds of all. */
+  private final Set<String> holding = new HashSet<>();
+
+  private int keys;
+
+  public Steerer(Stage stage, Wire wire, Submitter submitter) {
+    this.stage = stage;
+    this.wire = wire;
+    this.submitter = submitter;
+  }
+
+  public boolean isIdle() {
+    return holding.isEmpty();
+  }
+
+  /** Acts on one of the latest submissions, whose jobs are the likeliest to be unfinished. */
+  public void actOnAny() {
+    List<Receipt> all = submitter.receipts();
+    if (all.isEmpty()) {
+      return;
+    }
+    Receipt receipt = all.get(all.size() - stage.anyScale(1, all.size()));
+    switch (stage.between(1, 5)) {
+      case 1 -> cancel(stage.any(receipt.ids()));
+      case 2 -> cancelSome(receipt);
+      case 3 -> act(Verb.VERB_PRIORITIZE, anyTarget(receipt), () -> {});
+      default -> hold(receipt);
+    }
+  }
+
+  public void capAnyQueue() {
+    SetQueueRequest request =
+        SetQueueRequest.newBuilder()
+            .setName(stage.any(Campaign.QUEUES))
+            .setMaxRunning(stage.oneIn(5) ? 0 : stage.between(2, 6))
+            .build();
+    wire.<Queue>demand(
+        "A cap",
+        Check.MAY_START,
+        (front, caller) -> front.fleets().setQueue(request, caller),
+        _ -> {});
+  }
+
+  /** The reply is checked as a read that follows the cancel. */
+  public void cancel(String id) {
+    JobRequest request = JobRequest.newBuilder().setId(id).build();
+    stage.history().mayBeCancelled(List.of(id));
+    wire.<Job>demand(
+        "A cancel of " + id,
+        Check.SAVED,
+        (front, caller) -> front.jobs().cancelJob(request, caller),
+        reply -> {
+          stage.history().cancelled(List.of(id));
+          stage.history().read(reply.value(), stage.nowMs() + 1);
+        });
+  }
+
+  private void cancelSome(Receipt receipt) {
+    if (receipt.sweep().isEmpty()) {
+      receipt.ids().forEach(this::cancel);
+      return;
+    }
+    int total = receipt.ids().size();
+    int first = stage.anyScale(1, total);
+    List<String> ids = receipt.ids().subList(first - 1, total);
+    stage.history().mayBeCancelled(ids);
+    Selector.Builder some = Selector.newBuilder().setId(receipt.sweep());
+    act(
+        Verb.VERB_CANCEL,
+        some.setIndexes(first == 1 ? "" : first + "-" + total).build(),
+        () -> stage.history().cancelled(ids));
+  }
+
+  private void hold(Receipt receipt) {
+    if (!holding.add(receipt.queue())) {
+      return;
+    }
+    Selector target = anyTarget(receipt);
+    String name = target.getId() + target.getQueue();
+    Runnable release =
+        () -> {
+          stage.audit().starts().releasing(name);
+          act(Verb.VERB_RELEASE, target, () -> holding.remove(receipt.queue()));
+        };
+    act(
+        Verb.VERB_HOLD,
+        target,
+        () -> {
+          stage.audit().starts().held(name);
+          stage.after(stage.anyScale(10, 3_000), release);
+        });
+  }
+
+  private Selector anyTarget(Receipt receipt) {
+    if (stage.oneIn(3)) {
+      return Selector.newBuilder().setQueue(receipt.queue()).build();
+    }
+    boolean oneJob = receipt.sweep().isEmpty() || stage.oneIn(4);
+    return Selector.newBuilder().setId(oneJob ? stage.any(receipt.ids()) : receipt.sweep()).build();
+  }
+
+  private void act(Verb verb, Selector target, Runnable done) {
+    ActRequest request =
+        ActRequest.newBuilder()
+            .setVerb(verb)
+            .setSelector(target)
+            .setPriority(verb == Verb.VERB_PRIORITIZE ? stage.between(-1, 2) : 0)
+            .setKey("act-" + ++keys)
+            .build();
+    String what =
+        "%s %s%s %s".formatted(verb, target.getId(), target.getQueue(), target.getIndexes());
+    stage.trace().note("asks to %s", what);
+    wire.<ActReply>demand(
+        what,
+        Check.SAVED,
+        (front, caller) -> front.jobs().act(request, caller),
+        _ -> {
+          stage.trace().note("done: %s", what);
+          done.run();
+        });
+  }
+}

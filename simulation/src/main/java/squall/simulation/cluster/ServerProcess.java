@@ -1,0 +1,85 @@
+package squall.simulation.cluster;
+
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import squall.platform.Loop;
+import squall.platform.Platform;
+import squall.replication.Machine;
+import squall.replication.Node;
+import squall.replication.NodeConfig;
+import squall.server.Front;
+import squall.server.FrontConfig;
+
+/** One life of a server: the real node and the real front, with no transport. */
+public final class ServerProcess {
+
+  private static final long RESERVE_BYTES = 4 << 10;
+
+  private final SimServer server;
+  private final Node node;
+  private final CompletableFuture<Front> front;
+  private final Loop transport;
+  private final Set<ServerEnd<?>> calls = new LinkedHashSet<>();
+
+  ServerProcess(Stage stage, SimServer server, Platform platform, NodeConfig config)
+      throws IOException {
+    this.server = server;
+    Setup setup = stage.setup();
+    Machine.Factory machines = Front.machines(setup.partitions(), this::isDiskShort);
+    node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
+    FrontConfig limits =
+        new FrontConfig(setup.leaseMs(), setup.backlogLimit(), setup.bufferBytes());
+    front = Front.start(platform.newLoop("front"), node, limits);
+    transport = platform.newLoop("transport");
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  /** Workers that have a stream to it. */
+  public int workers() {
+    return isListening() ? front.join().workers() : 0;
+  }
+
+  /** For callbacks. Like all its loops, it stops when the process does. */
+  public Loop loop() {
+    return transport;
+  }
+
+  boolean isAlive() {
+    return equals(server.process());
+  }
+
+  boolean isListening() {
+    return front.isDone();
+  }
+
+  /** Runs a task where a transport would. It must be listening. */
+  void withFront(Consumer<Front> task) {
+    transport.execute(() -> task.accept(front.join()));
+  }
+
+  void opened(ServerEnd<?> call) {
+    calls.add(call);
+  }
+
+  void closed(ServerEnd<?> call) {
+    calls.remove(call);
+  }
+
+  /** Tells callers that the process is gone. */
+  void resetConnections() {
+    Status reset = Status.UNAVAILABLE.withDescription("The connection was reset.");
+    List.copyOf(calls).forEach(call -> call.end(reset.asRuntimeException()));
+  }
+
+  private boolean isDiskShort() {
+    return node.diskFull() || node.freeDiskBytes() < RESERVE_BYTES;
+  }
+}

@@ -1,0 +1,143 @@
+package squall.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.platform.sim.Host;
+import squall.replication.ClusterView;
+import squall.replication.NodeConfig;
+import squall.replication.Server;
+
+/** The servers that are meant to be running. */
+public final class Servers {
+  private static final int SUPERVISE_MS = 50;
+  private static final int STATUS_MS = 200;
+  private static final int ZONES = 3;
+
+  private final Stage stage;
+  private final List<SimServer> members = new ArrayList<>();
+  private final List<SimServer> everyone = new ArrayList<>();
+  private @Nullable ClusterView lastView;
+
+  public Servers(Stage stage) {
+    this.stage = stage;
+    List<Server> founders =
+        IntStream.range(0, stage.setup().servers()).mapToObj(n -> listing(nameOf(n))).toList();
+    founders.forEach(founder -> create(founder.name(), founders).found());
+    stage.world().onHalt(halt -> named(halt.host().address()).halted(halt));
+    stage.repeat(SUPERVISE_MS, () -> true, () -> members.forEach(SimServer::supervise));
+  }
+
+  public List<SimServer> all() {
+    return List.copyOf(members);
+  }
+
+  public SimServer any() {
+    return stage.any(members);
+  }
+
+  /** Like a name in DNS, each number keeps pointing at some member. */
+  SimServer at(int number) {
+    return members.get(number % members.size());
+  }
+
+  public Optional<SimServer> leaderOf(int partition) {
+    return members.stream().filter(server -> server.leads(partition)).findFirst();
+  }
+
+  /** Starts a server with an empty disk, which the cluster has yet to admit. */
+  public SimServer provision() {
+    String name = nameOf(everyone.size());
+    Stream<String> seeds = Stream.concat(members.stream().map(SimServer::name), Stream.of(name));
+    return create(name, seeds.map(Servers::listing).toList());
+  }
+
+  /** Switches a server off for good. */
+  public void retire(SimServer server, Host.Crash how) {
+    server.crash(how, 0);
+    members.remove(server);
+  }
+
+  /** Whether all are ready, and each knows a leader for every partition. */
+  public boolean allServe() {
+    for (SimServer server : members) {
+      ServerProcess process = server.process();
+      if (process == null || !server.isReady() || process.node().counters().leaderless() > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Runs an action once all are ready and the cluster's own status says that it is healthy. */
+  public void whenHealthy(Runnable action) {
+    whenStatus(view -> view.healthy() && hasEveryVoter(view) && allServe(), action);
+  }
+
+  /** Polls the status at one server after another, until it passes a test. */
+  public void whenStatus(Predicate<ClusterView> test, Runnable action) {
+    var poll =
+        new Object() {
+          boolean done;
+
+          void hear(ClusterView view) {
+            lastView = view;
+            if (!done && test.test(view)) {
+              done = true;
+              stage.after(0, action);
+            }
+          }
+        };
+    stage.repeat(
+        STATUS_MS,
+        () -> !poll.done,
+        () -> {
+          ServerProcess process = any().process();
+          if (process != null) {
+            process.node().status(process.loop(), poll::hear);
+          }
+        });
+  }
+
+  /** For the report of a run that does not recover. */
+  public String describe() {
+    List<SimServer> unready = members.stream().filter(server -> !server.isReady()).toList();
+    return "Of %s, %s are not ready. The last status was %s".formatted(members, unready, lastView);
+  }
+
+  /** Adds what the running processes have done to the tallies. They cannot be used afterwards. */
+  public void closeBooks() {
+    everyone.forEach(SimServer::bury);
+  }
+
+  public static Server listing(String name) {
+    return new Server(name, "http://" + name, name, "zone-" + name.charAt(0) % ZONES);
+  }
+
+  private boolean hasEveryVoter(ClusterView view) {
+    return view.partitions().stream().allMatch(p -> p.voters().size() >= stage.setup().replicas());
+  }
+
+  private SimServer create(String name, List<Server> seeds) {
+    Setup setup = stage.setup();
+    NodeConfig config =
+        new NodeConfig(
+            "simulated", name, seeds, setup.partitions(), setup.replicas(), setup.tuning());
+    SimServer server = new SimServer(stage, config);
+    members.add(server);
+    everyone.add(server);
+    return server;
+  }
+
+  private SimServer named(String name) {
+    return everyone.get(name.charAt(0) - 'A');
+  }
+
+  private static String nameOf(int number) {
+    return Character.toString('A' + number);
+  }
+}

@@ -1,0 +1,165 @@
+package squall.simulation.cluster;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.rig.check.WorkerTap;
+import squall.worker.Link;
+
+/** A worker's streams, over a {@link Wire}. Like TCP, a stream keeps its order or breaks. */
+public final class SimLink implements Link {
+  private final Stage stage;
+  private final Servers servers;
+  private final Wire wire;
+  private final Executor worker;
+  private final WorkerTap tap;
+  private final int serverCount;
+  private final List<Long> openedAtMs = new ArrayList<>();
+  private @Nullable Connection current;
+  private int renewals;
+
+  public SimLink(Stage stage, Servers servers, Wire wire, Executor worker, WorkerTap tap) {
+    this.stage = stage;
+    this.servers = servers;
+    this.wire = wire;
+    this.worker = worker;
+    this.tap = tap;
+    serverCount = servers.all().size();
+  }
+
+  @Override
+  public int serverCount() {
+    return serverCount;
+  }
+
+  @Override
+  public Stream open(int server, Listener listener) {
+    Connection connection = new Connection(listener);
+    SimServer target = servers.at(server);
+    current = connection;
+    openedAtMs.add(stage.nowMs());
+    connection.out.send(() -> connection.accept(target));
+    return connection;
+  }
+
+  /** When it tried to open each of its streams. */
+  public List<Long> openedAtMs() {
+    return List.copyOf(openedAtMs);
+  }
+
+  /** How many renewals it has sent. */
+  public int renewals() {
+    return renewals;
+  }
+
+  /** Breaks the stream in hand, and loses what is on its way to the worker. */
+  public void reset() {
+    Connection connection = current;
+    if (connection != null) {
+      worker.execute(() -> connection.broken(Status.UNAVAILABLE));
+    }
+  }
+
+  /** One direction of a stream. */
+  private final class Pipe {
+    private final Gate gate;
+    private long lastArrivalMs;
+
+    Pipe(Gate gate) {
+      this.gate = gate;
+    }
+
+    void send(Runnable arrival) {
+      lastArrivalMs = Math.max(lastArrivalMs, stage.nowMs() + wire.drawDelayMs());
+      stage.after(lastArrivalMs - stage.nowMs(), () -> gate.pass(arrival));
+    }
+  }
+
+  private final class Connection implements Stream {
+    final Pipe out = new Pipe(wire.out());
+    private final Pipe back = new Pipe(wire.back());
+    private final Listener listener;
+    private @Nullable ServerProcess process;
+    private @Nullable ServerEnd<ServerMessage> serverEnd;
+    private @Nullable StreamObserver<WorkerMessage> service;
+    private boolean closed;
+
+    Connection(Listener listener) {
+      this.listener = listener;
+    }
+
+    void accept(SimServer server) {
+      ServerProcess found = server.process();
+      if (found == null || !found.isListening()) {
+        ended(Status.UNAVAILABLE.asRuntimeException());
+        return;
+      }
+      ServerEnd<ServerMessage> end =
+          new ServerEnd<>(found, message -> toWorker(() -> hear(message)), this::ended);
+      process = found;
+      serverEnd = end;
+      found.opened(end);
+      found.withFront(front -> service = front.leases().work(end));
+    }
+
+    @Override
+    public void send(WorkerMessage message) {
+      renewals += message.hasRenewal() ? 1 : 0;
+      tap.sent(message, stage.nowMs());
+      out.send(
+          () -> {
+            if (process != null) {
+              process.withFront(_ -> deliver(message));
+            }
+          });
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        tap.streamEnded();
+        out.send(
+            () -> {
+              if (serverEnd != null) {
+                serverEnd.cancel();
+              }
+            });
+      }
+    }
+
+    void broken(Status status) {
+      if (!closed) {
+        close();
+        listener.onBreak(status);
+      }
+    }
+
+    private void deliver(WorkerMessage message) {
+      if (service != null) {
+        service.onNext(message);
+      }
+    }
+
+    private void ended(StatusRuntimeException how) {
+      toWorker(() -> broken(how.getStatus()));
+    }
+
+    private void toWorker(Runnable news) {
+      back.send(() -> worker.execute(news));
+    }
+
+    private void hear(ServerMessage message) {
+      if (!closed) {
+        tap.received(message, stage.nowMs());
+        listener.onMessage(message);
+      }
+    }
+  }
+}

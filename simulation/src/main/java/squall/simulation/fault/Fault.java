@@ -1,0 +1,34 @@
+package squall.simulation.fault;
+
+/** All that a {@link Nemesis} can do. Each run draws a few of them, so that those meet often. */
+public enum Fault {
+  CRASH,
+  /** A crash between two changes to the disk. */
+  CRASH_MID_WRITE,
+  POWER_LOSS_EVERYWHERE,
+  /** An old, empty or damaged disk. */
+  DISK_LOSS,
+  /** A disk is lost while the leader is down and the third replica lags. */
+  DISK_LOSS_AT_THE_WORST_TIME,
+  FULL_DISK,
+  SLOW_DISK,
+  STALLED_DISK,
+  ISOLATED_SERVER,
+  SPLIT_IN_TWO,
+  /** Any set of links, each in one direction. */
+  ONE_WAY_CUTS,
+  /** Lost, late and reordered messages. */
+  BAD_NETWORK,
+  PAUSED_SERVER,
+  CLOCK_JUMP,
+  ROLLING_RESTART,
+  ADDED_SERVER,
+  REMOVED_SERVER,
+  /** A server is gone for good, declared lost and replaced. */
+  LOST_SERVER,
+  PAUSED_WORKER,
+  CUT_OFF_WORKER,
+  BROKEN_STREAM,
+  VANISHED_WORKER,
+  RECLAIMED_WORKER
+}

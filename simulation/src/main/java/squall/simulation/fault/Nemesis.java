@@ -1,0 +1,207 @@
+package squall.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import squall.platform.sim.Host;
+import squall.platform.sim.SimDisk;
+import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.Servers;
+import squall.simulation.cluster.SimServer;
+import squall.simulation.cluster.Stage;
+
+/** Causes faults at random moments, as many at once as chance has it, until it is told to heal. */
+public final class Nemesis {
+  private static final int CALM_STEP_MS = 250;
+  private static final long HOUR_MS = 3_600_000;
+  private static final long ROOMY_BYTES = 1L << 40;
+
+  private final Stage stage;
+  private final Servers servers;
+  private final List<SimWorker> workers;
+  private final Spells spells;
+  private final NetworkFaults network;
+  private final DiskLosses losses;
+  private final Operator operator;
+  private boolean healed;
+
+  /** It replaces the workers that it ends, in the list that it is given. */
+  public Nemesis(Stage stage, Servers servers, List<SimWorker> workers) {
+    this.stage = stage;
+    this.servers = servers;
+    this.workers = workers;
+    spells = new Spells(stage);
+    network = new NetworkFaults(stage, servers, spells);
+    losses = new DiskLosses(stage, servers, spells);
+    operator = new Operator(stage, servers, losses);
+    countCalm();
+  }
+
+  public void unleash(List<Fault> faults, int meanGapMs) {
+    losses.keepBackups();
+    stage.repeat(meanGapMs, () -> !healed, () -> cause(stage.any(faults)));
+  }
+
+  public void heal() {
+    stage.trace().note("HEALING");
+    healed = true;
+    spells.endAll();
+  }
+
+  /** Whether the last fault and the last change of servers are over. */
+  public boolean isDone() {
+    return spells.isEmpty() && operator.isIdle() && losses.isWhole();
+  }
+
+  public void cause(Fault fault) {
+    int leaseMs = stage.setup().leaseMs();
+    int workerMs = stage.between(leaseMs / 4, leaseMs * 3 / 2);
+    switch (fault) {
+      case CRASH -> crash(target(), anyCrash(), spells.anyLengthMs());
+      case CRASH_MID_WRITE -> crashMidWrite(servers.any());
+      case POWER_LOSS_EVERYWHERE ->
+          servers.all().forEach(s -> crash(s, Host.Crash.POWER_LOSS, stage.anyScale(50, 2_000)));
+      case DISK_LOSS -> losses.loseAny();
+      case DISK_LOSS_AT_THE_WORST_TIME -> ambush();
+      case FULL_DISK -> onDisks("full", this::fill, disk -> disk.setCapacity(ROOMY_BYTES));
+      case SLOW_DISK ->
+          onDisks("slow", d -> d.setLatency(1, stage.anyScale(20, 900)), d -> d.setLatency(0.2, 3));
+      case STALLED_DISK -> onDisks("stalled", d -> d.setStalled(true), d -> d.setStalled(false));
+      case ISOLATED_SERVER -> network.isolate(target(), spells.anyLengthMs());
+      case SPLIT_IN_TWO -> network.splitInTwo();
+      case ONE_WAY_CUTS -> network.cutOneWay();
+      case BAD_NETWORK -> network.degrade();
+      case PAUSED_SERVER -> pause(target(), spells.anyLengthMs());
+      case CLOCK_JUMP ->
+          servers.any().host().jumpWallClock(stage.random().nextLong(-HOUR_MS, HOUR_MS));
+      case ROLLING_RESTART -> restartInTurn(servers.all());
+      case ADDED_SERVER -> operator.addServer();
+      case REMOVED_SERVER -> operator.removeServer();
+      case LOST_SERVER -> operator.replaceServer();
+      case PAUSED_WORKER -> stage.any(workers).pause(workerMs);
+      case CUT_OFF_WORKER -> cutOff(stage.any(workers), workerMs);
+      case BROKEN_STREAM -> stage.any(workers).link().reset();
+      case VANISHED_WORKER -> replaceWorker().vanish();
+      case RECLAIMED_WORKER -> replaceWorker().warn();
+    }
+  }
+
+  /** It lasts until the next {@link #heal}. The other servers are a majority of every partition. */
+  public void breakOneServerForGood() {
+    SimServer server = target();
+    SimDisk disk = server.disk();
+    switch (stage.between(1, 7)) {
+      case 1 -> crash(server, anyCrash(), HOUR_MS);
+      case 2 -> pause(server, HOUR_MS);
+      case 3 -> network.isolate(server, HOUR_MS);
+      case 4, 5 -> network.isolateOneWay(server, HOUR_MS);
+      case 6 -> {
+        disk.setStalled(true);
+        spells.cast("the disk of " + server + " is stalled", HOUR_MS, () -> disk.setStalled(false));
+      }
+      default -> {
+        disk.setCapacity(0);
+        spells.cast(
+            "the disk of " + server + " is full", HOUR_MS, () -> disk.setCapacity(ROOMY_BYTES));
+      }
+    }
+  }
+
+  /** A leader more often than not. */
+  private SimServer target() {
+    return servers.leaderOf(stage.between(0, stage.setup().partitions())).orElseGet(servers::any);
+  }
+
+  private Host.Crash anyCrash() {
+    return stage.any(List.of(Host.Crash.values()));
+  }
+
+  private void crash(SimServer server, Host.Crash how, long downMs) {
+    stage.trace().count("crashes", 1);
+    server.crash(how, downMs);
+    spells.cast(server + " is down by " + how, downMs, server::startSoon);
+  }
+
+  /** If it makes too few changes in the time, it crashes all the same. */
+  private void crashMidWrite(SimServer server) {
+    Host.Crash how = anyCrash();
+    var doomed = server.process();
+    server.host().crashAfterDiskChanges(stage.between(0, 40), how);
+    spells.cast(
+        server + " is to crash in a write",
+        1_000,
+        () -> {
+          if (doomed != null && doomed.equals(server.process())) {
+            server.crash(how, 0);
+          }
+        });
+  }
+
+  /** Of those that hold the newest entries, one is then down and the other has forgotten them. */
+  private void ambush() {
+    List<SimServer> others = new ArrayList<>(servers.all());
+    SimServer leader = target();
+    others.remove(leader);
+    Collections.shuffle(others, stage.random());
+    if (others.size() >= 2 && losses.reserve()) {
+      int lagMs = stage.between(200, 2_000);
+      network.isolate(others.getFirst(), lagMs);
+      spells.cast(
+          "an ambush",
+          lagMs,
+          () -> {
+            crash(leader, Host.Crash.SILENT, stage.between(1_000, 4_000));
+            losses.lose(others.getLast(), stage.between(0, 300));
+            losses.awaitRepair();
+          });
+    }
+  }
+
+  private void onDisks(String what, Consumer<SimDisk> harm, Consumer<SimDisk> mend) {
+    for (SimServer server : stage.oneIn(3) ? servers.all() : List.of(target())) {
+      harm.accept(server.disk());
+      spells.cast("the disk of " + server + " is " + what, () -> mend.accept(server.disk()));
+    }
+  }
+
+  private void fill(SimDisk disk) {
+    disk.setCapacity(disk.usedBytes() + stage.anyScale(1, 10_000));
+  }
+
+  private void pause(SimServer server, long forMs) {
+    server.host().pause();
+    spells.cast(server + " is paused", forMs, server.host()::resume);
+  }
+
+  private void restartInTurn(List<SimServer> left) {
+    if (!left.isEmpty() && !healed) {
+      left.getFirst().stop(stage.between(0, 500));
+      spells.cast(
+          left.getFirst() + " restarts in good order",
+          stage.between(1_000, 2_000),
+          () -> restartInTurn(left.subList(1, left.size())));
+    }
+  }
+
+  private void cutOff(SimWorker worker, int forMs) {
+    switch (stage.between(1, 3)) {
+      case 1 -> worker.deafen(forMs);
+      case 2 -> worker.mute(forMs);
+      default -> worker.cutOff(forMs);
+    }
+  }
+
+  private SimWorker replaceWorker() {
+    SimWorker fresh = new SimWorker(stage, servers, stage.between(2, 8));
+    return workers.set(stage.random().nextInt(workers.size()), fresh);
+  }
+
+  /** The time for a requeue runs only while every partition is sure to have its majority. */
+  private void countCalm() {
+    if (spells.isEmpty() && servers.allServe()) {
+      stage.audit().calmFor(CALM_STEP_MS);
+    }
+    stage.after(CALM_STEP_MS, this::countCalm);
+  }
+}

@@ -1,0 +1,74 @@
+package squall.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiPredicate;
+import squall.platform.sim.SimNetwork;
+import squall.simulation.cluster.Servers;
+import squall.simulation.cluster.SimServer;
+import squall.simulation.cluster.Stage;
+
+/** What goes wrong between servers. Clients still reach them all, and so can be told wrong. */
+record NetworkFaults(Stage stage, Servers servers, Spells spells) {
+  private record Link(SimServer from, SimServer to) {
+    @Override
+    public String toString() {
+      return from + ">" + to;
+    }
+  }
+
+  void isolate(SimServer server, long forMs) {
+    cut((from, to) -> from.equals(server) || to.equals(server), forMs);
+  }
+
+  /** Makes a server either deaf or mute. */
+  void isolateOneWay(SimServer server, long forMs) {
+    boolean deaf = stage.oneIn(2);
+    cut((from, to) -> server.equals(deaf ? to : from), forMs);
+  }
+
+  void splitInTwo() {
+    List<SimServer> all = new ArrayList<>(servers.all());
+    Collections.shuffle(all, stage.random());
+    List<SimServer> side = all.subList(0, all.size() / 2);
+    cut((from, to) -> side.contains(from) != side.contains(to), spells.anyLengthMs());
+  }
+
+  void cutOneWay() {
+    if (stage.oneIn(2)) {
+      isolateOneWay(servers.any(), spells.anyLengthMs());
+    } else {
+      cut((_, _) -> stage.oneIn(3), spells.anyLengthMs());
+    }
+  }
+
+  void degrade() {
+    SimNetwork network = stage.world().network();
+    network.setLoss(stage.between(0, 30) / 100.0);
+    network.setReordering(stage.between(0, 20) / 100.0, stage.anyScale(10, 4_000));
+    network.setDelay(0.2, stage.anyScale(2, 200));
+    spells.cast(
+        "a bad network",
+        () -> {
+          network.setLoss(0);
+          network.setReordering(0, 0);
+          network.setDelay(0.2, 2);
+        });
+  }
+
+  private void cut(BiPredicate<SimServer, SimServer> chosen, long forMs) {
+    SimNetwork network = stage.world().network();
+    List<Link> links = new ArrayList<>();
+    for (SimServer from : servers.all()) {
+      for (SimServer to : servers.all()) {
+        if (!from.equals(to) && chosen.test(from, to)) {
+          links.add(new Link(from, to));
+          network.cut(from.host(), to.host());
+        }
+      }
+    }
+    spells.cast(
+        "cut " + links, forMs, () -> links.forEach(l -> network.mend(l.from.host(), l.to.host())));
+  }
+}

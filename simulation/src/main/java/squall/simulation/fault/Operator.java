@@ -1,0 +1,111 @@
+package squall.simulation.fault;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import squall.platform.sim.Host;
+import squall.replication.Answer;
+import squall.replication.ClusterView;
+import squall.simulation.cluster.ServerProcess;
+import squall.simulation.cluster.Servers;
+import squall.simulation.cluster.SimServer;
+import squall.simulation.cluster.Stage;
+
+/**
+ * Changes the servers of a cluster, one change at a time. It repeats each command until the status
+ * shows the change, whatever else goes wrong meanwhile.
+ */
+final class Operator {
+  private static final int MAX_SERVERS = 6;
+  private static final int REPEAT_MS = 400;
+
+  private final Stage stage;
+  private final Servers servers;
+  private final DiskLosses losses;
+  private boolean busy;
+
+  Operator(Stage stage, Servers servers, DiskLosses losses) {
+    this.stage = stage;
+    this.servers = servers;
+    this.losses = losses;
+  }
+
+  boolean isIdle() {
+    return !busy;
+  }
+
+  void addServer() {
+    if (!busy && servers.all().size() < MAX_SERVERS) {
+      add(() -> {});
+    }
+  }
+
+  void removeServer() {
+    if (busy || servers.all().size() <= stage.setup().replicas()) {
+      return;
+    }
+    SimServer server = servers.any();
+    command(
+        "removes " + server,
+        (at, answer) -> at.node().removeServer(server.name(), false, at.loop(), answer),
+        view -> view.healthy() && !lists(view, server),
+        () -> servers.retire(server, Host.Crash.KILL));
+  }
+
+  void replaceServer() {
+    if (busy || !losses.reserve()) {
+      return;
+    }
+    SimServer server = servers.any();
+    servers.retire(server, Host.Crash.POWER_LOSS);
+    command(
+        "declares " + server + " lost",
+        (at, answer) -> at.node().removeServer(server.name(), true, at.loop(), answer),
+        view -> view.healthy() && !lists(view, server),
+        () -> add(losses::awaitRepair));
+  }
+
+  private void add(Runnable done) {
+    SimServer server = servers.provision();
+    command(
+        "adds " + server,
+        (at, answer) -> at.node().addServer(Servers.listing(server.name()), at.loop(), answer),
+        view -> view.healthy() && lists(view, server),
+        done);
+  }
+
+  private void command(
+      String what,
+      BiConsumer<ServerProcess, Consumer<Answer>> call,
+      Predicate<ClusterView> shows,
+      Runnable done) {
+    stage.trace().note("OPERATOR: %s", what);
+    busy = true;
+    var command =
+        new Object() {
+          boolean open = true;
+        };
+    stage.repeat(
+        REPEAT_MS,
+        () -> command.open,
+        () -> {
+          ServerProcess process = servers.any().process();
+          if (process != null) {
+            call.accept(process, answer -> stage.trace().note("%s: %s", what, answer));
+          }
+        });
+    servers.whenStatus(
+        shows,
+        () -> {
+          stage.trace().note("OPERATOR is done: %s", what);
+          stage.trace().count("changes of servers", 1);
+          command.open = false;
+          busy = false;
+          done.run();
+        });
+  }
+
+  private static boolean lists(ClusterView view, SimServer server) {
+    return view.servers().stream().anyMatch(each -> each.server().name().equals(server.name()));
+  }
+}

@@ -1,0 +1,96 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.SubmitReply;
+import squall.platform.sim.Host.Crash;
+import squall.platform.sim.SimDisk;
+import squall.replication.Tuning;
+import squall.simulation.client.Script;
+import squall.simulation.client.Submission;
+import squall.simulation.client.Submission.Receipt;
+import squall.simulation.cluster.Reply;
+import squall.simulation.cluster.Setup;
+import squall.simulation.cluster.SimServer;
+
+/** Disks that lose power or fill up, as users see them. Replication's tests damage them. */
+final class DisksTest {
+  private static final Setup TINY_LOG = Setup.standard(2).withTuning(Tuning.TINY);
+
+  @Test
+  void everyReturnedIdOutlastsPowerLossesOnAllServersDuringSubmission() {
+    Lab lab = new Lab(TINY_LOG);
+    lab.servers().forEach(server -> server.disk().setLatency(1, 30));
+    long untilMs = lab.stage.nowMs() + 15_000;
+    List<Long> accepted = lab.keepSubmitting(20, () -> lab.stage.nowMs() < untilMs);
+
+    while (lab.stage.nowMs() < untilMs) {
+      lab.sim.runFor(lab.stage.between(1_500, 2_500));
+      lab.servers().forEach(server -> server.crash(Crash.POWER_LOSS, 100));
+    }
+    lab.worker(64);
+    lab.finish();
+
+    assertThat(accepted).hasSizeGreaterThan(500);
+  }
+
+  /** The wire fails the run if a refusal has no hint, and the last checks if one was saved. */
+  @Test
+  void fullDisksRefuseWithAHintLoseNothingAndRecoverWhenThereIsRoom() {
+    Lab lab = new Lab(TINY_LOG);
+    lab.submit(20, Script.lasting(100));
+    List<SimDisk> disks = lab.servers().stream().map(SimServer::disk).toList();
+
+    disks.getFirst().setCapacity(disks.getFirst().usedBytes());
+    for (int i = 0; i < 30; i++) {
+      lab.submit(5, Script.lasting(100));
+    }
+    // By then the logs are cut as far as they can be, so that no more room can be made.
+    lab.sim.runFor(10_000);
+    disks.forEach(disk -> disk.setCapacity(disk.usedBytes()));
+    lab.sim.runFor(1_000);
+    for (SimServer server : lab.servers()) {
+      Reply<SubmitReply> reply = lab.callAt(server, lab.submission(1, Lab.ENDLESS).call());
+      assertThat(reply.isOverloaded()).as("%s", reply).isTrue();
+    }
+
+    disks.forEach(disk -> disk.setCapacity(1L << 40));
+    lab.submit(20, Script.lasting(100));
+    lab.servers().forEach(server -> server.crash(Crash.KILL, 0));
+    lab.worker(64);
+    lab.finish();
+  }
+
+  @Test
+  void theLogLevelsOffWhileOneJobHoldsItsCheckpointAndAnotherKeepsFailing() {
+    Lab lab = new Lab(TINY_LOG);
+    lab.worker(200);
+    String holder = lab.submit(new Script(Integer.MAX_VALUE, 20_000, 0));
+    int number = lab.sim.submitter().nextNumber();
+    JobSpec failing = new Script(10, 0, 100).job(number, "0").setRetries(1_000).build();
+    Receipt retried =
+        lab.sim.awaitAnswer(
+            done -> lab.sim.submitter().submit(Submission.plain(number, List.of(failing)), done));
+
+    List<Long> logBytes = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      lab.submit(400, Script.lasting(50));
+      lab.sim.runFor(1_000);
+      logBytes.add(Lab.node(lab.servers().getFirst()).counters().logBytes());
+    }
+
+    long early = logBytes.subList(0, 20).stream().reduce(0L, Math::max);
+    assertThat(logBytes.subList(40, 60)).allMatch(bytes -> bytes < early * 1.2);
+    assertThat(Lab.node(lab.servers().getFirst()).counters().logBytesWritten())
+        .isGreaterThan(8 * early);
+    assertThat(lab.job(holder).getCheckpoint().getSequence()).isEqualTo(3);
+    assertThat(lab.job(retried.ids().getFirst()).getEpoch()).isGreaterThan(4);
+    assertThat(lab.job(retried.ids().getFirst()).getState())
+        .isNotEqualTo(JobState.JOB_STATE_FAILED);
+  }
+}

@@ -1,0 +1,127 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.simulation.Lab.LEASE_MS;
+import static squall.simulation.Lab.PROMISED_MS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.api.Lease;
+import squall.platform.sim.Host.Crash;
+import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.SimServer;
+
+/** Whatever happens to leaders, a live worker keeps its leases and a dead one's run out. */
+final class FailoverTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  @Test
+  void aLeaderChangeEveryFifteenSecondsNeitherSavesADeadLeaseNorEndsALiveOne() {
+    Lab lab = new Lab(1);
+    List<SimWorker> workers = lab.busyWorkers(4, 2);
+    List<SimWorker> dead = workers.subList(0, 1);
+    dead.getFirst().vanish();
+
+    for (int elapsedMs = 0; elapsedMs < 180_000; elapsedMs += 15_000) {
+      if (elapsedMs == PROMISED_MS) {
+        assertThat(lab.stillHeldBy(dead)).isZero();
+      }
+      lab.leaderOf(0).crash(Crash.SILENT, 3_000);
+      lab.sim.runFor(15_000);
+    }
+
+    assertThat(lab.stillHeldBy(workers.subList(1, 4))).isEqualTo(6);
+    assertThat(lab.truth.requeued()).isEqualTo(2);
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsForTwoLeasesExpiresNothing() {
+    Lab lab = new Lab(1);
+    List<SimWorker> workers = lab.busyWorkers(6, 2);
+    SimServer stalled = lab.leaderOf(0);
+
+    stalled.disk().setStalled(true);
+    lab.sim.runFor(2 * LEASE_MS);
+    assertThat(lab.leaderOf(0)).isNotEqualTo(stalled);
+    stalled.disk().setStalled(false);
+    lab.sim.runFor(LEASE_MS);
+
+    assertThat(lab.stillHeldBy(workers)).isEqualTo(12);
+    lab.sim.verify();
+  }
+
+  @Test
+  void aLeaderWithoutAMajorityConfirmsNoRenewalAndItsExpiriesAreVoid() {
+    Lab lab = new Lab(1);
+    List<SimWorker> workers = lab.busyWorkers(6, 2);
+    Lease lease = workers.getFirst().started().getFirst();
+    SimServer deposed = lab.leaderOf(0);
+
+    deposed.disk().setStalled(true);
+    lab.stage.world().network().isolate(deposed.host());
+    assertThat(lab.callAt(deposed, Lab.renew(lease)).isInDoubt()).isTrue();
+    lab.sim.runFor(2 * LEASE_MS);
+    deposed.disk().setStalled(false);
+    lab.stage.world().network().heal();
+    lab.sim.runFor(LEASE_MS);
+
+    assertThat(lab.stillHeldBy(workers)).isEqualTo(12);
+    lab.sim.verify();
+  }
+
+  @Test
+  void orphansAreRequeuedInTimeWhenTheirLeaderDiesWithThem() {
+    Lab lab = new Lab(3);
+    List<SimWorker> workers = lab.busyWorkers(40, 6);
+    List<SimWorker> dead = workers.subList(0, 6);
+
+    lab.leaderOf(0).crash(Crash.POWER_LOSS, HOUR_MS);
+    dead.forEach(SimWorker::vanish);
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(45_000);
+    assertThat(lab.stillHeldBy(workers)).isEqualTo(34 * 6);
+  }
+
+  /** A worker is given no wall clock at all, so it has none to step. */
+  @Test
+  void stepsOfTheWallClockMakeNoLeaseEndEarlyOrLate() {
+    for (long stepMs : List.of(HOUR_MS, -HOUR_MS)) {
+      Lab lab = new Lab(1);
+      List<SimWorker> workers = lab.busyWorkers(3, 2);
+      List<SimWorker> dead = workers.subList(0, 1);
+      SimServer leader = lab.leaderOf(0);
+
+      dead.getFirst().vanish();
+      lab.stage.after(5_000, () -> leader.host().jumpWallClock(stepMs));
+      lab.stage.after(10_000, () -> lab.anyBut(leader).host().jumpWallClock(-stepMs));
+
+      // Its last renewal may be a second old.
+      assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) < 2)).isBetween(29_000L, 31_000L);
+      assertThat(lab.stillHeldBy(workers.subList(1, 3))).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void idleWorkersLeaveAServerThatIsCutOffFromTheOthers() {
+    Lab lab = new Lab(3);
+    List<SimWorker> workers = lab.workers(30, 1);
+    lab.sim.runFor(1_000);
+
+    lab.stage.world().network().isolate(lab.leaderOf(0).host());
+    lab.submit(30, Lab.ENDLESS);
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(workers) == 30)).isLessThan(LEASE_MS);
+  }
+
+  @Test
+  void workersKeepTheirJobsThroughAnOutageLongerThanALease() {
+    Lab lab = new Lab(3);
+    List<SimWorker> workers = lab.busyWorkers(20, 4);
+
+    lab.servers().subList(0, 2).forEach(server -> server.crash(Crash.SILENT, 45_000));
+    lab.sim.runFor(45_000 + 2 * LEASE_MS);
+
+    assertThat(lab.stillHeldBy(workers)).isEqualTo(80);
+    assertThat(lab.truth.requeued()).isZero();
+  }
+}

@@ -1,0 +1,42 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class SeedsTest {
+  private static final int SEEDS = 300;
+
+  @Test
+  void everyCheckHoldsOnTheFixedSeedsAndTheyReachTheHardCases() throws InterruptedException {
+    ByteArrayOutputStream report = new ByteArrayOutputStream();
+    Search search = new Search(1, SEEDS, 5, Duration.ofDays(1), new PrintStream(report));
+
+    var failures = search.run(Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+    assertThat(failures).withFailMessage(report.toString(StandardCharsets.UTF_8)).isEmpty();
+    assertThat(search.tallies())
+        .containsKeys(
+            "changes of servers",
+            "disks lost",
+            "grants under a cap",
+            "leases that ran out",
+            "snapshots installed",
+            "stale reports refused",
+            "submissions refused");
+  }
+
+  @Test
+  void aSeedTakesTheSameCourseEachTimeWhetherOrNotItIsTraced() {
+    PrintStream story = new PrintStream(OutputStream.nullOutputStream());
+    for (long seed = 1; seed <= 10; seed++) {
+      assertThat(Trial.run(seed, story)).isEqualTo(Trial.run(seed, null));
+    }
+    assertThat(Trial.run(1, null).fingerprint()).isNotEqualTo(Trial.run(2, null).fingerprint());
+  }
+}
