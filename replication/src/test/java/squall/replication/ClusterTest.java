@@ -129,6 +129,19 @@ class ClusterTest {
   }
 
   @Test
+  void twoServersThatCannotReachEachOtherLeaveLeadingToTheThird() {
+    var cluster = SimCluster.of(3, 6, 3, Tuning.DEFAULT);
+    cluster.world.network().cut(cluster.box("a").host, cluster.box("b").host);
+
+    cluster.world.runFor(6000);
+
+    cluster.boxes().forEach(box -> cluster.write(box, 1));
+    cluster.world.network().heal();
+    cluster.world.runFor(3000);
+    assertThat(cluster.settle().servers()).allMatch(server -> server.leaders() == 2);
+  }
+
+  @Test
   void aSettingChangesOnlyFromWhatWasExpectedAndOutlastsARestart() {
     var cluster = SimCluster.of(7, 2, 3);
     Box via = cluster.box("g");

@@ -114,10 +114,10 @@ class CounterexamplesTest {
 
   @Test
   void anUncommittedRemovalDoesNotHideTheRealLeaderFromAPoll() {
-    cluster.world.network().cut(c.host, a.host);
-    cluster.world.network().cut(a.host, c.host);
+    cluster.world.network().isolate(c.host);
     wires.block(sent -> sent.from(a) && sent.message().hasAppend());
     wires.await(sent -> sent.from(a) && sent.message().getAppend().getEntriesCount() > 0);
+    cluster.world.network().heal();
     cluster.world.network().isolate(a.host);
     cluster.world.runFor(2000);
     cluster.write(c, 1);

@@ -41,7 +41,7 @@ class MembershipTest {
 
     join(cluster, "");
     join(cluster, "");
-    cluster.world.runFor(3000);
+    assertThat(cluster.box("a").view().healthy()).isFalse();
 
     assertThat(cluster.settle().partitions()).allMatch(p -> p.voters().size() == 3);
     cluster.box("a").kill();

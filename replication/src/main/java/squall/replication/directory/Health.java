@@ -56,12 +56,7 @@ public final class Health {
 
   public ClusterView view() {
     List<String> problems = problems();
-    boolean healthy =
-        roster.directory().getVersion() > 0
-            && groups()
-                .allMatch(
-                    g ->
-                        roster.placement(g).getServersList().stream().allMatch(s -> current(s, g)));
+    boolean healthy = roster.directory().getVersion() > 0 && whole();
     return new ClusterView(
         clusterId,
         roster.directory().getServersList().stream().map(this::server).toList(),
@@ -79,12 +74,22 @@ public final class Health {
         && roster.report(server, group).getKeepingUp();
   }
 
+  private boolean whole() {
+    Layout layout = new Layout(roster.directory());
+    int staying =
+        (int) roster.directory().getServersList().stream().filter(s -> !s.getLeaving()).count();
+    return groups()
+        .allMatch(
+            group ->
+                layout.servers(group).size() >= layout.wanted(group, staying)
+                    && layout.servers(group).stream().allMatch(server -> current(server, group)));
+  }
+
   private boolean balanced() {
     Layout layout = new Layout(roster.directory());
     List<String> up = roster.names().stream().filter(roster::reachable).toList();
     return roster.directory().getServersList().stream().noneMatch(Listing::getLeaving)
         && groups().allMatch(g -> Steward.settled(roster, g) && leader(g).equals(layout.leader(g)))
-        && groups().allMatch(g -> layout.servers(g).size() >= layout.wanted(g, up.size()))
         && !layout.moveLeader((_, _) -> true)
         && layout.moveReplica(up, _ -> true) < 0;
   }

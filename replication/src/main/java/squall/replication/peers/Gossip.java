@@ -155,7 +155,8 @@ public final class Gossip {
             .describe()
             .setDirectoryVersion(roster.directory().getVersion())
             .putAllLosses(roster.losses())
-            .addAllUnheard(roster.unheard());
+            .addAllUnheard(roster.unheard())
+            .addAllReached(roster.reached());
     return Frame.newBuilder().setFrom(roster.self()).setPulse(pulse);
   }
 
@@ -167,8 +168,6 @@ public final class Gossip {
 
   private boolean ended(Spread spread) {
     return loop.nowMs() >= spread.deadlineMs()
-        || roster.names().stream()
-            .filter(name -> roster.admitted(name) && roster.reachable(name))
-            .allMatch(name -> spread.arrived().test(roster.pulse(name)));
+        || roster.reached().stream().allMatch(name -> spread.arrived().test(roster.pulse(name)));
   }
 }

@@ -23,6 +23,7 @@ import squall.replication.wire.Report;
 public final class Roster {
   private static final long PROMPT_MS = 400;
   private static final long REACHABLE_MS = 2000;
+  private static final long CUT_MS = 2000;
 
   /**
    * @param apartMs since its last pulse that said it hears this server
@@ -37,6 +38,7 @@ public final class Roster {
   private final String self;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Listed listed;
+  private volatile long cutMs;
   private volatile ImmutableSortedMap<String, Integer> losses;
 
   public Roster(String self, Directory directory, Map<String, Integer> losses) {
@@ -128,6 +130,18 @@ public final class Roster {
     return best;
   }
 
+  /**
+   * Whether this server has for some time not reached one that its peers do. That one could send no
+   * call to a leader here.
+   */
+  public boolean linkCut() {
+    return cutMs >= CUT_MS;
+  }
+
+  List<String> reached() {
+    return names().stream().filter(name -> admitted(name) && reachable(name)).toList();
+  }
+
   List<String> unheard() {
     return names().stream().filter(name -> peer(name).silentMs() >= REACHABLE_MS).toList();
   }
@@ -159,6 +173,11 @@ public final class Roster {
 
   void tick() {
     names().forEach(name -> age(name, PULSE_MS));
+    boolean cut =
+        reached().stream()
+            .flatMap(peer -> pulse(peer).getReachedList().stream())
+            .anyMatch(name -> admitted(name) && !reachable(name));
+    cutMs = cut ? cutMs + PULSE_MS : 0;
   }
 
   void disconnected(String name) {

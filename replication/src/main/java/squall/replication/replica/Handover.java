@@ -9,8 +9,8 @@ import squall.replication.wire.Placement;
 
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
- * leaving or has a stalled disk. New commands wait while those in the log are answered, so that no
- * caller is left in doubt.
+ * leaving, or has a stalled disk or a cut link. New commands wait while those in the log are
+ * answered, so that no caller is left in doubt.
  */
 final class Handover {
   /** How long to wait for answers alone, and then for the successor's log. */

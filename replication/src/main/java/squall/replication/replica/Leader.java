@@ -50,7 +50,7 @@ final class Leader implements Applier.Audience {
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
-    LOG.debug("Leading group {} in term {}.", seat.group, term);
+    LOG.info("Leading {} in term {}.", seat, term);
     wake();
   }
 

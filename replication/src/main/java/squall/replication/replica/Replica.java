@@ -131,7 +131,7 @@ public final class Replica {
   public void heardPulse(String from) {
     Report theirs = seat.reportOf(from);
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
-      LOG.info("Group {} has moved on. Deleting this server's copy.", seat.group);
+      LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
       switchTo(Saved.newBuilder().setMembership(theirs.getMembership()), this::fallDormant);
     } else if (participant != null) {
@@ -193,8 +193,7 @@ public final class Replica {
   }
 
   private void beginEra(int term, int era) {
-    LOG.warn(
-        "Too many voters of group {} are lost. It carries on from this server's copy.", seat.group);
+    LOG.warn("Too many voters of {} are lost. It carries on from this server's copy.", seat);
     long index = log.lastIndex() + 1;
     Membership.Builder alone = Membership.newBuilder().addVoters(seat.site.self);
     log.raiseTerm(term);
@@ -370,7 +369,7 @@ public final class Replica {
       switchTo(
           snapshot.toBuilder(),
           () -> {
-            LOG.info("Group {} has installed a snapshot at {}.", seat.group, snapshot.getIndex());
+            LOG.info("Installed a snapshot of {} at entry {}.", seat, snapshot.getIndex());
             seat.site.snapshotsInstalled.increment();
             takePart();
             done.run();

@@ -73,6 +73,12 @@ final class Seat {
     }
   }
 
+  /** The group, as operators know it. */
+  @Override
+  public String toString() {
+    return group < site.roster.directory().getPartitions() ? "partition " + group : "the directory";
+  }
+
   private Envelope seal(Envelope.Builder message) {
     return message.setGroup(group).setEra(log.era()).setStart(start).build();
   }

@@ -55,6 +55,6 @@ public final class Site {
 
   /** Whether this server should lead. */
   public boolean fit() {
-    return !stopping.get() && !diskFull() && log.waitingMs() < STALL_MS;
+    return !stopping.get() && !diskFull() && log.waitingMs() < STALL_MS && !roster.linkCut();
   }
 }

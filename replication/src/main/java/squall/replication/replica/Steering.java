@@ -74,7 +74,7 @@ final class Steering {
         servers.stream().filter(server -> !server.equals(roster.self())).filter(wanted).findFirst();
     chosen.ifPresent(
         server -> {
-          LOG.info("Group {}: {} {}.", seat.group, change, server);
+          LOG.info("Changing the members of {}: {} {}.", seat, change, server);
           consensus.change(change, server);
           if (change == Change.PROMOTE) {
             // It counts toward the leader's majority from now, before its next pulse.

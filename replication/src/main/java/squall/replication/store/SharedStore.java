@@ -119,7 +119,7 @@ public final class SharedStore implements OrderedReads {
 
   private RuntimeException failure(StoreException e) {
     return e.kind() == StoreException.Kind.DAMAGED
-        ? damaged.apply("the store is damaged: " + e.getMessage())
+        ? damaged.apply("the store reports: " + e.getMessage())
         : e;
   }
 }

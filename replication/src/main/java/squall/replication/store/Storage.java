@@ -187,7 +187,7 @@ public final class Storage {
       }
       if (e instanceof StoreException failure) {
         throw failure.kind() == StoreException.Kind.DAMAGED
-            ? new DamageException("the store is damaged: " + e.getMessage())
+            ? new DamageException("the store reports: " + e.getMessage())
             : new IOException("The store cannot be opened: " + e.getMessage(), e);
       }
       throw (IOException) e;
