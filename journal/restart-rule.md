@@ -1,0 +1,49 @@
+# A replica cannot trust its disk
+
+## The problem
+
+Raft assumes that a disk remembers. On a rented fleet it may come back empty, or from yesterday's image, and a replica cannot
+tell an old disk from a current one. In a trial, plain MicroRaft lost 12,000 of 18,000 acknowledged commands when such a replica
+voted while the only current one was away. SOFAJRaft lost as many.
+
+## Options
+
+The first draft had a restarted replica ask enough members to meet every majority, and store the best log that it heard of as a
+floor for its votes. A bounded model checker broke it, and each simpler variant of what replaced it. Every trace is now played on
+the real code in `CounterexamplesTest`.
+
+| What broke | The clause that it gave |
+|---|---|
+| Of five voters, the leader that held a wiped replica's acknowledgement was not asked | Ask everyone |
+| A vote asked for before a wipe was counted after it | Tie votes to a start |
+| A stored floor was an unsynced tail, and all lost power | Never store it; poll again |
+| An entry moved between disks during a slow poll | Poll twice, under unchanged start IDs |
+| An uncommitted removal hid the real leader | Start from a committed membership |
+| A promotion committed without the one voter that was asked | Ask learners too |
+| A learner held the best log, and could not be elected | Non-voters get only committed entries |
+
+The rule in full is in [the manual](../docs/replication.md#the-restart-rule). Its price is that a restart waits for any absent
+member. So a group votes out a member after 30 s of silence. Its leader decides that alone, since the directory may be waiting
+for the same server.
+
+## What the model left out
+
+- **Deleted copies.** A replica that has moved away must not answer as an empty one, or it could help two stale ones to a
+  majority. We considered a new identity for each time that a server joins a group, but a wiped disk forgets its identity too.
+  Instead it keeps the membership that removed it, and gives that as its log, which leads the poller to the real members.
+- **Most disks empty.** The rule as checked would carry on from whatever is left, silently. An empty disk, unlike an old one,
+  can be seen, so the poll waits for an operator.
+- **Lost servers.** The declaration cannot go through the directory, which may have lost its majority too. It is a counter for
+  each name, merged by gossip. A survivor that carries on alone begins a new era, because a returning copy may hold committed
+  entries that the survivor never had.
+
+## Evidence, and what we got wrong
+
+The random simulation passed from its first run, which showed only that it needed testing itself. We planted 24 bugs, one at a
+time. Seven got past both 200 seeds and the scripted tests of the time, among them a vote that is not spent, a term that is not
+taken over, and a vote sent before its term is synced. Each now has a scripted test that catches it. Random faults seldom line up
+for these: most clauses of the rule are held by scripted tests alone.
+
+Reading the code found one that no run had. A server back from a long absence could hear that all the servers it knew were lost
+before it heard of those added since, and carry on alone beside the real cluster. Losses are now taken only together with a
+directory at least as new as the sender's.

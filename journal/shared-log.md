@@ -1,0 +1,48 @@
+# One log for all groups
+
+## The problem
+
+A server holds a dozen or more replicas, and its disk gives 75 to 180 MB/s of synced writes. With a log for each, they would
+queue for each other's syncs. Nine tenths of the bytes are checkpoints, which are replaced within about 30 s, so the log is also
+the cheapest place to keep them.
+
+## The design
+
+All groups append to one sequence of segments, and whatever arrives during a sync shares the next. The cost is that space
+comes back only from the oldest end, for all groups together. So trimming drives the saves: a round asks each replica in turn
+to do without the oldest fifth or so of the log, and flushes the store once.
+
+**Torn or damaged?** After a power loss any part of an unsynced write may be missing, so a good record after a bad one proves
+nothing. Taking that for damage would make every server throw its data away after one power cut. Taking damage for a torn tail
+would drop acknowledged entries. So the unit is the frame, one for each sync, and a frame is begun only after the last is
+synced: a valid frame header after a bad frame proves damage. Headers are checksummed with their offset and a random salt, so a
+job's bytes cannot pass for one. A last frame that was synced and then damaged looks torn. That is the same as an old disk, which
+[the restart rule](restart-rule.md) covers.
+
+**Repair is whole.** A bad frame may hold entries of any group, and its length may be what is bad. Rather than work out who
+lost what, the server sets everything aside and returns as an empty one. That reuses the best-tested path, and costs a
+snapshot of every partition for one flipped bit.
+
+**No votes on disk.** A start takes the highest term as already voted in, so only the term is written.
+
+**A group without a majority** would hold the oldest segment for ever while the others write on. Its uncommitted entries are
+written again at the head instead.
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| 500 power losses at random points in writing | Nothing synced lost; never taken for damage |
+| A bit flipped in each byte of a log in turn | Damage named, except in the last frame, which is trimmed |
+| Planted: delete segments without flushing the store | 115 of 200 seeds fail |
+| Planted: switch to a snapshot without flushing | 13 of 200 fail |
+| 3 servers on one disk, 98 MB/s of commands | p99 14 ms |
+
+## What we got wrong
+
+- Each follower first had a window of 16 MiB in each group. A dozen groups catching up at once could then overflow the network's
+  queue of 64 MiB for a peer, and take forwarded calls with them. The groups that a server leads now share 24 MiB.
+- We also saved after every 64 MiB of log, to shorten a replay. But a save lasts only once it is flushed, and trimming already
+  bounds the replay, so that was removed.
+- CPU follows the number of commands, not their bytes: 2,400 a second cost three servers 2.4 cores at 1 KiB and 2.7 at 40 KiB.
+  With a fast disk nearly every command gets a sync of its own. Callers should batch. A pause before each sync has not been tried.
