@@ -185,7 +185,11 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
         request,
         to,
         () -> {
-          List<Job> all = select(request.getSelector());
+          int stripes = Math.max(1, request.getStripes());
+          List<Job> all =
+              select(request.getSelector()).stream()
+                  .filter(job -> job.getIndex() % stripes == request.getStripe())
+                  .toList();
           int next = offset(request.getPageToken()) + PAGE;
           return ListJobsReply.newBuilder()
               .addAllJobs(page(all, request.getPageToken()))

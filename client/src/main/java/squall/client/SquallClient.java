@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
@@ -152,7 +153,9 @@ public final class SquallClient implements AutoCloseable {
 
   /** The selected jobs as they stand, fetched page by page. A sweep's come in index order. */
   public Iterable<Job> list(Selector selector) {
-    return list(ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build());
+    ListJobsRequest request =
+        ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build();
+    return Ids.isSweep(selector.getId()) ? () -> JobPages.striped(this, request) : list(request);
   }
 
   public Iterable<Job> list(ListJobsRequest request) {

@@ -1,9 +1,13 @@
 package squall.core;
 
+import com.google.common.collect.Iterables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import squall.api.Axis;
+import squall.api.Columns;
 import squall.core.proto.SweepDefinition;
 
 /** The values of a sweep's columns for one job. */
@@ -26,6 +30,39 @@ final class Parameters {
     }
     values.putAll(sweep.getOverridesMap());
     return values;
+  }
+
+  /**
+   * Tells by its index whether a job has a value in a column. It is asked millions of times in a
+   * row, so it builds no map of values, and reads a row only if the column is staged.
+   */
+  static IntPredicate has(
+      SweepDefinition sweep, String column, String value, IntFunction<List<String>> rows) {
+    String override = Columns.lookUp(sweep.getOverridesMap(), column);
+    if (override != null) {
+      boolean all = override.equals(value);
+      return _ -> all;
+    }
+    int stride = 1;
+    for (Axis axis : sweep.getProductList().reversed()) {
+      if (axis.getName().equalsIgnoreCase(column)) {
+        return onAxis(axis, stride, value);
+      }
+      stride *= axis.getValuesCount();
+    }
+    int place = Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase);
+    return index -> {
+      List<String> row = rows.apply(index);
+      return place < row.size() && row.get(place).equals(value);
+    };
+  }
+
+  private static IntPredicate onAxis(Axis axis, int stride, String value) {
+    boolean[] wanted = new boolean[axis.getValuesCount()];
+    for (int place = 0; place < wanted.length; place++) {
+      wanted[place] = axis.getValues(place).equals(value);
+    }
+    return index -> wanted[(index - 1) / stride % wanted.length];
   }
 
   /** About the most that a job's values weigh, of those that are in the definition itself. */

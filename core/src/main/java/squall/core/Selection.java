@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
 import squall.api.Counts;
@@ -20,13 +22,13 @@ public final class Selection {
       List.of("queued", "running", "succeeded", "failed", "cancelled", "held", "flaky");
 
   private final Queues queues;
-  private final JobViews views;
+  private final Rows rows;
   private final Map<String, String> where;
   private final @Nullable RoaringBitmap indexes;
 
-  Selection(Queues queues, JobViews views, Filter filter) {
+  Selection(Queues queues, Rows rows, Filter filter) {
     this.queues = queues;
-    this.views = views;
+    this.rows = rows;
     where = filter.getWhereMap();
     indexes = filter.getIndexes().isEmpty() ? null : IndexRanges.parse(filter.getIndexes());
   }
@@ -111,17 +113,23 @@ public final class Selection {
   }
 
   private RoaringBitmap withValues(Batch batch, RoaringBitmap among, Map<String, String> wanted) {
+    IntPredicate test = _ -> true;
+    for (var column : wanted.entrySet()) {
+      test =
+          test.and(
+              Parameters.has(
+                  batch.header.getSweep(),
+                  column.getKey(),
+                  column.getValue(),
+                  i -> rows.of(batch, i)));
+    }
     RoaringBitmap found = new RoaringBitmap();
-    among.forEach(
-        (int index) -> {
-          Map<String, String> values = views.params(batch, index);
-          for (var column : wanted.entrySet()) {
-            if (!column.getValue().equals(Columns.lookUp(values, column.getKey()))) {
-              return;
-            }
-          }
-          found.add(index);
-        });
+    for (IntIterator indexes = among.getIntIterator(); indexes.hasNext(); ) {
+      int index = indexes.next();
+      if (test.test(index)) {
+        found.add(index);
+      }
+    }
     return found;
   }
 

@@ -74,7 +74,7 @@ final class State {
   }
 
   Selection selection(Filter filter) {
-    return new Selection(queues, views, filter);
+    return new Selection(queues, rows, filter);
   }
 
   boolean wantsSave() {

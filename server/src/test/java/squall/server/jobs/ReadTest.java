@@ -92,6 +92,25 @@ class ReadTest {
         .doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 5_000})
+  void stripesHoldEachJobOnce(int jobs) {
+    ListJobsRequest.Builder request =
+        ListJobsRequest.newBuilder()
+            .setSelector(id(desk.submit(array("1-" + jobs))))
+            .setStripes(3)
+            .setPageSize(jobs);
+    List<Job> all = new ArrayList<>();
+
+    for (int stripe = 0; stripe < 3; stripe++) {
+      all.addAll(desk.call(JobsService::listJobs, request.setStripe(stripe).build()).getJobsList());
+    }
+
+    assertThat(all.stream().map(Job::getIndex).sorted())
+        .isEqualTo(IntStream.rangeClosed(1, jobs).boxed().toList());
+    assertRefused(400, () -> desk.call(JobsService::listJobs, request.setStripe(3).build()));
+  }
+
   @Test
   void largeJobsMakeShortPagesAndNoneIsLeftOut() {
     String id = desk.submit(array("1-1100").setJob(job("x".repeat(60_000))));

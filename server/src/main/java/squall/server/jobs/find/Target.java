@@ -99,6 +99,12 @@ public record Target(Scope scope, @Nullable JobId job, List<Integer> partitions)
     return new Target(scope.toBuilder().setFilter(filter).build(), job, partitions);
   }
 
+  /** The same, in only every so many of its partitions. There may be none. */
+  public Target stripe(int stripe, int stripes) {
+    List<Integer> some = partitions.stream().filter(p -> p % stripes == stripe).toList();
+    return new Target(scope, job, some);
+  }
+
   /** Whether it asks about a column or a tag. */
   boolean hasOwnKeys() {
     return scope.getFilter().getWhereMap().keySet().stream()

@@ -7,6 +7,7 @@ import static squall.api.Limits.ROWS_IN_PAGE;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import squall.api.Job;
+import squall.core.BatchIds;
 import squall.core.proto.JobRef;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -59,17 +60,18 @@ final class IndexWalk {
     if (page.isMostlyFull() || rounds++ == MAX_ROUNDS) {
       return completedFuture(Cursor.SWEEP_JOBS.encode(from, bytesPerIndex));
     }
-    int partitions = target.partitions().size();
+    int cycle = BatchIds.isSpread(target.batch()) ? finder.partitionCount() : 1;
     long affordableTurns = page.roomBytes() / Math.max(1, bytesPerIndex) / ROWS_IN_PAGE;
-    int turns = Math.clamp(affordableTurns, 1, partitions);
-    long before = turns < partitions ? Math.min(END, from + (long) turns * ROWS_IN_PAGE) : END;
-    int turnsEach = Math.ceilDiv(page.room(), turns * ROWS_IN_PAGE);
+    int turns = Math.clamp(affordableTurns, 1, cycle);
+    long before = turns < cycle ? Math.min(END, from + (long) turns * ROWS_IN_PAGE) : END;
+    int givers = Math.ceilDiv(turns * target.partitions().size(), cycle);
+    int turnsEach = Math.ceilDiv(page.room(), givers * ROWS_IN_PAGE);
     ScanQuery.Builder round =
         query.toBuilder()
             .setFrom(JobRef.newBuilder().setIndex((int) from))
             .setBeforeIndex(before)
             .setLimit(Math.min(page.room(), turnsEach * ROWS_IN_PAGE))
-            .setLimitBytes(Math.max(1, page.roomBytes() / turns));
+            .setLimitBytes(Math.max(1, page.roomBytes() / givers));
     return finder
         .askAll(target, Query.newBuilder().setList(round).build())
         .thenCompose(

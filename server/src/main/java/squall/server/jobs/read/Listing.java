@@ -8,6 +8,7 @@ import squall.api.Job;
 import squall.api.Limits;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
+import squall.core.BatchIds;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;
 import squall.server.jobs.find.Finder;
@@ -20,13 +21,20 @@ public record Listing(Finder finder) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ListJobsReply>> list(ListJobsRequest request) {
-    Target target = Target.of(request.getSelector(), finder.partitionCount());
+    int stripes = Math.max(1, request.getStripes());
+    Checks.inRange("stripes", request.getStripes(), BatchIds.MAX_PARTITIONS);
+    Checks.inRange("stripe", request.getStripe(), stripes - 1);
+    Target target =
+        Target.of(request.getSelector(), finder.partitionCount())
+            .stripe(request.getStripe(), stripes);
     JobPage page =
         new JobPage(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
     ScanQuery query =
         ScanQuery.newBuilder().setScope(target.scope()).setBrief(request.getBrief()).build();
     Supplier<CompletableFuture<String>> fill;
-    if (request.getOldestRunning()) {
+    if (target.partitions().isEmpty()) {
+      fill = () -> CompletableFuture.completedFuture("");
+    } else if (request.getOldestRunning()) {
       fill = () -> fillOldest(target, query, page);
     } else if (target.isSweep()) {
       fill = new IndexWalk(finder, target, query, page, request.getPageToken())::fill;
