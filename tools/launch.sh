@@ -47,6 +47,7 @@ choose_flags() {
       ;;
     worker)
       flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms8m -Xmn2m -Xmx1g -Xss512k
+        -XX:MinHeapFreeRatio=20 -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps
         -XX:TrimNativeHeapInterval=6000 -Dio.netty.allocator.maxOrder=4
         # At its usual address the cache needs no patching, so a host's workers share its pages.
         -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0)

@@ -201,9 +201,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         events.saved(save);
       } else if (!checkpointTooLarge) {
         checkpointTooLarge = true;
-        output.note(
-            "its checkpoint is too large: the limit is %d MiB. Store the data elsewhere and save its address."
-                .formatted(Limits.CHECKPOINT_BYTES >> 20));
         if (tree != null) {
           tree.stop();
         }
@@ -222,6 +219,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       exited = true;
       if (checkpoint != null) {
         checkpoint.finish();
+      }
+      if (checkpointTooLarge) {
+        output.note(
+            "its checkpoint is too large: the limit is %d MiB. Store the data elsewhere and save its address."
+                .formatted(Limits.CHECKPOINT_BYTES >> 20));
       }
       output.finish();
       ProcessTree.Result verdict =

@@ -71,12 +71,16 @@ final class ProcessTree {
   private final Descriptor pipe;
   private final Output output;
   private final Listener listener;
+  private final MemoryMeter memory = new MemoryMeter();
   private final List<EventLoop.Timer> timers = new ArrayList<>(2);
   private EventLoop.@Nullable Timer sampler;
   private Outcome outcome = Outcome.OUTCOME_UNSPECIFIED;
   private int exitCode = KILLED;
   private long cpuMicros;
-  private long peakKib;
+
+  /** Why it was stopped. This is added to the output last, where no flood can bury it. */
+  private String epitaph = "";
+
   private boolean stopping;
   private boolean killing;
   private boolean gone;
@@ -137,7 +141,7 @@ final class ProcessTree {
 
   void charge(Child.Remains remains) {
     cpuMicros += remains.cpuMicros();
-    peakKib = Math.max(peakKib, remains.peakMemoryKib());
+    memory.note(remains.peakMemoryKib());
   }
 
   private boolean rootLives() {
@@ -173,7 +177,7 @@ final class ProcessTree {
   private void onTimeout(Duration limit) {
     if (rootLives() && !stopping) {
       outcome = Outcome.OUTCOME_TIMEOUT;
-      output.note("timed out after " + Durations.format(limit) + ".");
+      epitaph = "timed out after " + Durations.format(limit) + ".";
       stop();
     }
   }
@@ -190,20 +194,9 @@ final class ProcessTree {
   }
 
   private void sample(int limitMib) {
-    List<Integer> pids = members();
-    long residentKib = 0;
-    for (int pid : pids) {
-      Processes.Memory memory = Processes.memory(pid);
-      residentKib += memory.nowKib();
-      peakKib = Math.max(peakKib, memory.peakKib());
-    }
-    peakKib = Math.max(peakKib, residentKib);
-    // The cheap figure counts shared pages many times, so it only says when to look closer.
-    if (limitMib > 0 && residentKib >> 10 >= limitMib && !killing) {
-      long usedMib = pids.stream().mapToLong(Processes::ownMemoryKib).sum() >> 10;
-      if (usedMib > limitMib) {
-        onOutOfMemory(usedMib, limitMib);
-      }
+    long usedMib = memory.sample(members(), limitMib) >> 10;
+    if (limitMib > 0 && usedMib > limitMib && !killing) {
+      onOutOfMemory(usedMib, limitMib);
     }
   }
 
@@ -214,9 +207,9 @@ final class ProcessTree {
     stopping = true;
     listener.onDying();
     kill();
-    output.note(
+    epitaph =
         "killed for using %d MiB of memory, over its limit of %d MiB. Raise --memory."
-            .formatted(usedMib, limitMib));
+            .formatted(usedMib, limitMib);
   }
 
   /** Returns whether there may be more to read at once. */
@@ -273,7 +266,9 @@ final class ProcessTree {
       chunks++;
     }
     pipe.close();
-    listener.onGone(
-        new Result(outcome, exitCode, cpuMicros / 1_000, (int) Math.ceilDiv(peakKib, 1024)));
+    if (!epitaph.isEmpty()) {
+      output.note(epitaph);
+    }
+    listener.onGone(new Result(outcome, exitCode, cpuMicros / 1_000, memory.peakMib()));
   }
 }

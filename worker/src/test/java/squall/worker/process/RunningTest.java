@@ -139,11 +139,11 @@ class RunningTest extends Bench {
   void aJobOverItsTimeIsStoppedAndHasFailedWhateverItExitsWith() throws Exception {
     Ending ending =
         run(
-            script("trap 'exit 0' TERM; sleep 60 & wait")
+            script("trap 'seq 99999; exit 0' TERM; sleep 60 & wait")
                 .setSpec(JobSpec.newBuilder().setTimeoutMs(300)));
     assertThat(ending.outcome()).isEqualTo(OUTCOME_TIMEOUT);
     assertThat(ending.exitCode()).isNotZero();
-    assertThat(ending.output()).contains("timed out after 300ms");
+    assertThat(ending.output()).endsWith("timed out after 300ms.\n");
   }
 
   @Test
@@ -153,6 +153,16 @@ class RunningTest extends Bench {
     assertThat(ending.outcome()).isEqualTo(OUTCOME_OUT_OF_MEMORY);
     assertThat(ending.output()).contains("over its limit of 20 MiB");
     assertThat(ending.peakMemoryMib()).isGreaterThan(20);
+  }
+
+  @Test
+  void memoryThatProcessesShareCountsOnce() throws Exception {
+    String forks =
+        "x=$(head -c 10000000 /dev/zero | tr '\\0' x); for i in $(seq 12); do (sleep 0.7; :) &"
+            + " done; wait";
+    Ending ending = run(script(forks).setSpec(JobSpec.newBuilder().setMemoryMib(80)));
+    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.peakMemoryMib()).isBetween(10, 80);
   }
 
   @Test

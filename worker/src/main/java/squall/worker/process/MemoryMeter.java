@@ -1,0 +1,45 @@
+package squall.worker.process;
+
+import java.util.List;
+import squall.worker.linux.Processes;
+
+/**
+ * Measures the memory of one process tree. Adding up resident sizes is cheap, but counts a shared
+ * page once for each process. So that sum only says when to take the exact, slow measure.
+ */
+final class MemoryMeter {
+  /** Below this the sum is not worth correcting. */
+  private static final long SMALL_KIB = 32 << 10;
+
+  private long measuredAtKib = SMALL_KIB;
+  private long peakKib;
+
+  /** Returns the memory that the processes use, or 0 if that is surely within the limit. */
+  long sample(List<Integer> pids, int limitMib) {
+    long sumKib = 0;
+    for (int pid : pids) {
+      Processes.Memory memory = Processes.memory(pid);
+      sumKib += memory.nowKib();
+      note(memory.peakKib());
+    }
+    note(sumKib < SMALL_KIB ? sumKib : 0);
+    boolean mayBeOver = limitMib > 0 && sumKib >> 10 >= limitMib;
+    boolean hasGrown = pids.size() > 1 && sumKib > measuredAtKib * 21 / 20;
+    if (!mayBeOver && !hasGrown) {
+      return 0;
+    }
+    measuredAtKib = sumKib;
+    long exactKib = pids.stream().mapToLong(Processes::ownMemoryKib).sum();
+    note(exactKib);
+    return exactKib;
+  }
+
+  /** Takes note of a size that the tree is known to have reached. */
+  void note(long kib) {
+    peakKib = Math.max(peakKib, kib);
+  }
+
+  int peakMib() {
+    return (int) Math.ceilDiv(peakKib, 1024);
+  }
+}
