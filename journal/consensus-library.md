@@ -37,7 +37,7 @@ followers and check reads ourselves.
 The trial replaced the library's append only for a follower that lagged. But every append needs a bound in bytes, bodies from
 our log, and trimming for non-voters, so `Feed` sends them all. That was one path instead of two, and pipelining came with it.
 The library's read check rides on its appends, so it waits for a follower's sync, and it is satisfied by two of four voters.
-Patching that was about as long as `Reads`.
+A patch for that would have been about as long as `Reads`.
 
 | Fault or gap | Guard |
 |---|---|

@@ -157,7 +157,8 @@ class ClusterTest {
     assertThat(via.node().settings()).containsEntry("key", TWO).containsKey("founded");
     assertThat(
             cluster.<Answer>await(done -> via.node().refreshSettings(500, cluster.clients, done)))
-        .isInstanceOf(Answer.Refused.class);
+        .isInstanceOf(Answer.Unknown.class);
+    assertThat(cluster.add(via, cluster.newBox(""))).isInstanceOf(Answer.Unknown.class);
   }
 
   @Test

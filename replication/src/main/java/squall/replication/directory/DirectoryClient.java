@@ -20,15 +20,21 @@ import squall.replication.wire.DirectoryOutcome;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Report;
 
-/** Reads and changes the directory. Calls are made, and answered, on the control loop. */
+/**
+ * Reads and changes the directory. Calls are made, and answered, on the control loop. Only a change
+ * that is wrong in itself is refused. A directory out of reach gives {@link Answer.Unknown}, so
+ * that callers can tell which is worth trying again.
+ */
 public final class DirectoryClient {
   private static final long TIMEOUT_MS = 10_000;
   private static final long GREETING_MS = 1000;
   private static final Answer DONE = new Answer.Value(ByteString.EMPTY);
 
   private static final Answer UNAVAILABLE =
-      new Answer.Refused(
+      new Answer.Unknown(
           "The cluster's directory has no working leader. See `squall cluster status`.");
+  private static final Answer UNHEARD =
+      new Answer.Unknown("This server has not heard the cluster's directory yet. Try again.");
   private static final Answer UNANSWERED =
       new Answer.Unknown(
           "The leader of the cluster's directory did not answer. Check, and try again.");
@@ -57,7 +63,7 @@ public final class DirectoryClient {
         bytes -> {
           gossip.learn(DirectoryMachine.parse(Directory.parser(), bytes));
           boolean heard = roster.directory().getVersion() > 0;
-          callback.accept(heard ? DONE : new Answer.Refused("The directory is not known yet."));
+          callback.accept(heard ? DONE : UNHEARD);
         });
   }
 
@@ -121,6 +127,10 @@ public final class DirectoryClient {
 
   /** Answers once every server within reach has the change. */
   public void change(DirectoryChange.Builder change, Consumer<Answer> callback) {
+    if (roster.directory().getVersion() == 0) {
+      callback.accept(UNHEARD);
+      return;
+    }
     call(
         false,
         change.setKnown(roster.directory()).build().toByteString(),

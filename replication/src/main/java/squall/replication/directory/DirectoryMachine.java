@@ -14,7 +14,7 @@ import squall.replication.wire.Listing;
 
 /**
  * The directory group's state: one document, which starts empty and takes the founding directory
- * from its first steward. Each new version is passed to the server around it.
+ * from its first change. Each new version is passed to the server around it.
  */
 public final class DirectoryMachine implements Machine {
   private static final byte[] KEY = {0};
@@ -92,7 +92,6 @@ public final class DirectoryMachine implements Machine {
     // The sender's cache is ahead only before the first change, or after a majority was lost.
     boolean adopts = change.getKnown().getVersion() > directory.getVersion();
     Directory base = adopts ? change.getKnown() : directory;
-    require(base.getVersion() > 0, "This server has not heard the directory yet. Try again.");
     Directory.Builder next = base.toBuilder().setVersion(base.getVersion() + 1);
     switch (change.getChangeCase()) {
       case SETTING -> set(next, change.getSetting());
