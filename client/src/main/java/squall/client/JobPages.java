@@ -2,6 +2,12 @@ package squall.client;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,19 +20,31 @@ import squall.api.JobsGrpc;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
 
-/** Walks a listing. The next page travels while this one is read, and no more is held. */
+/**
+ * Walks a listing. The next page travels while this one is read, and no more is held.
+ *
+ * <p>A job is parsed only when its turn comes. A whole page of parsed jobs is ten times the size,
+ * and lives just long enough for the garbage collector to copy it.
+ */
 final class JobPages extends AbstractIterator<Job> {
   private static final int STRIPES = 3;
 
+  /** Read as an empty message, a reply keeps all its fields as bytes. */
+  private static final MethodDescriptor<ListJobsRequest, Empty> LIST_UNPARSED =
+      JobsGrpc.getListJobsMethod().toBuilder(
+              JobsGrpc.getListJobsMethod().getRequestMarshaller(),
+              ProtoUtils.marshaller(Empty.getDefaultInstance()))
+          .build();
+
   private final SquallClient client;
   private final ListJobsRequest request;
-  private Iterator<Job> page = Collections.emptyIterator();
-  private @Nullable CompletableFuture<ListJobsReply> next;
+  private Iterator<ByteString> page = Collections.emptyIterator();
+  private @Nullable CompletableFuture<Empty> next;
 
   JobPages(SquallClient client, ListJobsRequest request) {
     this.client = client;
     this.request = request;
-    this.next = client.callAsync(JobsGrpc.getListJobsMethod(), request);
+    this.next = client.callAsync(LIST_UNPARSED, request);
   }
 
   /**
@@ -50,15 +68,24 @@ final class JobPages extends AbstractIterator<Job> {
       if (next == null) {
         return endOfData();
       }
-      ListJobsReply reply = SquallClient.await(next);
-      page = reply.getJobsList().iterator();
-      next = reply.getNextPageToken().isEmpty() ? null : fetch(reply.getNextPageToken());
+      Empty reply = SquallClient.await(next);
+      page = field(reply, ListJobsReply.JOBS_FIELD_NUMBER).iterator();
+      ByteString token =
+          ByteString.copyFrom(field(reply, ListJobsReply.NEXT_PAGE_TOKEN_FIELD_NUMBER));
+      next = token.isEmpty() ? null : fetch(token);
     }
-    return page.next();
+    try {
+      return Job.parseFrom(page.next());
+    } catch (InvalidProtocolBufferException e) {
+      throw new SquallException(Status.Code.DATA_LOSS, "A server sent a damaged job.", null, e);
+    }
   }
 
-  private CompletableFuture<ListJobsReply> fetch(String token) {
-    return client.callAsync(
-        JobsGrpc.getListJobsMethod(), request.toBuilder().setPageToken(token).build());
+  private static List<ByteString> field(Empty reply, int number) {
+    return reply.getUnknownFields().getField(number).getLengthDelimitedList();
+  }
+
+  private CompletableFuture<Empty> fetch(ByteString token) {
+    return client.callAsync(LIST_UNPARSED, request.toBuilder().setPageTokenBytes(token).build());
   }
 }

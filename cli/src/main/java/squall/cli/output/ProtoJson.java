@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.ListValue;
@@ -19,6 +21,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages as JSON, under the names of the HTTP API. Two things are kinder to scripts than
@@ -33,6 +38,26 @@ public final class ProtoJson {
 
   /** Doubles up to this size that are whole are exact as longs. */
   private static final double EXACT = 0x1p53;
+
+  /** What would be too slow to ask a descriptor again for each of millions of jobs. */
+  private record Field(
+      FieldDescriptor descriptor,
+      SerializedString name,
+      boolean optional,
+      @Nullable FieldDescriptor mapValues) {
+    static List<Field> allOf(Descriptor message) {
+      return message.getFields().stream().map(Field::of).toList();
+    }
+
+    static Field of(FieldDescriptor field) {
+      FieldDescriptor values =
+          field.isMapField() ? field.getMessageType().findFieldByName("value") : null;
+      return new Field(
+          field, new SerializedString(field.getJsonName()), field.hasPresence(), values);
+    }
+  }
+
+  private static final Map<Descriptor, List<Field>> FIELDS = new ConcurrentHashMap<>();
 
   private ProtoJson() {}
 
@@ -83,25 +108,27 @@ public final class ProtoJson {
 
   /** Writes the fields alone, for a caller that adds some of its own. */
   public static void writeFields(JsonGenerator json, Message message) throws IOException {
-    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      if (field.hasPresence() && !message.hasField(field)) {
+    for (Field field : FIELDS.computeIfAbsent(message.getDescriptorForType(), Field::allOf)) {
+      if (field.optional() && !message.hasField(field.descriptor())) {
         continue;
       }
-      json.writeFieldName(field.getJsonName());
-      if (field.isMapField()) {
-        writeMap(json, (List<?>) message.getField(field));
+      json.writeFieldName(field.name());
+      Object value = message.getField(field.descriptor());
+      if (field.mapValues() != null) {
+        writeMap(json, field.mapValues(), (List<?>) value);
       } else {
-        writeValue(json, field, message.getField(field));
+        writeValue(json, field.descriptor(), value);
       }
     }
   }
 
-  private static void writeMap(JsonGenerator json, List<?> entries) throws IOException {
+  private static void writeMap(JsonGenerator json, FieldDescriptor values, List<?> entries)
+      throws IOException {
     json.writeStartObject();
     for (Object element : entries) {
       MapEntry<?, ?> entry = (MapEntry<?, ?>) element;
       json.writeFieldName(entry.getKey().toString());
-      writeValue(json, entry.getDescriptorForType().findFieldByNumber(2), entry.getValue());
+      writeValue(json, values, entry.getValue());
     }
     json.writeEndObject();
   }
