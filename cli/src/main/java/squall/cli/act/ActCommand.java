@@ -9,6 +9,7 @@ import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
 import squall.cli.Terminal;
+import squall.cli.output.JobText;
 import squall.cli.output.Text;
 import squall.cli.select.Selection;
 import squall.cli.select.Selectors;
@@ -35,6 +36,9 @@ abstract class ActCommand extends ClientCommand {
     for (Selector selector : selection.each()) {
       ActReply reply = client.call(JobsGrpc.getActMethod(), action().setSelector(selector).build());
       String changed = Text.count(reply.getChanged(), "job");
+      if (reply.getChanged() == 0 && Selectors.isOneJob(selector)) {
+        terminal.note("Its state is: " + JobText.state(client.job(selector.getId())) + ".");
+      }
       json.print(
           terminal, reply, () -> Selectors.arguments(selector) + ": " + done + " " + changed);
     }

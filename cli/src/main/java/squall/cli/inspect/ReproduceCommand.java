@@ -72,7 +72,8 @@ final class ReproduceCommand extends ClientCommand {
 
   private Path emptyFolder() throws IOException {
     if (dir == null) {
-      return Files.createTempDirectory("squall-reproduce-");
+      Path parent = Path.of(terminal.variable("TMPDIR").orElse("/tmp")).toAbsolutePath();
+      return Files.createTempDirectory(parent, "squall-reproduce-");
     }
     try (Stream<Path> entries = Files.list(Files.createDirectories(dir))) {
       if (entries.findAny().isPresent()) {

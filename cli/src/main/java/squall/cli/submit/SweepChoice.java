@@ -75,6 +75,9 @@ final class SweepChoice {
     if (kinds > 1) {
       throw CliException.usage("Give only one of --array, --each and --product.");
     }
+    if (!job.getTimeoutColumn().isEmpty() && each == null && product.isEmpty()) {
+      throw CliException.usage("--timeout {column} needs the columns of --each or --product.");
+    }
     if (kinds == 0) {
       if (!options().equals(SweepOptions.getDefaultInstance())) {
         throw CliException.usage(

@@ -67,7 +67,9 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
 
   /** Points at what to look at next. */
   void advise(Terminal terminal) {
-    if (counts.getFailed() > 0 && job == null) {
+    if (job != null && !job.getCancelReason().isEmpty()) {
+      terminal.note("Reason: " + job.getCancelReason());
+    } else if (counts.getFailed() > 0 && job == null) {
       terminal.note("See why: squall failures " + Selectors.arguments(selector));
     } else if (counts.getFailed() > 0 && job != null && !job.getResult().getOutput().isBlank()) {
       terminal.note(JobView.outputEnd(job));

@@ -1,0 +1,79 @@
+package squall.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import squall.cli.testing.Launcher;
+import squall.cli.testing.TestCluster;
+
+/** The user's commands on a real cluster. */
+@Timeout(180)
+class CampaignTest {
+  private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
+
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = TestCluster.start(dir, "--workers", "1", "--slots", "4");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void firstCampaignRunsAsItsPageSays(@TempDir Path desk) throws IOException, InterruptedException {
+    String script =
+        SHELL_BLOCK
+            .matcher(Files.readString(Path.of("../docs/first-campaign.md")))
+            .results()
+            .map(block -> block.group(1).replaceAll("(?m)^squall (up|down)$", ""))
+            .collect(joining());
+    Map<String, String> variables =
+        Map.of(
+            "SQUALL_CLUSTER", cluster.dir().toString(),
+            "TMPDIR", desk.toString(),
+            "PATH", Launcher.script().resolveSibling(".") + ":" + System.getenv("PATH"));
+    ProcessBuilder shell = new ProcessBuilder("sh", "-ec", script).directory(desk.toFile());
+    shell.environment().clear();
+    shell.environment().putAll(Launcher.environment(variables));
+    Process run = shell.redirectErrorStream(true).start();
+    String output = run.inputReader().readAllAsString();
+
+    assertThat(run.waitFor()).as(output).isZero();
+    assertThat(output)
+        .contains("some failed", "2 jobs, exit code 1", "it fails here too", "ship it");
+    assertThat(desk.resolve("report.xml")).content().contains("tests=\"4\" failures=\"0\"");
+  }
+
+  @Test
+  void followingAndWaitingOutliveAServerAndMissNothing() throws Exception {
+    String sweep = cluster.squall("submit", "--array", "1-200", "--", "sleep", "0.05").ok();
+    cluster.squall("cancel", sweep + ":101-150").ok();
+    var following = new FutureTask<>(() -> cluster.squall("results", sweep, "--follow"));
+    var waiting = new FutureTask<>(() -> cluster.squall("wait", sweep, "--indexes", "1-100"));
+    Thread.ofPlatform().start(following);
+    Thread.ofPlatform().start(waiting);
+    cluster.kill(cluster.server(0));
+
+    assertThat(waiting.get().ok()).endsWith("100 jobs: 100 succeeded");
+    assertThat(following.get().ok().lines())
+        .map(job -> job.substring(0, job.indexOf(',')))
+        .hasSize(200)
+        .doesNotHaveDuplicates();
+  }
+}
