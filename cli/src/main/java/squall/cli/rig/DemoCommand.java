@@ -70,7 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
         folder,
         new RunOptions.NewCluster(cluster),
         new RunOptions.ThisHost(fleet, List.of(), 1, 1),
-        new RunOptions.Limits(null, null));
+        RunOptions.Limits.NONE);
   }
 
   private static String story(Report report) {

@@ -77,6 +77,9 @@ final class RunCommand implements Callable<Integer> {
       description = "Stop early, once every job of this source has ended.")
   private @Nullable String untilSource;
 
+  @Option(names = "--stop-file", paramLabel = "FILE", description = "Stop early, once this exists.")
+  private @Nullable Path stopFile;
+
   @Option(names = "--server-count", paramLabel = "N", description = "Default: 3.")
   private int serverCount = 3;
 
@@ -161,7 +164,7 @@ final class RunCommand implements Callable<Integer> {
       Processes.pinSelf(driverCpus);
     }
     try (RunFolder folder = new RunFolder(terminal, dir)) {
-      RunOptions.Limits limits = new RunOptions.Limits(stopAfter, untilSource);
+      RunOptions.Limits limits = new RunOptions.Limits(stopAfter, untilSource, stopFile);
       var options = new RunOptions(folder.path(), cluster, hosts(scenario, folder.path()), limits);
       Report report = new Run(scenario, options, new LiveView(terminal, scenario)).run();
       terminal.println(json ? report.toJson() : Summary.of(report));

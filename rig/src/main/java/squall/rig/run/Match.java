@@ -1,6 +1,7 @@
 package squall.rig.run;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Match {
   private final Scorekeeper score;
   private final Observer observer;
   private final @Nullable OutsideFaults outside;
+  private boolean toldToStop;
 
   Match(Script script, RunOptions options, Referee referee, Observer observer) {
     this.script = script;
@@ -77,6 +79,7 @@ final class Match {
       orphans.start(referee.checker.orphansToRead(clock.nowMs()).iterator());
     }
     readOutsideFaults();
+    toldToStop = limits.stopFile() != null && Files.exists(limits.stopFile());
     int violations = referee.checker.violations().size();
     observer.progress(score.progress(clock.nowMs(), referee.checker.openLeases(), violations));
   }
@@ -84,7 +87,8 @@ final class Match {
   private boolean isCutShort() {
     Duration stopAfter = limits.stopAfter();
     String source = limits.untilSource();
-    return score.hasTrouble()
+    return toldToStop
+        || score.hasTrouble()
         || (stopAfter != null && clock.nowMs() >= stopAfter.toMillis())
         || (source != null && score.isOver(source, clock.nowMs()));
   }

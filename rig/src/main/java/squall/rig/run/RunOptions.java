@@ -58,5 +58,8 @@ public record RunOptions(Path dir, Cluster cluster, Hosts hosts, Limits limits) 
       implements Hosts {}
 
   /** Reasons to stop before the scenario does. */
-  public record Limits(@Nullable Duration stopAfter, @Nullable String untilSource) {}
+  public record Limits(
+      @Nullable Duration stopAfter, @Nullable String untilSource, @Nullable Path stopFile) {
+    public static final Limits NONE = new Limits(null, null, null);
+  }
 }

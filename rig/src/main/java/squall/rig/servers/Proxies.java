@@ -29,11 +29,16 @@ public final class Proxies implements AutoCloseable {
     this.server = server;
     InetAddress self = address(server);
     if (scenario.partitionsServers()) {
-      // Peers are told apart by the address that they call from.
-      add("--peer-listen", 1, peer -> cutServers.contains(self) || cutServers.contains(peer));
+      // Peers are told apart by the address that they call from. Their few connections are busy,
+      // and waking a virtual thread for every small message costs more than passing it on.
+      add(
+          "--peer-listen",
+          1,
+          Thread.ofPlatform().daemon(),
+          peer -> cutServers.contains(self) || cutServers.contains(peer));
     }
     if (scenario.cutsServersFromEveryone()) {
-      add("--listen", 0, _ -> cutFromClients);
+      add("--listen", 0, Thread.ofVirtual(), _ -> cutFromClients);
     }
   }
 
@@ -58,11 +63,17 @@ public final class Proxies implements AutoCloseable {
     proxies.forEach(Proxy::close);
   }
 
-  private void add(String option, int portOffset, Predicate<InetAddress> isCut) throws IOException {
+  private void add(
+      String option, int portOffset, Thread.Builder threads, Predicate<InetAddress> isCut)
+      throws IOException {
     int port = server.port() + portOffset;
     InetAddress host = address(server);
     proxies.add(
-        new Proxy(new InetSocketAddress(host, port), new InetSocketAddress(host, port + 2), isCut));
+        new Proxy(
+            new InetSocketAddress(host, port),
+            new InetSocketAddress(host, port + 2),
+            isCut,
+            threads));
     serverArguments.add(option + "=" + server.host() + ":" + (port + 2));
   }
 

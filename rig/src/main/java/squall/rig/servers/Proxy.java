@@ -6,6 +6,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -19,20 +21,26 @@ final class Proxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final long RECHECK_MS = 20;
 
-  private final ServerSocket listener = new ServerSocket();
+  private final ServerSocket listener = ServerSocketChannel.open().socket();
   private final InetSocketAddress target;
   private final Predicate<InetAddress> isCut;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads;
 
   /**
    * Starts to listen.
    *
    * @param isCut whether connections from an address are cut just now
+   * @param kind makes the two threads of each connection
    */
-  Proxy(InetSocketAddress address, InetSocketAddress target, Predicate<InetAddress> isCut)
+  Proxy(
+      InetSocketAddress address,
+      InetSocketAddress target,
+      Predicate<InetAddress> isCut,
+      Thread.Builder kind)
       throws IOException {
     this.target = target;
     this.isCut = isCut;
+    threads = Executors.newThreadPerTaskExecutor(kind.factory());
     listener.setReuseAddress(true);
     listener.bind(address, BACKLOG);
     spawn(this::acceptAll);
@@ -66,7 +74,7 @@ final class Proxy implements AutoCloseable {
   private void serve(Socket caller) throws IOException, InterruptedException {
     InetAddress from = caller.getInetAddress();
     try (caller;
-        Socket server = new Socket()) {
+        Socket server = SocketChannel.open().socket()) {
       awaitHealed(from);
       server.connect(target);
       spawn(() -> pump(server, caller, from));
@@ -97,7 +105,7 @@ final class Proxy implements AutoCloseable {
     }
   }
 
-  /** Interrupting a virtual thread closes the socket that it waits on. */
+  /** Interrupting a thread closes the channel that it waits on. */
   @Override
   public void close() {
     threads.shutdownNow();

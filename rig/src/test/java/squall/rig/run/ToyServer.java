@@ -45,7 +45,11 @@ import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
 
-/** A scheduler in memory, on one thread, in which a test can plant a bug for the rig to find. */
+/**
+ * A scheduler in memory, on one thread, in which a test can plant a bug for the rig to find. It
+ * takes every job's first lease away at its first checkpoint, so that a bug shows however a slow
+ * machine shifts the scenario's faults.
+ */
 final class ToyServer implements AutoCloseable {
   /** What it gets wrong. */
   enum Bug {
@@ -267,6 +271,9 @@ final class ToyServer implements AutoCloseable {
       if (report.hasCheckpoint() && holds(save.getId(), save.getEpoch())) {
         entry(save.getId()).checkpoint =
             Checkpoint.newBuilder().setSequence(save.getSequence()).setData(save.getData()).build();
+        if (entry(save.getId()).job.getEpoch() == 1) {
+          requeue(entry(save.getId()));
+        }
       } else if (report.hasRelease() && holds(release.getId(), release.getEpoch())) {
         requeue(entry(release.getId()));
       } else if (report.hasComplete() && holds(result.getId(), result.getEpoch())) {

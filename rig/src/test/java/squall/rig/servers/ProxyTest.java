@@ -22,7 +22,8 @@ class ProxyTest {
             new Proxy(
                 new InetSocketAddress(loopback, 0),
                 new InetSocketAddress(loopback, server.getLocalPort()),
-                _ -> cut.get());
+                _ -> cut.get(),
+                Thread.ofPlatform());
         Socket caller = new Socket(loopback, proxy.port());
         Socket called = server.accept()) {
       called.getOutputStream().write(1);
