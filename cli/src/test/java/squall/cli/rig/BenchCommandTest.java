@@ -1,0 +1,24 @@
+package squall.cli.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import squall.cli.testing.Launcher;
+
+class BenchCommandTest {
+  @Test
+  void everyLifecycleThatItCountsIsOnTheServers() throws IOException {
+    String command = "rig bench --checkpoints 2 --warmup 0s --measure 5s --batch 20 --window 40";
+    JsonNode figures = new ObjectMapper().readTree(Launcher.run(command.split(" ")).ok());
+
+    long submitted = figures.get("submitted").asLong();
+    assertThat(figures.get("verified").asBoolean()).isTrue();
+    assertThat(figures.get("server_results").asLong()).isEqualTo(submitted);
+    assertThat(figures.get("checkpoints").asLong()).isEqualTo(2 * submitted);
+    assertThat(figures.get("lifecycles_per_s").asLong()).isPositive();
+    assertThat(figures.get("server_cpu_s_per_1000").asDouble()).isPositive();
+  }
+}
