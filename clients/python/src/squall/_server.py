@@ -1,0 +1,180 @@
+"""One server: its connections, and one attempt at a call."""
+
+import contextlib
+import http.client
+import json
+import socket
+import ssl
+import threading
+from collections import deque
+from dataclasses import dataclass
+from queue import SimpleQueue
+from urllib.parse import urlsplit
+
+from . import _tls
+from ._json import Json
+from ._settings import Settings
+
+_CONNECT_S = 5
+_IDLE_CONNECTIONS = 16
+
+
+@dataclass(frozen=True)
+class Request:
+    """A POST, or with no body a GET.
+
+    Attributes:
+        patience_s: The silence after which another server is asked as well.
+        limit_s: The silence after which an attempt is given up.
+    """
+
+    path: str
+    body: bytes | None
+    patience_s: float
+    limit_s: float
+
+
+@dataclass(frozen=True)
+class Refusal:
+    status: int
+    message: str
+    retry_after_s: float
+
+
+@dataclass(frozen=True)
+class NoAnswer:
+    error: Exception
+    sent: bool
+
+
+Outcome = Json | Refusal | NoAnswer
+
+
+class Server:
+    """Any number of threads may share one."""
+
+    def __init__(self, url: str, settings: Settings) -> None:
+        parts = urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+            raise ValueError(f"{url!r} is no server's URL. Write it as https://HOST:PORT.")
+        if settings.pin and parts.scheme == "http":
+            raise ValueError(
+                f"This token is for a cluster with TLS, and {url} would send it unprotected."
+                " Use https://."
+            )
+        secure = parts.scheme == "https"
+        self.url = url
+        self.headers = {
+            "Authorization": f"Bearer {settings.secret}",
+            "Content-Type": "application/json",
+        }
+        self._address = (parts.hostname, parts.port or (443 if secure else 80))
+        self._pin = settings.pin
+        self._tls = _tls.trusting(settings.ca_file) if secure and not settings.pin else None
+        self._idle: deque[http.client.HTTPConnection] = deque()
+
+    def borrow(self) -> http.client.HTTPConnection:
+        """An open connection."""
+        with contextlib.suppress(IndexError):
+            return self._idle.pop()
+        if self._pin and not self._tls:
+            self._tls = _tls.pinned(self._pin, self._address, _CONNECT_S)
+        connection = (
+            http.client.HTTPSConnection(*self._address, timeout=_CONNECT_S, context=self._tls)
+            if self._tls
+            else http.client.HTTPConnection(*self._address, timeout=_CONNECT_S)
+        )
+        try:
+            connection.connect()
+        except OSError:
+            connection.close()
+            raise
+        return connection
+
+    def give_back(self, connection: http.client.HTTPConnection) -> None:
+        if connection.sock and len(self._idle) < _IDLE_CONNECTIONS:
+            self._idle.append(connection)
+        else:
+            connection.close()
+
+    def close_idle(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle.pop().close()
+
+
+class Attempt:
+    """One request to one server, on a thread of its own, so that silence holds nobody up."""
+
+    def __init__(
+        self, server: Server, request: Request, outcomes: SimpleQueue[tuple[Server, Outcome]]
+    ) -> None:
+        self._server = server
+        self._request = request
+        self._outcomes = outcomes
+        # Under the lock, a socket is either this attempt's to shut down or free for the next one.
+        self._lock = threading.Lock()
+        self._socket: socket.socket | None = None
+        self._abandoned = False
+        threading.Thread(target=self._run, name="squall-attempt", daemon=True).start()
+
+    def abandon(self) -> None:
+        """Frees the thread, which a frozen server would keep waiting."""
+        with self._lock, contextlib.suppress(OSError):
+            self._abandoned = True
+            if self._socket:
+                # SSLSocket's own shutdown would drop its TLS state under the other thread.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
+    def _run(self) -> None:
+        try:
+            connection = self._server.borrow()
+        except (OSError, ValueError) as error:
+            self._outcomes.put((self._server, NoAnswer(error, sent=False)))
+            return
+        outcome: Outcome
+        try:
+            self._own(connection.sock)
+            outcome = self._exchange(connection)
+            self._own(None)
+            self._server.give_back(connection)
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            with self._lock:
+                connection.close()
+            # After a restart or a long pause the others are just as dead.
+            self._server.close_idle()
+            outcome = NoAnswer(error, sent=True)
+        self._outcomes.put((self._server, outcome))
+
+    def _own(self, sock: socket.socket | None) -> None:
+        with self._lock:
+            if self._abandoned:
+                raise ConnectionAbortedError("Another server has answered.")
+            self._socket = sock
+
+    def _exchange(self, connection: http.client.HTTPConnection) -> Json | Refusal:
+        request = self._request
+        connection.sock.settimeout(request.limit_s)
+        method = "GET" if request.body is None else "POST"
+        connection.request(method, request.path, request.body, self._server.headers)
+        response = connection.getresponse()
+        body = response.read()
+        if response.status != http.HTTPStatus.OK:
+            return _refusal(response, body)
+        reply: Json = json.loads(body)
+        return reply
+
+
+def is_untrusted(outcome: Outcome) -> bool:
+    return isinstance(outcome, NoAnswer) and isinstance(outcome.error, ssl.SSLCertVerificationError)
+
+
+def _refusal(response: http.client.HTTPResponse, body: bytes) -> Refusal:
+    try:
+        said = json.loads(body)
+        return Refusal(response.status, said["message"], said.get("retryAfterMs", 0) / 1000)
+    except (ValueError, LookupError, TypeError):
+        # A proxy answered, and not Squall.
+        hint = response.headers.get("Retry-After", "")
+        message = f"HTTP {response.status} {response.reason}"
+        return Refusal(response.status, message, int(hint) if hint.isdecimal() else 0)

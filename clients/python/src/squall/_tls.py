@@ -1,0 +1,50 @@
+"""Deciding which servers to trust."""
+
+import base64
+import hashlib
+import socket
+import ssl
+import sys
+
+
+def trusting(ca_file: str | None) -> ssl.SSLContext:
+    """Trusts the certificates in a file, or else the system's, and checks host names."""
+    return ssl.create_default_context(cafile=ca_file)
+
+
+def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLContext:
+    """Trusts the servers of the one CA that a token pins, under any host name.
+
+    The token holds only the CA's hash, so a first connection, on which nothing is sent, fetches the
+    certificate. Anyone can show that one: the context returned checks what it really signed.
+    """
+    unverified = _without_host_names()
+    unverified.verify_mode = ssl.CERT_NONE
+    with (
+        socket.create_connection(address, timeout_s) as plain,
+        unverified.wrap_socket(plain, server_hostname=address[0]) as secured,
+    ):
+        chain = _chain(secured)
+    for certificate in chain:
+        digest = hashlib.sha256(certificate).digest()
+        if base64.urlsafe_b64encode(digest).decode().rstrip("=") == pin:
+            context = _without_host_names()
+            context.load_verify_locations(cadata=certificate)
+            return context
+    raise ssl.SSLCertVerificationError(
+        ssl.SSL_ERROR_SSL, "it belongs to another cluster than the token does"
+    )
+
+
+def _without_host_names() -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    return context
+
+
+def _chain(secured: ssl.SSLSocket) -> list[bytes]:
+    if sys.version_info >= (3, 13):
+        return secured.get_unverified_chain()
+    # Python 3.10 to 3.12 have the same call, under a private name.
+    chain = secured._sslobj.get_unverified_chain()  # type: ignore[attr-defined]
+    return [ssl.PEM_cert_to_DER_cert(each.public_bytes()) for each in chain or []]

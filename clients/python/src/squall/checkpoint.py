@@ -1,0 +1,36 @@
+"""Saving and loading a checkpoint from inside a job."""
+
+import os
+import tempfile
+from pathlib import Path
+
+_LIMIT_BYTES = 1 << 20
+
+
+def load_checkpoint() -> bytes | None:
+    """The latest checkpoint. None if the job has none, or Squall did not start this process."""
+    path = _path()
+    return path.read_bytes() if path and path.exists() else None
+
+
+def save_checkpoint(data: bytes) -> None:
+    """Replaces the checkpoint in one step. Does nothing if Squall did not start this process.
+
+    The worker then uploads it. If the machine vanishes first, the job resumes from the one before.
+    """
+    if len(data) > _LIMIT_BYTES:
+        raise ValueError(
+            f"A checkpoint may have {_LIMIT_BYTES:,} bytes, and this has {len(data):,}."
+            " Put the state in your own storage, and checkpoint its name."
+        )
+    path = _path()
+    if path:
+        # A name of its own, since a signal handler may save in the middle of another save.
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
+            draft.write(data)
+        os.replace(draft.name, path)
+
+
+def _path() -> Path | None:
+    path = os.environ.get("SQUALL_CHECKPOINT")
+    return Path(path) if path else None

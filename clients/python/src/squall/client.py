@@ -1,0 +1,246 @@
+"""The connection to a cluster."""
+
+import itertools
+import os
+import secrets
+import tempfile
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
+from urllib.parse import quote
+
+from . import _rows, _settings
+from ._batcher import Batcher
+from ._calls import Cluster
+from ._json import Json, encode, encode_with, present
+from ._server import Request
+from .replies import Counts, Job, Page
+from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text
+
+Target = str | Selection
+"""The ID of a job or a sweep, or a selection."""
+
+# How long each kind of call may be silent before another server is asked as well.
+_QUICK_S = 1
+_BULK_S = 3
+_SCAN_S = 10
+_ATTEMPT_LIMIT_S = 30
+
+_FOLLOW_WAIT_MS = 1_000
+_PAGE_JOBS = 5_000
+
+
+class Client:
+    """A connection to a cluster, which any number of threads may share.
+
+    Every call carries a key where it needs one, moves to another server when its own fails or falls
+    silent, and waits as long as a refusal asks. One that cannot succeed raises a `SquallError`.
+
+    Args:
+        servers: URLs. By default SQUALL_SERVERS, or else the cluster that `squall up` started.
+        token: By default SQUALL_TOKEN.
+        ca_file: Certificates to trust if the token pins none. By default SQUALL_CA_FILE, or else
+            the system's.
+        give_up_after_s: How long a call is repeated while the cluster is unreachable or overloaded.
+    """
+
+    def __init__(
+        self,
+        servers: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        give_up_after_s: float = 60,
+    ) -> None:
+        self._cluster = Cluster(_settings.resolve(servers, token, ca_file), give_up_after_s)
+        self._batcher = Batcher(lambda jobs: self._submit(jobs, _submission(None, ())))
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Waits for the answers that `submit_async` still owes, and closes the connections."""
+        self._batcher.flush()
+        self._cluster.close()
+
+    def submit(self, job: JobSpec, *, key: str | None = None, files: Iterable[File] = ()) -> str:
+        """Saves one job and returns its ID."""
+        return self.submit_all([job], key=key, files=files)[0]
+
+    def submit_all(
+        self, jobs: Iterable[JobSpec], *, key: str | None = None, files: Iterable[File] = ()
+    ) -> list[str]:
+        """Saves up to 10,000 jobs, all or none. The same key and jobs return the same IDs."""
+        return self._submit([encode(job.to_json()) for job in jobs], _submission(key, files))
+
+    def submit_async(self, job: JobSpec) -> Future[str]:
+        """Saves one job in the background. Jobs submitted at about the same time share a call."""
+        return self._batcher.submit(encode(job.to_json()))
+
+    def sweep(
+        self,
+        job: JobSpec,
+        *,
+        array: Indexes | None = None,
+        rows: Iterable[_rows.Row] | None = None,
+        product: Mapping[str, Iterable[_rows.Value]] | None = None,
+        options: SweepOptions | None = None,
+        key: str | None = None,
+        files: Iterable[File] = (),
+    ) -> str:
+        """Saves a job for each index, each row or each combination, and returns the sweep's ID."""
+        if sum(source is not None for source in (array, rows, product)) != 1:
+            raise ValueError("Give exactly one of array, rows and product.")
+        request = _submission(key, files)
+        request |= {"job": job.to_json(), "options": (options or SweepOptions()).to_json()}
+        if array is not None:
+            request["indexes"] = indexes_text(array)
+        if rows is not None:
+            request["rows"] = self._stage(rows, request)
+        if product is not None:
+            request["product"] = [_axis(name, values) for name, values in product.items()]
+        return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
+
+    def rerun(
+        self, sweep: Target, *, params: Mapping[str, str] | None = None, key: str | None = None
+    ) -> str:
+        """Makes a new sweep of a sweep's failed jobs, with some `params` changed."""
+        request = _submission(key, ()) | {"selector": _selector(sweep), "set": dict(params or {})}
+        return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
+
+    def job(self, job_id: str) -> Job:
+        """Reads one job."""
+        return Job.from_json(self.call(f"/v1/jobs/{_in_path(job_id)}"))
+
+    def logs(self, job_id: str) -> str:
+        """The end of a job's output, also while it runs."""
+        request = _request(f"/v1/jobs/{_in_path(job_id)}/logs", None, _BULK_S)
+        return str(self._cluster.call(request).get("output", ""))
+
+    def status(self, target: Target) -> Counts:
+        """Counts jobs by state."""
+        if isinstance(target, str) and target.startswith("s") and ":" not in target:
+            return Counts.from_json(self.call(f"/v1/sweeps/{_in_path(target)}"))
+        patience_s = _QUICK_S if isinstance(target, str) else _SCAN_S
+        return Counts.from_json(self._post("/v1/query/count", _selector(target), patience_s))
+
+    def wait(self, target: Target, *, timeout_s: float | None = None) -> Counts:
+        """Returns once every job has ended. A `TimeoutError` leaves the jobs alone."""
+        started = time.monotonic()
+        while not (counts := self.status(target)).ended:
+            waited_s = time.monotonic() - started
+            if timeout_s is not None and waited_s >= timeout_s:
+                raise TimeoutError(f"After {timeout_s:g} s, {target} has not ended: {counts}")
+            time.sleep(min(0.5, 0.02 + waited_s / 10))
+        return counts
+
+    def results(self, target: Target, *, brief: bool = False) -> Iterator[Job]:
+        """Yields every job as it stands now, a sweep's in order, in constant memory.
+
+        With `brief`, jobs come faster, and without their parameters, settings and attempts.
+        """
+        request = {"selector": _selector(target), "pageSize": _PAGE_JOBS, "brief": brief}
+        while True:
+            reply = self._post("/v1/query/list", request, _BULK_S)
+            yield from map(Job.from_json, reply.get("jobs", []))
+            request["pageToken"] = reply.get("nextPageToken")
+            if not request["pageToken"]:
+                return
+
+    def follow(
+        self, target: Target, *, cursor: str = "", from_now: bool = False, brief: bool = False
+    ) -> Iterator[Page]:
+        """Yields each job once, when it has ended, for ever. An idle second yields an empty page.
+
+        It starts from `cursor`, or else from the first job that ever ended or, with `from_now`,
+        from this call. A page's cursor is good in any process, for as long as the cluster lasts.
+        """
+        request = {"selector": _selector(target), "pageSize": _PAGE_JOBS, "brief": brief}
+        first = self._ended(request | {"cursor": cursor, "fromNow": from_now and not cursor})
+        return itertools.chain([first], self._pages_after(first, request))
+
+    def as_ended(self, job_or_sweep: str, *, brief: bool = False) -> Iterator[Job]:
+        """Yields each of a sweep's jobs when it has ended, and stops after the last."""
+        total = self.status(job_or_sweep).total
+        jobs = (job for page in self.follow(job_or_sweep, brief=brief) for job in page.jobs)
+        return itertools.islice(jobs, total)
+
+    def cancel(self, target: Target) -> int:
+        """Cancels the jobs that have not ended, and returns how many those were."""
+        return self._act("VERB_CANCEL", target)
+
+    def hold(self, target: Target) -> int:
+        """Keeps queued jobs from starting, and returns how many this changed."""
+        return self._act("VERB_HOLD", target)
+
+    def release(self, target: Target) -> int:
+        """Undoes `hold`."""
+        return self._act("VERB_RELEASE", target)
+
+    def prioritize(self, target: Target, priority: int) -> int:
+        """Gives jobs another priority, and returns how many this changed."""
+        return self._act("VERB_PRIORITIZE", target, priority)
+
+    def call(self, path: str, body: Json | None = None) -> Json:
+        """Makes any call of the HTTP API that is safe to repeat: a POST, or with no body a GET."""
+        return self._cluster.call(_request(path, None if body is None else encode(body), _QUICK_S))
+
+    def _post(self, path: str, body: Json, patience_s: float) -> Json:
+        return self._cluster.call(_request(path, encode(body), patience_s))
+
+    def _submit(self, jobs: list[bytes], submission: Json) -> list[str]:
+        request = _request("/v1/jobs", encode_with(submission, "jobs", jobs), _QUICK_S)
+        return list(self._cluster.call(request)["ids"])
+
+    def _stage(self, rows: Iterable[_rows.Row], sweep: Json) -> Json:
+        with tempfile.TemporaryFile() as file:
+            row_set = _rows.spool(rows, file)
+            request = {"key": sweep["key"], "options": sweep["options"], "rowSet": row_set}
+            for offset, chunk in _rows.chunks(file):
+                body = encode_with(request | {"offset": offset}, "rows", chunk)
+                self._cluster.call(_request("/v1/rows", body, _BULK_S))
+        return row_set
+
+    def _pages_after(self, page: Page, request: Json) -> Iterator[Page]:
+        while True:
+            page = self._ended(request | {"cursor": page.cursor, "waitMs": _FOLLOW_WAIT_MS})
+            yield page
+
+    def _ended(self, request: Json) -> Page:
+        reply = self._post("/v1/query/follow", request, _BULK_S)
+        return Page([Job.from_json(job) for job in reply.get("jobs", [])], reply["cursor"])
+
+    def _act(self, verb: str, target: Target, priority: int = 0) -> int:
+        request = {"verb": verb, "selector": _selector(target), "priority": priority}
+        reply = self._post("/v1/actions", request | {"key": _new_key()}, _BULK_S)
+        return int(reply.get("changed", 0))
+
+
+def _request(path: str, body: bytes | None, patience_s: float) -> Request:
+    return Request(path, body, patience_s, _ATTEMPT_LIMIT_S * patience_s)
+
+
+def _submission(key: str | None, files: Iterable[File]) -> Json:
+    shipped = present(files=[file.to_json() for file in files])
+    return present(key=key or _new_key(), files=shipped)
+
+
+def _new_key() -> str:
+    return f"k{secrets.token_urlsafe(15)}"
+
+
+def _axis(name: str, values: Iterable[_rows.Value]) -> Json:
+    if isinstance(values, str):
+        raise TypeError(f"The values of {name!r} must be a list, such as {[values]!r}.")
+    return {"name": name, "values": [str(value) for value in values]}
+
+
+def _selector(target: Target) -> Json:
+    return (Selection(target) if isinstance(target, str) else target).to_json()
+
+
+def _in_path(job_or_sweep: str) -> str:
+    return quote(job_or_sweep, safe=":")

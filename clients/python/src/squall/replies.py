@@ -1,0 +1,116 @@
+"""What the cluster says of jobs."""
+
+from dataclasses import dataclass, fields
+from enum import Enum
+
+from ._json import Json
+
+
+class State(Enum):
+    """A job is queued, then running, then exactly one of the other three."""
+
+    QUEUED = "queued"
+    RUNNING = "running"
+    SUCCEEDED = "succeeded"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
+
+
+_STATES = {f"JOB_STATE_{state.name}": state for state in State}
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    """A job's one recorded result.
+
+    Attributes:
+        output: The tail of what it printed.
+        data: The JSON object that it wrote to SQUALL_RESULT.
+        outcome: Such as "succeeded", "failed", "timeout" or "out_of_memory".
+        epoch: The lease that wrote it.
+    """
+
+    exit_code: int
+    output: str
+    data: Json
+    outcome: str
+    epoch: int
+
+    @staticmethod
+    def from_json(result: Json) -> "Result":
+        return Result(
+            exit_code=result.get("exitCode", 0),
+            output=result.get("output", ""),
+            data=result.get("data", {}),
+            outcome=result.get("outcome", "").removeprefix("OUTCOME_").lower(),
+            epoch=result.get("epoch", 0),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Job:
+    """One job as it stood when it was read.
+
+    Attributes:
+        epoch: The number of its last lease, or 0.
+        index: Its place in its sweep.
+        params: Its row, by column.
+        result: Present once it has succeeded or failed.
+        raw: The whole job object of the protocol, with its attempts and settings.
+    """
+
+    id: str
+    state: State
+    epoch: int
+    index: int | None
+    params: dict[str, str]
+    result: Result | None
+    raw: Json
+
+    @staticmethod
+    def from_json(job: Json) -> "Job":
+        return Job(
+            id=job["id"],
+            state=_STATES[job["state"]],
+            epoch=job.get("epoch", 0),
+            index=job.get("index"),
+            params=job.get("params", {}),
+            result=Result.from_json(job["result"]) if "result" in job else None,
+            raw=job,
+        )
+
+    def __repr__(self) -> str:
+        return f"Job({self.id!r}, {self.state.value}, params={self.params}, result={self.result})"
+
+
+@dataclass(frozen=True, slots=True)
+class Counts:
+    """Jobs by state. The five add up to `total`."""
+
+    total: int
+    queued: int
+    running: int
+    succeeded: int
+    failed: int
+    cancelled: int
+
+    @property
+    def ended(self) -> bool:
+        return self.queued == self.running == 0
+
+    @property
+    def all_succeeded(self) -> bool:
+        """False if there are no jobs, so that a mistyped name passes no gate."""
+        return self.succeeded == self.total > 0
+
+    @staticmethod
+    def from_json(counts: Json) -> "Counts":
+        return Counts(*(counts.get(field.name, 0) for field in fields(Counts)))
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """Jobs that have ended, and the cursor that continues after them."""
+
+    jobs: list[Job]
+    cursor: str

@@ -1,0 +1,178 @@
+"""What a caller describes: jobs, their files, and which jobs to read or act on."""
+
+import base64
+import math
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass
+from datetime import datetime
+from pathlib import Path
+
+from ._json import Json, present
+
+Indexes = str | Iterable[int]
+"""Text such as "1-100", "0-10:2" or "1,5,9"; a range; or the numbers themselves."""
+
+
+@dataclass(frozen=True, slots=True)
+class JobSpec:
+    """What to run, and where it may run.
+
+    Attributes:
+        command: The program and its arguments. No shell is involved. In a sweep, "{index}" and
+            "{column}" are replaced for each job.
+        queue: The unit of fair sharing.
+        priority: Higher starts first.
+        slots: Cores on one machine.
+        memory_mib: Memory set aside for the job, and the most that it may use.
+        require: Labels that the worker must have.
+        secrets: Variables that the worker must hold and pass on.
+        tags: Free labels, for `Selection.where`.
+        timeout_s: The time limit of each attempt.
+        timeout_column: In a sweep, the column that holds each job's time limit, such as "90s".
+        retries: Further attempts after a failure. A lost machine uses none.
+        retry_on: Exit codes that are tried again without using `retries`.
+        checkpoint_signal: The signal that asks the job to save on a reclaim warning, as "USR1".
+        keep_checkpoint: Keeps the last checkpoint of a job that fails.
+        cwd: An existing folder to run in, instead of a fresh one.
+        setup_script: For `sh -c`, run once on a machine before the first job that needs it.
+        finally_script: For `sh -c`, run after every attempt.
+        after: A job or sweep that must succeed first.
+        after_any: With `after`, start once it has ended, however it ended.
+    """
+
+    command: Sequence[str]
+    _: KW_ONLY
+    name: str = ""
+    queue: str = "default"
+    priority: int = 0
+    slots: int = 1
+    memory_mib: int = 0
+    require: Mapping[str, str] | None = None
+    env: Mapping[str, str] | None = None
+    secrets: Sequence[str] = ()
+    tags: Mapping[str, str] | None = None
+    timeout_s: float = 0
+    timeout_column: str = ""
+    retries: int = 0
+    retry_on: Sequence[int] = ()
+    checkpoint_signal: str = ""
+    keep_checkpoint: bool = False
+    cwd: str = ""
+    setup_script: str = ""
+    finally_script: str = ""
+    after: str = ""
+    after_any: bool = False
+
+    def __post_init__(self) -> None:
+        # A str is a sequence of str, so no type checker would object.
+        for name in ("command", "secrets"):
+            if isinstance(value := getattr(self, name), str):
+                raise TypeError(f"{name} must be a list, such as {value.split()!r}.")
+
+    def to_json(self) -> Json:
+        return present(
+            command=list(self.command),
+            name=self.name,
+            queue=self.queue,
+            priority=self.priority,
+            slots=self.slots,
+            memoryMib=self.memory_mib,
+            require=dict(self.require or {}),
+            env=dict(self.env or {}),
+            secrets=list(self.secrets),
+            tags=dict(self.tags or {}),
+            timeoutMs=math.ceil(self.timeout_s * 1000),
+            timeoutColumn=self.timeout_column,
+            retries=self.retries,
+            retryOn=list(self.retry_on),
+            checkpointSignal=self.checkpoint_signal,
+            keepCheckpoint=self.keep_checkpoint,
+            cwd=self.cwd,
+            setupScript=self.setup_script,
+            finallyScript=self.finally_script,
+            after=self.after,
+            afterAny=self.after_any,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class File:
+    """A small file that is laid into each job's folder, at a relative `path`."""
+
+    path: str
+    data: bytes
+    executable: bool = False
+
+    @staticmethod
+    def read(source: str | os.PathLike[str]) -> "File":
+        """A local file, under its own name."""
+        path = Path(source)
+        return File(path.name, path.read_bytes(), os.access(path, os.X_OK))
+
+    def to_json(self) -> Json:
+        data = base64.b64encode(self.data).decode()
+        return present(path=self.path, data=data, executable=self.executable)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class SweepOptions:
+    """Limits on a whole sweep. 0 means none.
+
+    Attributes:
+        max_failures: Cancels the rest once this many jobs have failed.
+        max_running: The most jobs that may run at once.
+        deadline: When it should have ended. Only the forecast uses it.
+    """
+
+    max_failures: int = 0
+    max_running: int = 0
+    deadline: datetime | None = None
+
+    def to_json(self) -> Json:
+        return present(
+            maxFailures=self.max_failures,
+            maxRunning=self.max_running,
+            deadlineMs=self.deadline and round(self.deadline.timestamp() * 1000),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Selection:
+    """Jobs to read or act on: those of an `id`, those of a `queue`, or with neither, all.
+
+    Attributes:
+        id: A job or a sweep.
+        indexes: Within a sweep.
+        where: Each must hold. A key is "state", "name", a column or a tag.
+    """
+
+    id: str | None = None
+    _: KW_ONLY
+    queue: str | None = None
+    indexes: Indexes | None = None
+    where: Mapping[str, str] | None = None
+
+    def __post_init__(self) -> None:
+        # On the wire an empty value means no restriction, which would select far more.
+        if self.id == "" or self.queue == "":
+            raise ValueError("An ID or a queue's name cannot be empty.")
+        if self.indexes is not None:
+            object.__setattr__(self, "indexes", indexes_text(self.indexes))
+
+    def to_json(self) -> Json:
+        where = dict(self.where or {})
+        return present(id=self.id, queue=self.queue, indexes=self.indexes, where=where)
+
+
+def indexes_text(indexes: Indexes) -> str:
+    if isinstance(indexes, str):
+        text = indexes
+    elif isinstance(indexes, range) and indexes:
+        first, last = sorted((indexes[0], indexes[-1]))
+        text = f"{first}-{last}:{abs(indexes.step)}"
+    else:
+        text = ",".join(map(str, indexes))
+    if not text:
+        raise ValueError("There are no indexes. Give at least one.")
+    return text

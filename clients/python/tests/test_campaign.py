@@ -1,0 +1,160 @@
+"""Submitting, reading and steering jobs on three servers with a real worker."""
+
+import itertools
+import os
+import sys
+import unittest
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import ClassVar
+from unittest import mock
+
+import squall
+from clusters import Cluster, local_cluster
+from squall import Client, File, Job, JobSpec, Page, Selection, State, SweepOptions
+
+# No worker has this label, so such a job stays queued.
+WAITS = JobSpec(["true"], require={"rack": "none"})
+
+
+def output(job: Job) -> str:
+    assert job.result
+    return job.result.output
+
+
+def take(pages: Iterator[Page], count: int) -> Page:
+    """Whole pages, until they hold that many jobs or a minute has passed."""
+    jobs: list[Job] = []
+    for page in itertools.islice(pages, count + 60):
+        jobs += page.jobs
+        if len(jobs) >= count:
+            break
+    return Page(jobs, page.cursor)
+
+
+class CampaignTest(unittest.TestCase):
+    cluster: ClassVar[Cluster]
+    client: ClassVar[Client]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        stack = ExitStack()
+        cls.addClassCleanup(stack.close)
+        cls.cluster = stack.enter_context(local_cluster("--workers=1", "--slots=8"))
+        cls.client = stack.enter_context(cls.cluster.client())
+
+    def run_job(self, spec: JobSpec, *files: File) -> Job:
+        job_id = self.client.submit(spec, files=files)
+        self.client.wait(job_id, timeout_s=60)
+        return self.client.job(job_id)
+
+    def test_a_job_gets_its_settings_and_files_and_returns_its_result(self) -> None:
+        script = b'#!/bin/sh\necho "$WORD"; echo \'{"rpm": 7}\' >"$SQUALL_RESULT"; exit 3'
+        job = self.run_job(
+            JobSpec(["./spin"], env={"WORD": "größe ✓"}), File("spin", script, executable=True)
+        )
+        self.assertEqual(job.state, State.FAILED)
+        self.assertEqual(job.result, squall.Result(3, "größe ✓\n", {"rpm": 7}, "failed", 1))
+        self.assertEqual(self.client.logs(job.id), "größe ✓\n")
+
+    def test_a_retried_job_loads_the_checkpoint_that_it_saved(self) -> None:
+        program = (
+            "import squall, sys\n"
+            "print(saved := squall.load_checkpoint())\n"
+            "squall.save_checkpoint(b'step 1')\n"
+            "squall.save_checkpoint(b'step 2')\n"
+            "sys.exit(0 if saved else 75)\n"
+        )
+        path = {"PYTHONPATH": str(Path(squall.__file__).resolve().parents[1])}
+        job = self.run_job(JobSpec([sys.executable, "-c", program], env=path, retry_on=[75]))
+        self.assertEqual((job.state, output(job)), (State.SUCCEEDED, "b'step 2'\n"))
+
+    def test_a_key_makes_a_repeat_harmless(self) -> None:
+        ids = self.client.submit_all([WAITS, WAITS], key="nightly")
+        self.assertEqual(self.client.submit_all([WAITS, WAITS], key="nightly"), ids)
+        with self.assertRaises(squall.ConflictError):
+            self.client.submit_all([WAITS], key="nightly")
+
+    def test_one_bad_job_does_not_fail_those_that_shared_its_call(self) -> None:
+        good = JobSpec(["true"], queue="mixed", require=WAITS.require)
+        futures = [self.client.submit_async(JobSpec([]) if i == 70 else good) for i in range(200)]
+        self.assertIsInstance(futures.pop(70).exception(), squall.InvalidError)
+        self.assertEqual(len({future.result() for future in futures}), 199)
+        self.assertEqual(self.client.status(Selection(queue="mixed")).total, 199)
+
+    def test_an_array_yields_each_job_as_it_ends(self) -> None:
+        sweep = self.client.sweep(JobSpec(["echo", "{index}"]), array=range(0, 9, 4))
+        ended = {job.index: output(job) for job in self.client.as_ended(sweep)}
+        self.assertEqual(ended, {0: "0\n", 4: "4\n", 8: "8\n"})
+
+    def test_a_product_is_rerun_with_a_parameter_changed(self) -> None:
+        sweep = self.client.sweep(
+            JobSpec(["test", "{firmware}", "=", "good"]),
+            product={"firmware": ["good", "bad"], "seed": range(3)},
+        )
+        counts = self.client.wait(sweep, timeout_s=60)
+        self.assertEqual((counts.succeeded, counts.failed, counts.all_succeeded), (3, 3, False))
+        rerun = self.client.rerun(sweep, params={"firmware": "good"})
+        self.assertTrue(self.client.wait(rerun, timeout_s=60).all_succeeded)
+        self.assertEqual([job.index for job in self.client.results(rerun)], [4, 5, 6])
+
+    def test_rows_from_a_generator_come_back_in_order_over_many_pages(self) -> None:
+        def rows() -> Iterator[dict[str, str]]:
+            return ({"test": f'é "{i}"\n', "pad": "x" * 100} for i in range(12_001))
+
+        options = SweepOptions(max_running=5)
+        sweep = self.client.sweep(WAITS, rows=rows(), options=options, key="rows")
+        self.assertEqual([job.params for job in self.client.results(sweep)], list(rows()))
+        self.assertEqual(self.client.sweep(WAITS, rows=rows(), options=options, key="rows"), sweep)
+
+    def test_cancel_takes_only_what_is_selected(self) -> None:
+        sweep = self.client.sweep(WAITS, product={"firmware": ["a", "b"], "seed": range(50)})
+        self.assertEqual(self.client.cancel(Selection(sweep, where={"firmware": "b"})), 50)
+        self.assertEqual(self.client.hold(Selection(sweep, indexes=[1, 2, 3])), 3)
+        self.assertEqual(self.client.release(sweep), 3)
+        self.assertEqual(self.client.prioritize(f"{sweep}:1", 9), 1)
+        with self.assertRaises(TimeoutError):
+            self.client.wait(sweep, timeout_s=0)
+        self.assertEqual(self.client.cancel(sweep), 50)
+        self.assertEqual(self.client.wait(sweep).cancelled, 100)
+
+    def test_another_client_carries_on_from_a_cursor(self) -> None:
+        queue = Selection(queue="followed")
+        spec = JobSpec(["true"], queue="followed")
+        self.run_job(spec)
+        pages = self.client.follow(queue, from_now=True)
+        first = self.client.submit_all([spec] * 5)
+        seen = take(pages, 5)
+        second = self.client.submit_all([spec] * 5)
+        with self.cluster.client() as other:
+            later = take(other.follow(queue, cursor=seen.cursor), 5)
+        self.assertCountEqual([job.id for job in seen.jobs], first)
+        self.assertCountEqual([job.id for job in later.jobs], second)
+
+    def test_no_job_is_doubled_or_missed_while_its_server_is_frozen(self) -> None:
+        spec = JobSpec(["true"], queue="failover")
+        with self.cluster.client() as client:
+            pages = client.follow(Selection(queue="failover"))
+            futures = [client.submit_async(spec) for _ in range(100)]
+            with self.cluster.frozen(self.cluster.urls.index(client._cluster.favourite.url)):
+                futures += [client.submit_async(spec) for _ in range(100)]
+                ids = [future.result() for future in futures]
+            self.assertCountEqual([job.id for job in take(pages, 200).jobs], ids)
+            self.assertEqual(client.status(Selection(queue="failover")).total, 200)
+
+    def test_refusals_have_a_type_and_name_their_cause(self) -> None:
+        with self.assertRaisesRegex(squall.InvalidError, "command"):
+            self.client.submit(JobSpec([]))
+        with self.assertRaises(squall.NotFoundError):
+            self.client.job("no such/job")
+        with self.assertRaises(squall.NotFoundError):
+            self.client.wait("jzzzzzz-0")
+        for token in (self.cluster.worker_token, "wrong"):
+            with Client(self.cluster.urls, token) as client, self.assertRaises(squall.DeniedError):
+                client.submit(WAITS)
+
+    def test_the_local_cluster_is_found_with_no_settings(self) -> None:
+        home = {"HOME": str(self.cluster.folder.parents[1])}
+        with mock.patch.dict(os.environ, home, clear=True), Client() as client:
+            self.assertTrue(client.call("/v1/cluster")["clusterId"])

@@ -1,0 +1,46 @@
+"""Mistakes that are caught before anything is sent, and what works with no cluster."""
+
+import os
+import unittest
+from unittest import mock
+
+import squall
+from clusters import free_ports
+from squall import Client, JobSpec, Selection
+
+JOB = JobSpec(["true"])
+
+
+class WithoutClusterTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.url = f"http://127.0.0.1:{free_ports(1)}"
+        self.client = Client(self.url, "token", give_up_after_s=0.2)
+
+    def test_giving_up_names_the_server_and_the_cause(self) -> None:
+        with self.assertRaisesRegex(squall.UnavailableError, f"{self.url}: .*refused"):
+            self.client.submit(JOB)
+
+    def test_a_command_as_one_string_is_refused(self) -> None:
+        with self.assertRaisesRegex(TypeError, r"\['echo', 'hi'\]"):
+            JobSpec("echo hi")
+
+    def test_an_empty_selection_never_widens_to_everything(self) -> None:
+        with self.assertRaises(ValueError):
+            Selection("s1", indexes=[])
+        with self.assertRaises(ValueError):
+            self.client.status("")
+
+    def test_a_row_with_other_columns_is_named(self) -> None:
+        with self.assertRaisesRegex(ValueError, "Row 2"):
+            self.client.sweep(JOB, rows=[{"a": 1}, {"b": 2}])
+
+    def test_a_pinned_token_is_not_sent_in_the_clear(self) -> None:
+        with self.assertRaisesRegex(ValueError, "unprotected"):
+            Client(self.url, f"secret.{'A' * 43}")
+
+    def test_a_program_that_checkpoints_also_runs_outside_a_job(self) -> None:
+        with mock.patch.dict(os.environ, clear=True):
+            squall.save_checkpoint(b"step 1")
+            self.assertIsNone(squall.load_checkpoint())
+            with self.assertRaisesRegex(ValueError, "1,048,576"):
+                squall.save_checkpoint(bytes(2**20 + 1))
