@@ -65,10 +65,11 @@ choose_flags() {
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
     -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
     '-Dpicocli.converters.excludes=java.sql.*')
+  # Adapters are machine code for one processor, and a release's caches move to others.
+  flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
   if [[ -f $cache ]]; then
     # Compiling all that training found hot would cost a short command more than it saves.
-    flags+=("-XX:AOTCache=$cache" '-Xlog:aot*=off:stderr'
-      -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+    flags+=("-XX:AOTCache=$cache" '-Xlog:aot*=off:stderr' -XX:-AOTReplayTraining)
   fi
 }
 
@@ -85,10 +86,11 @@ make_aot_cache() {
 }
 
 # The same for workers, from one job over TLS. Run it in a subshell, whose end stops the stand-in.
+# That needs the server's jars: $2 names a build that has them, if $1 does not.
 make_worker_cache() {
   local url token
   [[ $OSTYPE == linux* ]] || return 0
-  coproc "$jdk/bin/java" -cp "$1/lib/squall.jar" squall.cli.training.StandIn 2>/dev/null
+  coproc "$jdk/bin/java" -cp "${2:-$1}/lib/squall.jar" squall.cli.training.StandIn 2>/dev/null
   choose_flags "$1" worker
   { read -r _ && read -r url && read -r token; } <&"${COPROC[0]}" &&
     "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/worker.aot" -cp "$classpath" \
