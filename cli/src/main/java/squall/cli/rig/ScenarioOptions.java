@@ -39,8 +39,8 @@ final class ScenarioOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads for the machines of each part. Default: up to 2.")
-  private int threads = Math.min(2, Runtime.getRuntime().availableProcessors());
+      description = "Threads for the machines of each part. Default: up to 4.")
+  private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
   Scenario read() {
     atLeast("--real-jobs", realJobs, FleetOptions.BY_MEMORY);

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import squall.rig.part.Records;
 import squall.rig.part.Script;
@@ -28,10 +28,13 @@ final class SimulatedMachine implements Machine, Scheduler {
   private final ArrayDeque<Runnable> heldBack = new ArrayDeque<>(0);
   private final TappedLink link;
   private final Worker worker;
+  private final TimerWheel timers;
+  private final Executor atOnce = this::run;
   private boolean paused;
   private boolean vanished;
 
-  SimulatedMachine(Berth berth, Script script, Sockets sockets) {
+  SimulatedMachine(Berth berth, Script script, Sockets sockets, TimerWheel timers) {
+    this.timers = timers;
     this.berth = berth;
     this.script = script;
     int number = berth.life().number();
@@ -91,7 +94,7 @@ final class SimulatedMachine implements Machine, Scheduler {
 
   @Override
   public void schedule(long delayMs, Runnable task) {
-    var _ = berth.loop().schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
+    timers.at(nowMs() + delayMs, atOnce, task);
   }
 
   @Override

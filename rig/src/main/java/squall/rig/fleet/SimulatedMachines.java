@@ -9,11 +9,16 @@ import squall.rig.part.Script;
 
 /** Starts machines inside this process. Each lives on one loop, together with its socket. */
 final class SimulatedMachines implements Machine.Maker {
+  private static final int TICKS_AT_ONCE = 250;
+
+  /** What the machines on one loop share. */
+  private record Shared(Sockets sockets, TimerWheel timers) {}
+
   private final Script script;
   private final int sharedPerLoop;
   private final Channels channels;
   private final AtomicInteger connections = new AtomicInteger();
-  private final Map<EventLoop, Sockets> sockets = new ConcurrentHashMap<>();
+  private final Map<EventLoop, Shared> byLoop = new ConcurrentHashMap<>();
 
   SimulatedMachines(Script script, int sharedPerLoop) {
     this.script = script;
@@ -23,11 +28,23 @@ final class SimulatedMachines implements Machine.Maker {
 
   @Override
   public Machine start(Machine.Berth berth) {
-    return new SimulatedMachine(
-        berth,
-        script,
-        sockets.computeIfAbsent(
-            berth.loop(), loop -> new Sockets(channels, loop, sharedPerLoop, connections)));
+    Shared shared = byLoop.computeIfAbsent(berth.loop(), _ -> share(berth));
+    return new SimulatedMachine(berth, script, shared.sockets(), shared.timers());
+  }
+
+  private Shared share(Machine.Berth berth) {
+    TimerWheel timers = new TimerWheel();
+    berth.loops().at(0, berth.loop(), () -> turn(timers, berth));
+    return new Shared(new Sockets(channels, berth.loop(), sharedPerLoop, connections), timers);
+  }
+
+  /** A wheel that is behind catches up a second at a time, with the sockets served between. */
+  private void turn(TimerWheel timers, Machine.Berth berth) {
+    long nextMs = 0;
+    for (int tick = 0; tick < TICKS_AT_ONCE; tick++) {
+      nextMs = timers.turn(script.clock().nowMs());
+    }
+    berth.loops().at(nextMs, berth.loop(), () -> turn(timers, berth));
   }
 
   @Override
@@ -37,7 +54,7 @@ final class SimulatedMachines implements Machine.Maker {
 
   @Override
   public void close() {
-    sockets.forEach((loop, ofLoop) -> loop.execute(ofLoop::close));
+    byLoop.forEach((loop, shared) -> loop.execute(shared.sockets()::close));
     channels.close();
   }
 }
