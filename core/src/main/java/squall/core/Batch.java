@@ -199,7 +199,7 @@ final class Batch {
     List<Started> found = new ArrayList<>();
     if (indexes.cardinalityExceeds(started.size())) {
       started.values().stream().filter(job -> indexes.contains(job.index)).forEach(found::add);
-      found.sort((a, b) -> Integer.compare(a.index, b.index));
+      found.sort(Started.BY_ID);
     } else {
       indexes.stream().mapToObj(started::get).filter(job -> job != null).forEach(found::add);
     }

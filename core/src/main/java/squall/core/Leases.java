@@ -1,6 +1,8 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.JobSpec;
@@ -60,6 +62,7 @@ final class Leases {
       return Ruling.RULING_STALE;
     }
     job.confirmed = true;
+    job.shipment = 0;
     ledger.extendLease(job);
     return Ruling.RULING_ACCEPTED;
   }
@@ -115,6 +118,22 @@ final class Leases {
     }
     Ended record = records.find(finish.getBatch(), finish.getIndex());
     return record != null && record.getEpoch() == finish.getEpoch() ? Ruling.RULING_ACCEPTED : why;
+  }
+
+  /** Requeues, uncharged, the jobs whose leases went astray with a shipment's answer. */
+  void recall(long shipment) {
+    List<Started> astray = new ArrayList<>();
+    batches.forEachStarted(
+        job -> {
+          if (job.isRunning() && job.shipment == shipment && shipment != 0) {
+            astray.add(job);
+          }
+        });
+    astray.sort(Started.BY_ID);
+    for (Started job : astray) {
+      Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_RELEASED);
+      ledger.requeue(job, attempt.setDetail("The lease never reached its worker."), 0);
+    }
   }
 
   /** Advances the lease clock, and returns whether it left deadlines that have passed. */

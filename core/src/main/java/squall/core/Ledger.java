@@ -99,6 +99,7 @@ final class Ledger {
     job.startedWallMs = now.wallMs;
     job.startedClockMs = now.clockMs;
     job.confirmed = false;
+    job.shipment = now.shipment;
     job.progressed = false;
     timed++;
     extendLease(job);

@@ -18,6 +18,7 @@ final class Now {
 
   long wallMs;
   int leaseMs;
+  long shipment;
 
   Now(int partition, int partitions) {
     this.partition = partition;

@@ -9,10 +9,12 @@ import squall.core.proto.Ruling;
 /** Carries out every command that is not about a lease, at most once for each key. */
 final class Orders {
   private final State state;
+  private final Leases leases;
   private final Submissions submissions;
   private final Actions actions;
 
-  Orders(State state) {
+  Orders(State state, Leases leases) {
+    this.leases = leases;
     this.state = state;
     submissions = new Submissions(state);
     actions = new Actions(state, submissions);
@@ -49,6 +51,7 @@ final class Orders {
       case DELIVER ->
           reply.setChanged(state.outbox.hear(order.getDeliver(), () -> heed(order.getDeliver())));
       case DELIVERED -> delivered(order.getDelivered());
+      case RECALL -> leases.recall(order.getRecall());
       case LEND -> state.policies.lend(order.getLend());
       case KIND_NOT_SET -> {}
     }

@@ -35,7 +35,7 @@ public final class Partition {
         new Leases(
             state.now, state.batches, state.ledger, state.timers, state.checkpoints, state.records);
     grants = new Grants(state.batches, state.queues, state.ledger, state.views);
-    orders = new Orders(state);
+    orders = new Orders(state, leases);
     queries = new Queries(state);
   }
 
@@ -53,6 +53,7 @@ public final class Partition {
     now.entry = bytes;
     now.wallMs = commands.getWallMs();
     now.leaseMs = commands.getLeaseMs();
+    now.shipment = commands.getShipment();
     Replies.Builder replies = Replies.newBuilder();
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());

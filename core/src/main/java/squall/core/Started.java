@@ -1,5 +1,6 @@
 package squall.core;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import squall.api.Attempt;
@@ -10,6 +11,10 @@ import squall.core.proto.StoredStarted;
 
 /** A job from its first grant until it ends. Only these take memory of their own. */
 final class Started {
+  /** An order that is the same on every replica. */
+  static final Comparator<Started> BY_ID =
+      Comparator.comparingLong((Started job) -> job.batch.id).thenComparingInt(job -> job.index);
+
   private static final int KEPT_ATTEMPTS = 20;
 
   final Batch batch;
@@ -29,6 +34,9 @@ final class Started {
 
   /** Its holder has been heard from, so the grant did arrive. */
   boolean confirmed;
+
+  /** The shipment that granted it, until its holder has been heard from. */
+  long shipment;
 
   boolean progressed;
 
@@ -70,6 +78,7 @@ final class Started {
     startedWallMs = stored.getStartedWallMs();
     startedClockMs = stored.getStartedClockMs();
     confirmed = stored.getConfirmed();
+    shipment = stored.getShipment();
     progressed = stored.getProgressed();
     earlier = List.copyOf(stored.getEarlierList());
     heldBeforeMs = stored.getHeldBeforeMs();
@@ -98,6 +107,7 @@ final class Started {
         .setStartedWallMs(startedWallMs)
         .setStartedClockMs(startedClockMs)
         .setConfirmed(confirmed)
+        .setShipment(shipment)
         .setProgressed(progressed)
         .addAllEarlier(earlier)
         .setHeldBeforeMs(heldBeforeMs)

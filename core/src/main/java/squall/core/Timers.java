@@ -19,9 +19,7 @@ final class Timers {
   private final Now now;
   private final PriorityQueue<Due> soon =
       new PriorityQueue<>(
-          Comparator.comparingLong(Due::atMs)
-              .thenComparingLong(due -> due.job.batch.id)
-              .thenComparingInt(due -> due.job.index));
+          Comparator.comparingLong(Due::atMs).thenComparing(Due::job, Started.BY_ID));
 
   /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
   private long horizonMs = -1;

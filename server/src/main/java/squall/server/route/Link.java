@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.core.Codecs;
 import squall.core.proto.Commands;
+import squall.core.proto.Order;
 import squall.core.proto.Replies;
 import squall.platform.Loop;
 import squall.replication.Answer;
@@ -161,7 +162,7 @@ final class Link {
   private void ship() {
     sendTimer = null;
     sendAtMs = Long.MAX_VALUE;
-    Shipment shipment = new Shipment(loop.nowMs());
+    Shipment shipment = new Shipment(loop.nowMs(), loop.random().nextLong());
     for (Line line : lines) {
       long leaveBytes = line.bytes - line.traffic.entryBytes;
       while (!line.waiting.isEmpty() && line.bytes > leaveBytes) {
@@ -206,6 +207,11 @@ final class Link {
     long now = loop.nowMs();
     pausedUntilMs = now + RETRY_PAUSE_MS;
     hints.stalled(partition);
+    if (maybeApplied && shipment.hasGrants()) {
+      // Otherwise jobs that it did lease would wait, with no worker, for their leases to run out.
+      Order recall = Order.newBuilder().setRecall(shipment.id).build();
+      send(new Command.Ask(recall, true, Reply.ignored()));
+    }
     for (Waiting waiting : shipment.contents.reversed()) {
       waiting.maybeApplied |= maybeApplied;
       Command command = waiting.command;

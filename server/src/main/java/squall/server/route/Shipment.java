@@ -20,8 +20,16 @@ final class Shipment {
   final List<Waiting> contents = new ArrayList<>();
   final long sentMs;
 
-  Shipment(long sentMs) {
+  /** No other shipment has it. */
+  final long id;
+
+  Shipment(long sentMs, long id) {
     this.sentMs = sentMs;
+    this.id = id;
+  }
+
+  boolean hasGrants() {
+    return contents.stream().anyMatch(waiting -> waiting.command instanceof GrantJobs);
   }
 
   ByteString encode(Commands.Builder commands) {
@@ -36,7 +44,7 @@ final class Shipment {
           checkpoints.add(data);
         }
         case FinishAttempt(var finish, _) -> commands.addFinishes(finish);
-        case GrantJobs(var grant, _) -> commands.addGrants(grant);
+        case GrantJobs(var grant, _) -> commands.addGrants(grant).setShipment(id);
         case Ask ask -> commands.addOrders(ask.order());
       }
     }
