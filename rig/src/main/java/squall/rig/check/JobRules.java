@@ -114,7 +114,9 @@ final class JobRules {
 
   void released(JobHistory job, Event event) {
     requireHolder(job, event, "A release");
-    leaseOver(job, event, Holders.Stop.RELEASED);
+    reached(job, Stage.queued(event.getEpoch()), event);
+    // The job had stopped by the time that the release was sent.
+    holders.stop(job.attempt(event.getEpoch()), Holders.Stop.RELEASED, event.getSentMs());
   }
 
   void leaseOver(JobHistory job, Event event, Holders.Stop why) {

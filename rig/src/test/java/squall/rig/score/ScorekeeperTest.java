@@ -79,6 +79,17 @@ class ScorekeeperTest {
   }
 
   @Test
+  void aJobThatIsHandedBackLosesNothingWhileItsReleaseAwaitsAnAnswer() {
+    Holder holder = story.grant("j", 1, 0);
+    story.after(11);
+    holder.save(1).accepted();
+    Story.Sent release = holder.release();
+    story.after(7);
+    release.accepted();
+    assertThat(report().lostWorkS().handedBack().max()).isEqualTo(1);
+  }
+
+  @Test
   void workInHandOrLaterCancelledCounts() {
     story.join(1, 1);
     story.submit("k");

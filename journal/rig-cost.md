@@ -1,0 +1,27 @@
+# What the rig itself costs
+
+A rig that falls behind measures itself. So each of its loops runs a probe timer every 50 ms, and the
+report says how late those ran.
+
+## The checker
+
+With 30 million accepted jobs, 10 million of them running, it held 4.3 GB and took 0.85 µs for a
+checkpoint's record and 1.1 µs for a grant's, on one thread. Ten times `zone-squeeze.toml` should make
+about 450,000 records a second, so the checker was left on one thread.
+
+## The first run at scale 1
+
+Five servers, 40,000 real connections, 4.2 million jobs and 22 million records. No promise broke, and
+the checker was never more than 0.4 s behind. But other work kept the machine's load near 100 on 32
+cores. The fleet's loops fell up to 54 s behind, and 45,523 leases were lost on healthy machines. The
+probes showed that, so none of that run's timings says anything about the servers.
+
+Each fleet process had 10,000 machines on two loops, used 0.9 cores, and spent a tenth of its time in
+GC pauses. A profile at the same size showed no hot spot: 40% of a loop's time is in the kernel, and
+the largest single method, at 6%, was the timer heap.
+
+| Change | Result |
+|---|---|
+| A timer wheel in place of the loop's own timers | Side by side at scale 0.25, one run each: 84 s of CPU against 90 s. The guess that it would shorten GC pauses was wrong: 5.8 s against 5.2 s. |
+| Four loops in a fleet process, where there are 8 cores | Halves what each loop must do. Not yet measured at scale 1. |
+| Peer proxies on platform threads | On virtual threads they took 240 s of CPU in 11 minutes of `zombies.toml` at scale 0.1. Not measured since. |
