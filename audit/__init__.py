@@ -1,0 +1,1 @@
+"""An outside audit of Squall's promises. See README.md."""

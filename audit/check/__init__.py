@@ -1,0 +1,1 @@
+"""Judges a record against the promises. It reads the record and nothing else."""

@@ -1,0 +1,114 @@
+"""Checks on each job's states, result and checkpoints."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from audit.api import FINAL, state_of
+from audit.check.history import History, Job, epoch_of, mark_of, sequence_of
+from audit.check.order import life_of, sequences_of, steps_back
+from audit.record import Call, Json
+
+
+def order(history: History) -> Iterator[str]:
+    for job in history.jobs.values():
+        for earlier, later in steps_back(life_of(job)):
+            yield f"{job.id}: {later.call} contradicts the earlier {earlier.call}"
+        for call in job.cancels:
+            if call.ok and "state" in call.reply and state_of(call.reply) not in FINAL:
+                yield f"{job.id} outlived its cancel: {call}"
+
+
+def one_holder(history: History) -> Iterator[str]:
+    """An epoch is granted once, and given back once."""
+    for job in history.jobs.values():
+        grants = Counter(epoch_of(lease) for _, lease in job.grants)
+        yield from (
+            f"{job.id}: epoch {e} was granted {n} times" for e, n in grants.items() if n > 1
+        )
+        for _, view in job.endings[:1]:
+            if max(grants, default=0) > epoch_of(view):
+                yield f"{job.id} ended at epoch {epoch_of(view)}, but {max(grants)} was granted"
+            returns = job.releases + [c for c in job.completes if epoch_of(c.body) != job.winner]
+            times = Counter(epoch_of(call.body) for call in returns if call.ok)
+            yield from (f"{job.id}: epoch {e} ended {n} times" for e, n in times.items() if n > 1)
+
+
+def one_result(history: History) -> Iterator[str]:
+    for job in history.jobs.values():
+        for call, view in job.endings:
+            first_call, first = job.endings[0]
+            if any(view.get(name) != first.get(name) for name in ("state", "epoch", "result")):
+                yield f"{job.id} ended as in {first_call}, and as in {call}"
+        for call, view in job.views:
+            if ("result" in view) != (state_of(view) in ("succeeded", "failed")):
+                yield f"{job.id}: its state and its result disagree in {call}"
+
+
+def authorship(history: History) -> Iterator[str]:
+    """A job ends because its last holder, or a canceller, said so."""
+    for job in history.jobs.values():
+        for call, view in job.endings[:1]:
+            if state_of(view) == "cancelled":
+                if not any(not one.refused and one.start < call.end for one in job.cancels):
+                    yield f"{job.id} was cancelled by nobody: {call}"
+            elif "result" in view and not _is_its_holders(job, call, view):
+                yield f"{job.id}: no accepted report of its last holder has the result in {view}"
+
+
+def _is_its_holders(job: Job, seen: Call, view: Json) -> bool:
+    result, epoch = view["result"], epoch_of(view)
+    verdict = (result.get("exitCode", 0), result.get("output", ""))
+    if epoch_of(result) != epoch or (verdict[0] == 0) != (state_of(view) == "succeeded"):
+        return False
+    if job.on_real_workers:
+        return verdict == (0, f"{mark_of(job.spec)} {epoch}\n")
+    reports = [call for call in job.completes if epoch_of(call.body) == epoch]
+    return any(
+        (call.body["exitCode"], call.body["output"]) == verdict and call.start < seen.end
+        for call in _possibly_first(reports)
+    )
+
+
+def _possibly_first(calls: list[Call]) -> list[Call]:
+    answered = min((call.end for call in calls if call.ok), default=float("inf"))
+    return [call for call in calls if not call.refused and call.start < answered]
+
+
+def verdicts(history: History) -> Iterator[str]:
+    """An accepted report becomes the result or uses a retry, and the winner is never refused."""
+    for job in history.jobs.values():
+        if not job.endings or job.on_real_workers:
+            continue
+        retries = job.spec.get("retries", 0)
+        others = [call for call in job.completes if epoch_of(call.body) != job.winner]
+        retried = {epoch_of(call.body) for call in others if call.ok}
+        perhaps_retried = {epoch_of(call.body) for call in others if not call.refused}
+        if len(retried) > retries or any(call.ok and not call.body["exitCode"] for call in others):
+            yield f"{job.id}: an accepted result was dropped: {[str(c) for c in others if c.ok]}"
+        if state_of(job.endings[0][1]) == "failed" and len(perhaps_retried) < retries:
+            yield f"{job.id} failed with retries left"
+        for call in job.completes:
+            if call.status == 409 and epoch_of(call.body) == job.winner:
+                yield f"{job.id}: the winner was refused: {call}"
+
+
+def checkpoint_order(history: History) -> Iterator[str]:
+    for job in history.jobs.values():
+        for earlier, later in steps_back(sequences_of(job)):
+            yield f"{job.id}: {later.call} has an older checkpoint than {earlier.call}"
+
+
+def resumption(history: History) -> Iterator[str]:
+    """A lease carries the very bytes of the last checkpoint that an earlier holder saved."""
+    for job in history.jobs.values():
+        for grant, lease in job.grants:
+            given = lease.get("checkpoint", {})
+            before = [call for call in job.checkpoints if epoch_of(call.body) < epoch_of(lease)]
+            for call in before:
+                if call.ok and sequence_of(call.body) > sequence_of(given):
+                    yield f"{job.id}: {grant} lacks the accepted {call}"
+            same = [call for call in before if sequence_of(call.body) == sequence_of(given)]
+            if sequence_of(given) and given.get("data") not in (
+                call.body["data"] for call in _possibly_first(same)
+            ):
+                yield f"{job.id}: epoch {epoch_of(lease)} got {given}, which was never accepted"

@@ -1,0 +1,1 @@
+"""Tries the documented interface, line by line, on real clusters."""

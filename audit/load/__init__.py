@@ -1,0 +1,1 @@
+"""The clients, workers and faults of an audited run."""

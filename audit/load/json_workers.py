@@ -1,0 +1,123 @@
+"""Workers that speak only JSON: honest ones, and ones that vanish and return as zombies."""
+
+import base64
+import itertools
+import time
+from collections import deque
+
+from audit.api import state_of
+from audit.load.crowd import Crowd
+from audit.load.users import JSON_WORKERS, TIMEOUT_S
+from audit.record import Call, Json
+
+# The rare large checkpoints grow the log until it is trimmed, so that repairs need snapshots.
+_PADDINGS = (0, 1024, 400_000)
+_PADDING_WEIGHTS = (70, 25, 5)
+
+
+class JsonWorker:
+    """Holds one lease at a time. No two of its reports carry the same text."""
+
+    def __init__(self, crowd: Crowd, name: str) -> None:
+        self.crowd = crowd
+        self.dice = crowd.dice(name)
+        self.api = crowd.cluster.worker_api(TIMEOUT_S)
+        self._name = name
+        self._texts = (f"{name}/{number}" for number in itertools.count())
+        self._former: deque[Json] = deque(maxlen=2)
+        self.held: Json = {}
+        self.sequence = 0
+        self.ttl_s = 0.0
+
+    def step(self) -> None:
+        request = {"worker": self._name, "slots": 1, "waitMs": 500, "labels": JSON_WORKERS}
+        call = self.api.call("/v1/leases", request)
+        if not call.ok:
+            time.sleep(0.1)
+        for lease in call.reply.get("leases", []):
+            self.held = {"jobId": lease["jobId"], "epoch": lease["epoch"]}
+            self.sequence = int(lease.get("checkpoint", {}).get("sequence", 0))
+            self.ttl_s = int(lease["ttlMs"]) / 1000
+            self.crowd.granted.append(lease["jobId"])
+            self.work()
+            self._former.append(self.held)
+
+    def work(self) -> None:
+        for _ in range(self.dice.choice((0, 0, 1, 2, 4))):
+            self.save_next()
+            if self.dice.random() < 0.2:
+                self.checkpoint(max(1, self.sequence - self.dice.randint(0, 1)))
+        if self.dice.random() < 0.3:
+            self.renew()
+        finish = self.release if self.dice.random() < 0.2 else self.complete
+        if finish().in_doubt or self.dice.random() < 0.2:
+            finish()
+
+    def save_next(self) -> Call:
+        self.sequence += 1
+        return self.checkpoint(self.sequence)
+
+    def checkpoint(self, sequence: int) -> Call:
+        (padding,) = self.dice.choices(_PADDINGS, _PADDING_WEIGHTS)
+        data = next(self._texts).encode() + self.dice.randbytes(padding)
+        return self._report("checkpoint", sequence=sequence, data=base64.b64encode(data).decode())
+
+    def complete(self) -> Call:
+        code = self.dice.choice((0, 0, 0, 1, 2))
+        return self._report("complete", exitCode=code, output=next(self._texts))
+
+    def release(self) -> Call:
+        return self._report("release")
+
+    def renew(self) -> Call:
+        """Also names two leases that it has given up, which are mostly in other partitions."""
+        former = [lease for lease in self._former if lease["jobId"] != self.held["jobId"]]
+        return self.api.call("/v1/leases/renew", {"leases": [self.held, *former]})
+
+    def _report(self, verb: str, **fields: object) -> Call:
+        path = f"/v1/jobs/{self.held['jobId']}/{verb}"
+        return self.api.call(path, {"epoch": self.held["epoch"], **fields})
+
+
+class SteadyWorker(JsonWorker):
+    """Keeps a job for several lease lengths, by renewals alone."""
+
+    def work(self) -> None:
+        until = time.monotonic() + self.ttl_s * self.dice.uniform(1, 4)
+        self.save_next()
+        while time.monotonic() < until and not self.crowd.winding_down.is_set():
+            call = self.renew()
+            if any(lost["jobId"] == self.held["jobId"] for lost in call.reply.get("lost", [])):
+                return
+            self.crowd.winding_down.wait(self.ttl_s / 6 if call.ok else 0.1)
+        super().work()
+
+
+class Zombie(JsonWorker):
+    """Falls silent, and comes back around the expiry, after it, or after the job has moved on."""
+
+    def work(self) -> None:
+        if self.crowd.winding_down.is_set():
+            super().work()
+            return
+        self.save_next()
+        self.renew()
+        roll = self.dice.random()
+        if roll < 0.3:
+            self.crowd.winding_down.wait(self.ttl_s + self.dice.uniform(-0.3, 0.5))
+        else:
+            self._watch_until_lost()
+            time.sleep(self.dice.choice((0, 0, 0.02, 0.5)))
+        if roll < 0.85:
+            self.sequence += self.dice.choice((0, 100))
+            for report in self.dice.sample(
+                (self.save_next, self.complete, self.complete, self.release, self.renew), 5
+            ):
+                report()
+
+    def _watch_until_lost(self) -> None:
+        while not self.crowd.finished.wait(0.1):
+            call = self.api.call(f"/v1/jobs/{self.held['jobId']}")
+            moved = call.reply.get("epoch") != self.held["epoch"]
+            if call.ok and (moved or state_of(call.reply) != "running"):
+                return
