@@ -29,6 +29,16 @@ final class Alarm {
     }
   }
 
+  /** Sets it, unless it is set to ring sooner. */
+  void setBy(long atMs) {
+    dueMs = Math.min(dueMs, atMs);
+    arm();
+  }
+
+  boolean ringsWithin(long ms) {
+    return dueMs < scheduler.nowMs() + ms;
+  }
+
   void clear() {
     dueMs = NEVER;
   }

@@ -38,6 +38,9 @@ final class Claim {
   /** The newest save that the servers have not accepted. */
   @Nullable CheckpointRequest checkpoint;
 
+  /** When it made the oldest save that has not been sent, if there is one. */
+  long unsentSinceMs = Long.MAX_VALUE;
+
   /** The report that ends the lease. It goes after the checkpoint. */
   @Nullable Report last;
 

@@ -218,10 +218,11 @@ final class Judge {
   private void quarantine(long passed) {
     Ending example = victims.getLast().ending();
     enter(State.QUARANTINED);
+    String said = Texts.lastLine(example.output());
     quarantine =
-        "%d jobs in a row failed here at once, and %d of them then passed elsewhere. The last exited with %d: %s"
+        "%d jobs in a row failed here at once, and %d of them then passed elsewhere. The last exited with %d%s"
             .formatted(
-                victims.size(), passed, example.exitCode(), Texts.lastLine(example.output()));
+                victims.size(), passed, example.exitCode(), said.isEmpty() ? "." : ": " + said);
     observer.onNote("Quarantined for " + QUARANTINE_MS / 60_000 + " minutes. " + quarantine);
     alarm.setIn(QUARANTINE_MS);
   }

@@ -33,6 +33,12 @@ final class Outbox {
   private final ArrayDeque<Claim> results = new ArrayDeque<>(2);
   private final ArrayDeque<Claim> checkpoints = new ArrayDeque<>(2);
   private final Map<Long, Sent> inFlight = new LinkedHashMap<>(4);
+  private final Alarm gathered;
+  private long gatherMs;
+
+  /** What is queued has waited long enough for a message to ride on. */
+  private boolean due;
+
   private long inFlightBytes;
   private long nextId = 1;
 
@@ -51,14 +57,41 @@ final class Outbox {
     this.observer = observer;
     this.onReady = onReady;
     this.onClosed = onClosed;
+    gathered = new Alarm(scheduler, this::hurry);
+  }
+
+  /** Sets how long a checkpoint may wait for a message that goes anyway. */
+  void setGather(long ms) {
+    gatherMs = ms;
+  }
+
+  /** Whether it has a report that can go now, and is worth a message of its own. */
+  boolean isDue() {
+    return due && canSend();
+  }
+
+  void hurry() {
+    due = true;
+    onReady.run();
   }
 
   /** Sends whatever the claim has to report, now or after its present report is answered. */
   void post(Claim claim) {
-    if (!claim.inOutbox && !claim.closed && (claim.checkpoint != null || claim.last != null)) {
+    if (claim.closed || (claim.checkpoint == null && claim.last == null)) {
+      return;
+    }
+    if (!claim.inOutbox) {
       claim.inOutbox = true;
       (claim.last == null ? checkpoints : results).add(claim);
-      onReady.run();
+    }
+    claim.unsentSinceMs = Math.min(claim.unsentSinceMs, scheduler.nowMs());
+    if (claim.last != null
+        || claim.stopping
+        || claim.askedToSave
+        || claim.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
+      hurry();
+    } else {
+      gathered.setBy(claim.unsentSinceMs + gatherMs);
     }
   }
 
@@ -71,9 +104,10 @@ final class Outbox {
 
   /** Adds the reports that fit, results first, and returns the bytes that are now unanswered. */
   long fill(WorkerMessage.Builder message) {
-    while (inFlightBytes < WINDOW_BYTES && !(results.isEmpty() && checkpoints.isEmpty())) {
+    while (canSend()) {
       Claim claim = (results.isEmpty() ? checkpoints : results).remove();
       Report report = nextReport(claim);
+      claim.unsentSinceMs = Long.MAX_VALUE;
       if (report == null) {
         claim.inOutbox = false;
       } else {
@@ -82,6 +116,8 @@ final class Outbox {
         message.addReports(report);
       }
     }
+    due = !(results.isEmpty() && checkpoints.isEmpty());
+    gathered.clear();
     return inFlightBytes;
   }
 
@@ -116,6 +152,10 @@ final class Outbox {
           scheduler.schedule(
               Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
     }
+  }
+
+  private boolean canSend() {
+    return inFlightBytes < WINDOW_BYTES && !(results.isEmpty() && checkpoints.isEmpty());
   }
 
   private @Nullable Report nextReport(Claim claim) {

@@ -63,6 +63,14 @@ final class Renewals {
     return due;
   }
 
+  /** Brings the next renewal forward into a message that goes anyway, if it is that near. */
+  void joinIfWithin(long ms) {
+    if (beat.ringsWithin(ms)) {
+      due = true;
+      beat.setIn(periodMs);
+    }
+  }
+
   /** Notes that a renewal is being sent, and returns its ID. */
   long send() {
     due = false;

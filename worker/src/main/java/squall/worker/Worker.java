@@ -44,6 +44,7 @@ public final class Worker {
 
   private @Nullable Offer sentOffer;
   private WorkerStatus sentStatus = WorkerStatus.getDefaultInstance();
+  private long gatherMs;
   private boolean greeted;
   private boolean quiet;
   private boolean draining;
@@ -81,7 +82,7 @@ public final class Worker {
    */
   public void leave(Duration warning) {
     departure.warn(warning.toMillis());
-    flushSoon();
+    claims.outbox.hurry();
   }
 
   /** Falls silent for good, as if the machine had vanished. It closes and stops nothing. */
@@ -135,48 +136,55 @@ public final class Worker {
   }
 
   private void sendNews() {
+    Offer offer = claims.room.offer(takesJobs());
+    boolean newOffer = sentOffer == null || !offer.equals(sentOffer);
+    quiet &= !newOffer;
+    WorkerStatus status = status();
+    boolean newStatus = !status.equals(sentStatus);
+    if (!newOffer && !renewals.isDue() && !claims.outbox.isDue() && !(newStatus && statusOverdue)) {
+      timeStatus(status);
+      return;
+    }
     WorkerMessage.Builder message = WorkerMessage.newBuilder();
     if (!greeted) {
       greeted = true;
       message.setHello(hello());
     }
+    renewals.joinIfWithin(gatherMs / 2);
     if (renewals.isDue()) {
       claims.addTo(message.getRenewalBuilder().setId(renewals.send()));
     }
-    long unansweredBytes = claims.outbox.fill(message);
-    Offer offer = claims.room.offer(takesJobs());
-    if (sentOffer == null || !offer.equals(sentOffer)) {
+    if (newOffer) {
       sentOffer = offer;
-      quiet = false;
       message.setOffer(offer);
     }
-    boolean goesAnyway =
-        message.hasRenewal() || message.hasOffer() || message.getReportsCount() > 0;
-    addStatus(message, goesAnyway || statusOverdue);
-    statusOverdue = false;
-    if (goesAnyway || message.hasStatus()) {
-      connection.send(message.build(), unansweredBytes);
-    }
-  }
-
-  private void addStatus(WorkerMessage.Builder message, boolean now) {
-    WorkerStatus status =
-        WorkerStatus.newBuilder()
-            .setBusySlots(claims.room.busySlots())
-            .setQuarantine(claims.judge.quarantine())
-            .setLeaving(draining || departure.isAnnounced())
-            .addAllFailedSetups(claims.failedSetups.all())
-            .setMovable(claims.movable())
-            .setEmptied(quiet && claims.isEmpty())
-            .build();
-    if (status.equals(sentStatus)) {
-      statusDue.clear();
-    } else if (now) {
-      statusDue.clear();
+    if (newStatus) {
       sentStatus = status;
       message.setStatus(status);
+    }
+    timeStatus(status);
+    long unansweredBytes = claims.outbox.fill(message);
+    connection.send(message.build(), unansweredBytes);
+  }
+
+  private WorkerStatus status() {
+    return WorkerStatus.newBuilder()
+        .setBusySlots(claims.room.busySlots())
+        .setQuarantine(claims.judge.quarantine())
+        .setLeaving(draining || departure.isAnnounced())
+        .addAllFailedSetups(claims.failedSetups.all())
+        .setMovable(claims.movable())
+        .setEmptied(quiet && claims.isEmpty())
+        .build();
+  }
+
+  /** Sees to it that a changed status is sent before long. `movable` can wait for a renewal. */
+  private void timeStatus(WorkerStatus status) {
+    statusOverdue = false;
+    if (status.toBuilder().setMovable(sentStatus.getMovable()).build().equals(sentStatus)) {
+      statusDue.clear();
     } else {
-      statusDue.setUnlessSet(STATUS_DELAY_MS);
+      statusDue.setUnlessSet(Math.max(STATUS_DELAY_MS, gatherMs));
     }
   }
 
@@ -236,6 +244,8 @@ public final class Worker {
     public void onMessage(ServerMessage message) {
       if (message.getRenewEveryMs() > 0) {
         renewals.setPeriod(message.getRenewEveryMs());
+        gatherMs = message.getGatherMs();
+        claims.outbox.setGather(gatherMs);
       }
       for (int i = 0; i < message.getAcceptedCount(); i++) {
         claims.outbox.onAccepted(message.getAccepted(i));

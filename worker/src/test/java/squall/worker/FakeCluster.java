@@ -41,6 +41,7 @@ final class FakeCluster implements Witness {
   final Health[] health = {Health.WELL, Health.WELL, Health.WELL};
   final List<Session> sessions = new ArrayList<>();
   int leaseMs = 30_000;
+  int gatherMs;
   long reportDelayMs;
   int reportsToBounce;
   private final Map<String, FakeJob> jobs = new LinkedHashMap<>();
@@ -210,7 +211,9 @@ final class FakeCluster implements Witness {
       }
       received.add(message);
       ServerMessage.Builder answer = ServerMessage.newBuilder();
-      answer.setRenewEveryMs(message.hasHello() ? leaseMs / 6 : 0);
+      if (message.hasHello()) {
+        answer.setRenewEveryMs(leaseMs / 6).setGatherMs(gatherMs);
+      }
       status = message.hasStatus() ? message.getStatus() : status;
       offer = message.hasOffer() ? message.getOffer() : offer;
       answer.setQuiet(message.getOffer().getClosed());

@@ -1,0 +1,57 @@
+package squall.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import squall.api.JobState;
+
+/** On a large fleet the servers ask workers to say the same in fewer messages. */
+class GatheringTest {
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeTime time = cluster.time;
+  private final FakeMachine machine = new FakeMachine(cluster, 25);
+  private final List<FakeJob> jobs = cluster.sweep(25, 3_600_000);
+
+  @BeforeEach
+  void gather() {
+    cluster.gatherMs = 2_000;
+    jobs.forEach(job -> job.spec.setCheckpointSignal("USR1"));
+    time.advance(10_000);
+  }
+
+  @Test
+  void checkpointsShareMessagesAndNoneWaitsLongerThanAllowed() {
+    int before = machine.messages().size();
+    for (int step = 0; step < 600; step++) {
+      FakeJob job = jobs.get(step % 25);
+      long sequence = step / 25 + 1L;
+      machine.copies.get(step % 25).save("step " + step);
+      time.after(2_010, () -> assertThat(job.checkpoint.getSequence()).isEqualTo(sequence));
+      time.advance(200);
+    }
+    assertThat(machine.messages().size() - before).isLessThan(75);
+    assertThat(jobs).allMatch(job -> job.epoch == 1);
+  }
+
+  @Test
+  void aResultDoesNotWaitBehindAGatheringCheckpoint() {
+    FakeMachine.Copy copy = machine.copies.getFirst();
+    copy.save("last");
+    copy.endIn(10, Ending.exited(1, "failed"));
+    time.advance(30);
+
+    assertThat(jobs.getFirst().checkpoint.getSequence()).isOne();
+    assertThat(jobs.getFirst().state).isEqualTo(JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aSaveOnRequestGoesAtOnce() {
+    machine.stopMs = 5_000;
+    machine.worker.leave(Duration.ZERO);
+    time.advance(machine.saveMs + 20);
+    assertThat(jobs).allMatch(job -> job.checkpoint.getSequence() == 1);
+  }
+}
