@@ -47,3 +47,7 @@ for these: most clauses of the rule are held by scripted tests alone.
 Reading the code found one that no run had. A server back from a long absence could hear that all the servers it knew were lost
 before it heard of those added since, and carry on alone beside the real cluster. Losses are now taken only together with a
 directory at least as new as the sender's.
+
+A storm that heals every fault also hides what hangs while one lasts. The whole-system simulation, which leaves one in place, found
+three such cases: a cut link between two leaders, a stalled leader that could neither commit nor hand over, and a leader that voted
+a member out just as it lost its own majority.

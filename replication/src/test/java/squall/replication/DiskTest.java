@@ -153,6 +153,20 @@ class DiskTest {
   }
 
   @Test
+  void aStalledLeaderResignsIfItCannotMakeTheSnapshotThatItsMajorityNeeds() {
+    Box leader = cluster.leader(0);
+    Box emptied = cluster.others(leader).getFirst();
+    emptied.losePower();
+    leader.host.disk().setStalled(true);
+    cluster.propose(leader, 0, 100, _ -> {});
+    emptied.restartEmpty();
+
+    cluster.world.runFor(6000);
+
+    cluster.write(emptied, 1);
+  }
+
+  @Test
   void disksSlowerThanAnyTimeoutStillElectAndCommit() {
     cluster.boxes().forEach(box -> box.host.disk().setLatency(400, 1200));
     b.losePower();

@@ -122,6 +122,23 @@ class RestartTest {
   }
 
   @Test
+  void aLeaderThatHasJustGoneDeafVotesNobodyOut() {
+    Box leader = cluster.leader(0);
+    Box absent = cluster.others(leader).getFirst();
+    Box third = cluster.others(leader).getLast();
+    cluster.world.network().isolate(absent.host);
+    cluster.world.runFor(Tuning.TINY.voteOutMs() - 750);
+    cluster.world.network().cut(third.host, leader.host);
+    cluster.world.runFor(2000);
+
+    leader.losePower();
+    cluster.world.network().heal();
+
+    cluster.world.runFor(2000);
+    assertThat(cluster.propose(third, 0)).isInstanceOf(Answer.Value.class);
+  }
+
+  @Test
   void declaringTheAbsentServerLostEndsTheWait() {
     c.losePower();
     b.kill();

@@ -1,5 +1,7 @@
 package squall.replication.replica;
 
+import static squall.replication.Tuning.PULSE_MS;
+
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ final class Handover {
 
   private static final long GIVE_UP_MS = 600;
   private static final long REST_MS = 3000;
+  private static final long STUCK_MS = 2000;
 
   private final Seat seat;
   private final GroupLog log;
@@ -25,6 +28,8 @@ final class Handover {
   private final Feeds feeds;
   private @Nullable Feed target;
   private long begunAtMs;
+  private long lastCommit;
+  private long stuckMs;
   private long restUntilMs = Long.MIN_VALUE;
 
   Handover(Seat seat, Consensus consensus, Feeds feeds) {
@@ -49,6 +54,20 @@ final class Handover {
       begunAtMs = nowMs;
       restUntilMs = target == null ? nowMs : nowMs + REST_MS;
     }
+  }
+
+  /**
+   * Whether to give up office with no successor, checked once a tick. A leader with a stalled disk
+   * may be unable either to commit or to make the snapshot that a follower needs.
+   */
+  boolean shouldResign() {
+    boolean stuck = !seat.site.fit() && log.commit() == lastCommit && lastCommit < log.lastIndex();
+    stuckMs = stuck ? stuckMs + PULSE_MS : 0;
+    lastCommit = log.commit();
+    List<Feed> others = feeds.voters();
+    return stuckMs >= STUCK_MS
+        && 2 * others.stream().map(Feed::server).filter(seat.site.roster::fit).count()
+            > others.size() + 1;
   }
 
   void advance(boolean allAnswered) {

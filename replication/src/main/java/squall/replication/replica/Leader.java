@@ -109,7 +109,10 @@ final class Leader implements Applier.Audience {
     feeds.tick();
     reads.tick();
     proposals.dropExpired();
-    if (log.commit() >= firstIndex) {
+    if (handover.shouldResign()) {
+      LOG.warn("Giving up {}, which cannot commit while this server leads it.", seat);
+      consensus.observeTerm(term + 1);
+    } else if (log.commit() >= firstIndex) {
       handover.tick();
       if (!handover.underWay() && steering.step()) {
         feeds.followMembership();

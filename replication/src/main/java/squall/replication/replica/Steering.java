@@ -43,7 +43,7 @@ final class Steering {
     List<String> learners = now.getLearnersList();
     List<String> voters = now.getVotersList();
     return change(Change.REMOVE, learners, server -> gone(server) || !placed.contains(server))
-        || (voters.size() > 2 && change(Change.REMOVE, voters, this::gone))
+        || change(Change.REMOVE, voters, server -> gone(server) && canSpare(voters))
         || change(Change.PROMOTE, learners, this::caughtUp)
         || (learners.size() < Consensus.MAX_LEARNERS
             && change(Change.ADD_LEARNER, placed, server -> missing(now, server)))
@@ -53,6 +53,12 @@ final class Steering {
 
   private boolean gone(String server) {
     return !roster.admitted(server) || roster.apartMs(server) >= seat.site.tuning.voteOutMs();
+  }
+
+  /** A removal that is sent but never committed would leave the others waiting for this leader. */
+  private boolean canSpare(List<String> voters) {
+    long heard = 1 + feeds.voters().stream().map(Feed::server).filter(roster::prompt).count();
+    return voters.size() > 2 && 2 * heard > voters.size() - 1;
   }
 
   private boolean missing(Membership now, String server) {
