@@ -49,7 +49,7 @@ public final class Scans {
               : 0;
       long before =
           query.getBeforeIndex() == 0 ? 1L << 31 : Math.min(1L << 31, query.getBeforeIndex());
-      long next = batch == null || from >= before ? -1 : list(batch, from, before, selection, page);
+      long next = batch == null ? -1 : list(batch, from, before, selection, page);
       if (next >= 0) {
         reply.setNext(JobRef.newBuilder().setBatch(id).setIndex((int) next));
         return;
@@ -59,7 +59,12 @@ public final class Scans {
 
   /** Returns the index to go on from, or -1 if the range is done. */
   private static long list(Batch batch, long from, long before, Selection selection, JobPage page) {
-    RoaringBitmap range = batch.all().selectRange(from, before);
+    // A selection takes time by the width of its range, however few jobs are in it.
+    long end = batch.all().isEmpty() ? 0 : Math.min(before, batch.all().last() + 1L);
+    if (from >= end) {
+      return -1;
+    }
+    RoaringBitmap range = batch.all().selectRange(from, end);
     boolean cut = selection.readsRows(batch) && range.cardinalityExceeds(ROWS_IN_SLICE);
     RoaringBitmap picked = selection.pick(batch, cut ? range.limit(ROWS_IN_SLICE) : range);
     for (IntIterator indexes = picked.getIntIterator(); indexes.hasNext(); ) {
