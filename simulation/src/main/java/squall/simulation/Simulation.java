@@ -17,7 +17,6 @@ import squall.simulation.check.Check;
 import squall.simulation.check.ServerLogs;
 import squall.simulation.check.Trace;
 import squall.simulation.check.Truth;
-import squall.simulation.client.Submission.Receipt;
 import squall.simulation.client.Submitter;
 import squall.simulation.cluster.Reply;
 import squall.simulation.cluster.ServerProcess;
@@ -121,17 +120,29 @@ public final class Simulation {
   public void verify() {
     awaitHealthy();
     submitter.repeatAll();
-    List<String> ids =
-        submitter.receipts().stream().map(Receipt::ids).flatMap(List::stream).toList();
-    GetJobsRequest request = GetJobsRequest.newBuilder().addAllIds(ids).build();
-    Reply<GetJobsReply> jobs = ask((front, caller) -> front.jobs().getJobs(request, caller));
+    Reply<GetJobsReply> jobs = readAll();
+    int accepted = jobs.value().getJobsCount();
     jobs.value().getJobsList().forEach(job -> readBack(job, jobs.sentMs()));
     stage.history().finish();
     long exist = truth().submitted();
-    trace.require(
-        exist == ids.size(), Check.KEYS, "%d jobs exist, of %d accepted.", exist, ids.size());
+    trace.require(exist == accepted, Check.KEYS, "%d jobs exist, of %d accepted.", exist, accepted);
     compareReplicas();
-    trace.throwIfBreached();
+  }
+
+  /** Every job has been deleted, and must now be gone from every replica. */
+  public void verifyEmpty() {
+    awaitHealthy();
+    for (Job job : readAll().value().getJobsList()) {
+      boolean gone = job.getState() == JobState.JOB_STATE_UNSPECIFIED;
+      trace.require(gone, Check.FORWARD_ONLY, "%s outlived its deletion.", job.getId());
+    }
+    compareReplicas();
+  }
+
+  private Reply<GetJobsReply> readAll() {
+    GetJobsRequest.Builder request = GetJobsRequest.newBuilder();
+    submitter.receipts().forEach(receipt -> request.addAllIds(receipt.ids()));
+    return ask((front, caller) -> front.jobs().getJobs(request.build(), caller));
   }
 
   private void giveUp(String what) {
@@ -160,6 +171,7 @@ public final class Simulation {
 
   /** Replicas are compared as they apply an entry, so each partition is sent empty ones. */
   private void compareReplicas() {
+    trace.throwIfBreached();
     stage.audit().compareAll();
     await(
         "every replica to apply the last entry",

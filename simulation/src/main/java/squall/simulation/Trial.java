@@ -22,6 +22,7 @@ final class Trial {
   private static final int READ_GAP_MS = 40;
   private static final int RESCUE_SLOTS = 48;
   private static final int LAST_SUBMISSIONS_MS = 3_000;
+  private static final int LAST_CALL_MS = 10_000;
 
   /** What a run came to. It has a failure if a check failed, or if the simulation itself threw. */
   record Verdict(
@@ -86,6 +87,21 @@ final class Trial {
     if (follower != null) {
       simulation.await("the cursor", () -> follower.seen() == simulation.truth().submitted());
     }
+    if (stage.oneIn(10)) {
+      deleteAllUnderFaults(nemesis);
+    }
+  }
+
+  private void deleteAllUnderFaults(Nemesis nemesis) {
+    // A late repeat of a submission would make its jobs anew, once its key is free.
+    simulation.runFor(plan.setup().leaseMs() + LAST_CALL_MS);
+    steerer.deleteAll();
+    for (Fault fault : List.of(Fault.CRASH_MID_WRITE, Fault.DISK_LOSS, Fault.ISOLATED_SERVER)) {
+      simulation.runFor(stage.between(0, 20));
+      nemesis.cause(fault);
+    }
+    simulation.await("the deletions", () -> wire.isIdle() && nemesis.isDone());
+    simulation.verifyEmpty();
   }
 
   /** Healing everything would hide a cluster that needs all its servers to make progress. */

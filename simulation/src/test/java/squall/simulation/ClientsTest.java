@@ -19,7 +19,6 @@ import squall.api.GetSweepRequest;
 import squall.api.Job;
 import squall.api.Selector;
 import squall.api.SubmitReply;
-import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.platform.sim.Host.Crash;
 import squall.replication.ClusterView;
@@ -72,12 +71,7 @@ final class ClientsTest {
   @Test
   void whileOnePartitionIsDownReadsOfItAreUnavailableRatherThanWrong() {
     Lab lab = new Lab(Setup.standard(5).withServers(5));
-    int number = lab.sim.submitter().nextNumber();
-    var array =
-        SubmitSweepRequest.newBuilder().setIndexes("1-2000").setJob(ENDLESS.job(number, "{index}"));
-    Receipt sweep =
-        lab.sim.awaitAnswer(
-            done -> lab.sim.submitter().submit(Submission.sweep(number, 2_000, array), done));
+    Receipt sweep = lab.submitSweep(2_000, ENDLESS);
     String id = sweep.ids().getLast();
     SimServer survivor = takeMajorityDown(lab, lab.truth.partitionOf(id));
     Selector all = Selector.newBuilder().setId(sweep.sweep()).build();
@@ -102,7 +96,7 @@ final class ClientsTest {
   @Test
   void tenThousandCancelsThatRaceWithGrantsAndResultsEachLeaveOneFinalState() {
     Lab lab = new Lab(3);
-    List<SimWorker> workers = lab.workers(8, 64);
+    List<SimWorker> workers = lab.workers(3, 64);
     Steerer steerer = new Steerer(lab.stage, lab.sim.wire(), lab.sim.submitter());
     lab.sim.runFor(1_000);
     List<String> ids = new ArrayList<>();

@@ -41,10 +41,10 @@ final class CrowdsTest {
     List<Long> submitMs = lab.keepSubmitting(10, () -> lab.stage.nowMs() < healedMs + 5_000);
     lab.sim.runFor(5_000);
 
-    long recoveryMs =
-        lab.msUntil(() -> lab.truth.unfinished() == 400 && lab.stillHeldBy(workers) == 400);
-
-    assertThat(recoveryMs).isLessThan(10_000);
+    // A worker may give a stream up just as a grant comes down it, and those jobs wait out a lease.
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(workers) >= 360)).isLessThan(5_000);
+    assertThat(lab.msUntil(() -> lab.truth.unfinished() == 400 && lab.stillHeldBy(workers) == 400))
+        .isLessThan(LEASE_MS + 5_000);
     assertThat(workers.stream().mapToInt(SimWorker::running).sum()).isEqualTo(400);
     assertThat(submitMs).allMatch(ms -> ms <= SUBMIT_TARGET_MS);
   }

@@ -53,7 +53,8 @@ final class DisksTest {
     // By then the logs are cut as far as they can be, so that no more room can be made.
     lab.sim.runFor(10_000);
     disks.forEach(disk -> disk.setCapacity(disk.usedBytes()));
-    lab.sim.runFor(1_000);
+    // An idle front hears from each partition about every second and a half.
+    lab.sim.runFor(2_000);
     for (SimServer server : lab.servers()) {
       Reply<SubmitReply> reply = lab.callAt(server, lab.submission(1, Lab.ENDLESS).call());
       assertThat(reply.isOverloaded()).as("%s", reply).isTrue();

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.Lease;
 import squall.platform.sim.Host.Crash;
+import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
 import squall.simulation.cluster.SimServer;
 
@@ -111,6 +112,18 @@ final class FailoverTest {
     lab.submit(30, Lab.ENDLESS);
 
     assertThat(lab.msUntil(() -> lab.stillHeldBy(workers) == 30)).isLessThan(LEASE_MS);
+  }
+
+  @Test
+  void oneCutLinkBetweenTwoLeadersHoldsNoSweepUp() {
+    Lab lab = new Lab(3);
+    lab.workers(6, 8);
+    SimServer one = lab.leaderOf(0);
+    lab.stage.world().network().cut(one.host(), lab.leaderOf(1).host());
+
+    lab.submitSweep(2_000, Script.lasting(10));
+
+    assertThat(lab.msUntil(() -> lab.truth.unfinished() == 0)).isLessThan(LEASE_MS);
   }
 
   @Test

@@ -24,6 +24,7 @@ import squall.api.ReleaseRequest;
 import squall.api.RenewReply;
 import squall.api.RenewRequest;
 import squall.api.SubmitReply;
+import squall.api.SubmitSweepRequest;
 import squall.replication.Node;
 import squall.rig.check.Evidence;
 import squall.simulation.check.Truth;
@@ -69,6 +70,16 @@ final class Lab {
   List<String> submit(int count, Script script) {
     Submission<SubmitReply> submission = submission(count, script);
     return sim.<Receipt>awaitAnswer(done -> sim.submitter().submit(submission, done)).ids();
+  }
+
+  Receipt submitSweep(int total, Script script) {
+    int number = sim.submitter().nextNumber();
+    var array =
+        SubmitSweepRequest.newBuilder()
+            .setIndexes("1-" + total)
+            .setJob(script.job(number, "{index}"));
+    return sim.awaitAnswer(
+        done -> sim.submitter().submit(Submission.sweep(number, total, array), done));
   }
 
   String submit(Script script) {

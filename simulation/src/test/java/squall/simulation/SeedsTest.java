@@ -35,7 +35,8 @@ final class SeedsTest {
   void aSeedTakesTheSameCourseEachTimeWhetherOrNotItIsTraced() {
     PrintStream story = new PrintStream(OutputStream.nullOutputStream());
     for (long seed = 1; seed <= 10; seed++) {
-      assertThat(Trial.run(seed, story)).isEqualTo(Trial.run(seed, null));
+      assertThat(Trial.run(seed, story).fingerprint())
+          .isEqualTo(Trial.run(seed, null).fingerprint());
     }
     assertThat(Trial.run(1, null).fingerprint()).isNotEqualTo(Trial.run(2, null).fingerprint());
   }

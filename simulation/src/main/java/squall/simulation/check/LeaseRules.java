@@ -11,6 +11,7 @@ import squall.api.LeaseReply;
 import squall.core.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
+import squall.core.proto.Order;
 import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
@@ -32,7 +33,8 @@ final class LeaseRules {
 
   private record Held(JobId job, int epoch) {}
 
-  private record Renewed(long atMs, long atCalmMs) {}
+  /** {@code shipment} is that of its grant, or 0 once it has been renewed. */
+  private record Renewed(long atMs, long atCalmMs, long shipment) {}
 
   private final World world;
   private final Trace trace;
@@ -61,13 +63,19 @@ final class LeaseRules {
   void applied(Commands commands, Replies replies, boolean movedJobs) {
     renewals(commands.getRenewals(), new HashSet<>(replies.getLostList()));
     reports(commands, replies);
+    for (Order order : commands.getOrdersList()) {
+      if (order.hasRecall()
+          && live.values().removeIf(lease -> lease.shipment == order.getRecall())) {
+        trace.count("grants recalled", 1);
+      }
+    }
     if (movedJobs && commands.hasTickMs()) {
       live.entrySet().removeIf(lease -> expired(lease.getKey(), lease.getValue()));
     } else if (movedJobs && (commands.getOrdersCount() > 0 || hasFailure(commands))) {
       live.keySet().removeIf(lease -> now(lease).getState() == JobState.JOB_STATE_CANCELLED);
     }
     for (LeaseReply grant : replies.getGrantsList()) {
-      grant.getLeasesList().forEach(this::granted);
+      grant.getLeasesList().forEach(lease -> granted(lease, commands.getShipment()));
     }
   }
 
@@ -75,7 +83,7 @@ final class LeaseRules {
     for (int i = 0; i < renewals.getEpochsCount(); i++) {
       JobId job = new JobId(renewals.getBatches(i), renewals.getIndexes(i));
       Held lease = new Held(job, renewals.getEpochs(i));
-      boolean isLive = live.replace(lease, new Renewed(world.nowMs(), calmMs)) != null;
+      boolean isLive = live.replace(lease, new Renewed(world.nowMs(), calmMs, 0)) != null;
       if (isLive && lost.contains(i)) {
         trace.fail(Check.LEASE_LASTS, lease + " is live, but was called lost.", null);
       } else if (!isLive && !lost.contains(i)) {
@@ -103,10 +111,10 @@ final class LeaseRules {
     }
   }
 
-  private void granted(Lease granted) {
+  private void granted(Lease granted, long shipment) {
     Held lease = new Held(truth.parse(granted.getJobId()), granted.getEpoch());
     boolean clashes =
-        live.put(lease, new Renewed(world.nowMs(), calmMs)) != null
+        live.put(lease, new Renewed(world.nowMs(), calmMs, shipment)) != null
             || live.containsKey(new Held(lease.job, lease.epoch - 1));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
   }

@@ -32,7 +32,9 @@ public final class Campaign {
   }
 
   public void submitAny() {
-    if (stage.oneIn(5)) {
+    if (stage.oneIn(10)) {
+      submitter.rerunAny();
+    } else if (stage.oneIn(5)) {
       SweepOptions.Builder options = SweepOptions.newBuilder();
       options.setMaxRunning(stage.oneIn(3) ? stage.between(1, 4) : 0);
       submitSweep(stage.between(1, 12), anyScript(), options);

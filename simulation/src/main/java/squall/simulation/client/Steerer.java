@@ -65,6 +65,13 @@ public final class Steerer {
         _ -> {});
   }
 
+  /** Every job must have ended. */
+  public void deleteAll() {
+    for (String queue : Campaign.QUEUES) {
+      act(Verb.VERB_DELETE, Selector.newBuilder().setQueue(queue).build(), () -> {});
+    }
+  }
+
   /** The reply is checked as a read that follows the cancel. */
   public void cancel(String id) {
     JobRequest request = JobRequest.newBuilder().setId(id).build();

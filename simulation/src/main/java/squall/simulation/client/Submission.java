@@ -5,6 +5,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import squall.api.Ids;
 import squall.api.JobSpec;
+import squall.api.RerunRequest;
+import squall.api.Selector;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
@@ -48,19 +50,35 @@ public record Submission<T>(
     return new Submission<>(
         (front, caller) -> front.jobs().submitSweep(request, caller),
         (front, caller) -> front.jobs().submitSweep(altered, caller),
-        reply ->
-            new Receipt(
-                request.getJob().getQueue(),
-                reply.getId(),
-                IntStream.rangeClosed(1, reply.getTotal())
-                    .mapToObj(index -> Ids.ofSweepJob(reply.getId(), index))
-                    .toList()),
+        reply -> receipt(request.getJob().getQueue(), reply),
         tokens(number, IntStream.rangeClosed(1, total)),
         !request.getJob().getAfter().isEmpty() || request.getOptions().getMaxFailures() > 0);
   }
 
+  /** Takes every job of the original, whatever its state, so that its jobs are known beforehand. */
+  static Submission<SubmitSweepReply> rerun(int number, Receipt original, List<Long> tokens) {
+    Selector.Builder all =
+        Selector.newBuilder()
+            .setId(original.sweep())
+            .putWhere("state", "queued,running,succeeded,failed,cancelled");
+    RerunRequest request = RerunRequest.newBuilder().setKey(key(number)).setSelector(all).build();
+    RerunRequest altered = request.toBuilder().setPriority(1).build();
+    return new Submission<>(
+        (front, caller) -> front.jobs().rerun(request, caller),
+        (front, caller) -> front.jobs().rerun(altered, caller),
+        reply -> receipt(original.queue(), reply),
+        tokens,
+        true);
+  }
+
   static String key(int number) {
     return "key-" + number;
+  }
+
+  private static Receipt receipt(String queue, SubmitSweepReply reply) {
+    IntStream indexes = IntStream.rangeClosed(1, reply.getTotal());
+    return new Receipt(
+        queue, reply.getId(), indexes.mapToObj(i -> Ids.ofSweepJob(reply.getId(), i)).toList());
   }
 
   private static List<Long> tokens(int number, IntStream indexes) {

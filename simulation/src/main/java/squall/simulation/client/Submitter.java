@@ -64,6 +64,14 @@ public final class Submitter {
         reply -> done.accept(accept(submission, reply)));
   }
 
+  /** Picks an accepted submission, and reruns it if it is a sweep. */
+  void rerunAny() {
+    Accepted<?> original = accepted.isEmpty() ? null : stage.any(accepted);
+    if (original != null && !original.receipt.sweep().isEmpty()) {
+      offer(Submission.rerun(nextNumber(), original.receipt, original.submission.tokens()));
+    }
+  }
+
   /** Sends an accepted submission again, as it was or with other jobs. */
   public void repeatAny() {
     if (!accepted.isEmpty()) {

@@ -1,8 +1,10 @@
 package squall.simulation.cluster;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,7 +17,8 @@ import squall.replication.Server;
 /** The servers that are meant to be running. */
 public final class Servers {
   private static final int SUPERVISE_MS = 50;
-  private static final int STATUS_MS = 200;
+  private static final int STATUS_WAIT_MS = 2;
+  private static final int STATUS_GAP_MS = 250;
   private static final int ZONES = 3;
 
   private final Stage stage;
@@ -75,30 +78,35 @@ public final class Servers {
 
   /** Runs an action once all are ready and the cluster's own status says that it is healthy. */
   public void whenHealthy(Runnable action) {
-    whenStatus(view -> view.healthy() && hasEveryVoter(view) && allServe(), action);
+    whenStatus(_ -> true, view -> view.healthy() && allServe(), action);
   }
 
-  /** Polls the status at one server after another, until it passes a test. */
-  public void whenStatus(Predicate<ClusterView> test, Runnable action) {
-    var poll =
-        new Object() {
-          boolean done;
-
-          void hear(ClusterView view) {
-            lastView = view;
-            if (!done && test.test(view)) {
-              done = true;
-              stage.after(0, action);
-            }
-          }
-        };
-    stage.repeat(
-        STATUS_MS,
-        () -> !poll.done,
+  /** Polls the status at some servers, until all the answers of one round pass a test. */
+  public void whenStatus(Predicate<SimServer> at, Predicate<ClusterView> test, Runnable action) {
+    List<SimServer> asked = members.stream().filter(at).toList();
+    Set<SimServer> passed = new HashSet<>();
+    for (SimServer server : asked) {
+      ServerProcess process = server.process();
+      if (process != null) {
+        process
+            .node()
+            .status(
+                process.loop(),
+                view -> {
+                  lastView = view;
+                  if (test.test(view)) {
+                    passed.add(server);
+                  }
+                });
+      }
+    }
+    stage.after(
+        STATUS_WAIT_MS,
         () -> {
-          ServerProcess process = any().process();
-          if (process != null) {
-            process.node().status(process.loop(), poll::hear);
+          if (passed.containsAll(asked)) {
+            action.run();
+          } else {
+            stage.after(STATUS_GAP_MS, () -> whenStatus(at, test, action));
           }
         });
   }
@@ -118,10 +126,6 @@ public final class Servers {
     return new Server(name, "http://" + name, name, "zone-" + name.charAt(0) % ZONES);
   }
 
-  private boolean hasEveryVoter(ClusterView view) {
-    return view.partitions().stream().allMatch(p -> p.voters().size() >= stage.setup().replicas());
-  }
-
   private SimServer create(String name, List<Server> seeds) {
     Setup setup = stage.setup();
     NodeConfig config =
@@ -133,7 +137,7 @@ public final class Servers {
     return server;
   }
 
-  private SimServer named(String name) {
+  public SimServer named(String name) {
     return everyone.get(name.charAt(0) - 'A');
   }
 

@@ -71,6 +71,13 @@ final class DiskLosses {
     }
   }
 
+  void loseIfBearable(SimServer server) {
+    if (reserve()) {
+      lose(server, stage.between(0, 300));
+      awaitRepair();
+    }
+  }
+
   /** The caller has reserved the loss. */
   void lose(SimServer server, long downMs) {
     server.crash(stage.any(List.of(Host.Crash.values())), downMs);

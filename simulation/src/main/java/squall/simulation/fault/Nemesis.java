@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import squall.platform.sim.Host;
 import squall.platform.sim.SimDisk;
 import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.ServerProcess;
 import squall.simulation.cluster.Servers;
 import squall.simulation.cluster.SimServer;
 import squall.simulation.cluster.Stage;
@@ -24,6 +25,7 @@ public final class Nemesis {
   private final NetworkFaults network;
   private final DiskLosses losses;
   private final Operator operator;
+  private final Lookout lookout;
   private boolean healed;
 
   /** It replaces the workers that it ends, in the list that it is given. */
@@ -35,6 +37,7 @@ public final class Nemesis {
     network = new NetworkFaults(stage, servers, spells);
     losses = new DiskLosses(stage, servers, spells);
     operator = new Operator(stage, servers, losses);
+    lookout = new Lookout(stage, servers);
     countCalm();
   }
 
@@ -46,6 +49,7 @@ public final class Nemesis {
   public void heal() {
     stage.trace().note("HEALING");
     healed = true;
+    lookout.standDown();
     spells.endAll();
   }
 
@@ -72,7 +76,11 @@ public final class Nemesis {
       case SPLIT_IN_TWO -> network.splitInTwo();
       case ONE_WAY_CUTS -> network.cutOneWay();
       case BAD_NETWORK -> network.degrade();
+      case AT_A_DELICATE_MOMENT ->
+          lookout.atNext(stage.any(List.of(Moment.values())), this::strike);
+      case AT_A_CHANGE_OF_MEMBERS -> strikeAtAChangeOfMembers();
       case PAUSED_SERVER -> pause(target(), spells.anyLengthMs());
+      case PAUSED_AND_CUT_OFF_SERVER -> pauseAndCutOff(target());
       case CLOCK_JUMP ->
           servers.any().host().jumpWallClock(stage.random().nextLong(-HOUR_MS, HOUR_MS));
       case ROLLING_RESTART -> restartInTurn(servers.all());
@@ -95,7 +103,8 @@ public final class Nemesis {
       case 1 -> crash(server, anyCrash(), HOUR_MS);
       case 2 -> pause(server, HOUR_MS);
       case 3 -> network.isolate(server, HOUR_MS);
-      case 4, 5 -> network.isolateOneWay(server, HOUR_MS);
+      case 4 -> network.isolateOneWay(server, HOUR_MS);
+      case 5 -> network.cutSomeLinksOf(server, HOUR_MS);
       case 6 -> {
         disk.setStalled(true);
         spells.cast("the disk of " + server + " is stalled", HOUR_MS, () -> disk.setStalled(false));
@@ -123,19 +132,53 @@ public final class Nemesis {
     spells.cast(server + " is down by " + how, downMs, server::startSoon);
   }
 
+  /** A member is kept away until it may be voted out, and is taken back afterwards. */
+  private void strikeAtAChangeOfMembers() {
+    if (spells.isEmpty()) {
+      network.isolate(servers.any(), stage.setup().tuning().voteOutMs() + stage.between(0, 1_000));
+    }
+    lookout.atNext(Moment.CHANGE_OF_MEMBERS, this::strike);
+  }
+
+  /** It runs inside the sender's task, so all but a cut wait until that is over. */
+  private void strike(SimServer sender, SimServer receiver) {
+    SimServer victim = stage.oneIn(2) ? sender : receiver;
+    Runnable later =
+        switch (stage.between(1, 8)) {
+          case 1, 2, 3 -> {
+            network.separate(List.of(sender, receiver));
+            yield () -> {};
+          }
+          case 4 -> () -> network.isolate(victim, spells.anyLengthMs());
+          case 5 -> () -> pause(victim, spells.anyLengthMs());
+          case 6 -> () -> crash(victim, anyCrash(), spells.anyLengthMs());
+          case 7 -> () -> losses.loseIfBearable(victim);
+          default -> () -> cause(Fault.POWER_LOSS_EVERYWHERE);
+        };
+    stage.after(
+        stage.between(0, 5),
+        () -> {
+          if (!healed) {
+            later.run();
+          }
+        });
+  }
+
   /** If it makes too few changes in the time, it crashes all the same. */
   private void crashMidWrite(SimServer server) {
     Host.Crash how = anyCrash();
-    var doomed = server.process();
     server.host().crashAfterDiskChanges(stage.between(0, 40), how);
-    spells.cast(
-        server + " is to crash in a write",
-        1_000,
-        () -> {
-          if (doomed != null && doomed.equals(server.process())) {
-            server.crash(how, 0);
-          }
-        });
+    spells.cast(server + " is to crash in a write", 1_000, endPresentProcess(server, how));
+  }
+
+  /** What it returns spares any process that has been started since. */
+  private static Runnable endPresentProcess(SimServer server, Host.Crash how) {
+    ServerProcess doomed = server.process();
+    return () -> {
+      if (doomed != null && doomed.equals(server.process())) {
+        server.crash(how, 0);
+      }
+    };
   }
 
   /** Of those that hold the newest entries, one is then down and the other has forgotten them. */
@@ -174,13 +217,23 @@ public final class Nemesis {
     spells.cast(server + " is paused", forMs, server.host()::resume);
   }
 
+  private void pauseAndCutOff(SimServer server) {
+    int forMs = stage.between(1_000, 4_000);
+    pause(server, forMs);
+    network.isolate(server, forMs + stage.between(0, 1_000));
+  }
+
   private void restartInTurn(List<SimServer> left) {
     if (!left.isEmpty() && !healed) {
       left.getFirst().stop(stage.between(0, 500));
+      Runnable kill = endPresentProcess(left.getFirst(), Host.Crash.KILL);
       spells.cast(
           left.getFirst() + " restarts in good order",
           stage.between(1_000, 2_000),
-          () -> restartInTurn(left.subList(1, left.size())));
+          () -> {
+            kill.run();
+            restartInTurn(left.subList(1, left.size()));
+          });
     }
   }
 

@@ -22,6 +22,10 @@ record NetworkFaults(Stage stage, Servers servers, Spells spells) {
     cut((from, to) -> from.equals(server) || to.equals(server), forMs);
   }
 
+  void cutSomeLinksOf(SimServer server, long forMs) {
+    cut((from, to) -> (from.equals(server) || to.equals(server)) && stage.oneIn(2), forMs);
+  }
+
   /** Makes a server either deaf or mute. */
   void isolateOneWay(SimServer server, long forMs) {
     boolean deaf = stage.oneIn(2);
@@ -31,7 +35,11 @@ record NetworkFaults(Stage stage, Servers servers, Spells spells) {
   void splitInTwo() {
     List<SimServer> all = new ArrayList<>(servers.all());
     Collections.shuffle(all, stage.random());
-    List<SimServer> side = all.subList(0, all.size() / 2);
+    separate(all.subList(0, all.size() / 2));
+  }
+
+  /** Cuts some servers off from the rest. */
+  void separate(List<SimServer> side) {
     cut((from, to) -> side.contains(from) != side.contains(to), spells.anyLengthMs());
   }
 

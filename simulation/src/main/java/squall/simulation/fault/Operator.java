@@ -46,7 +46,8 @@ final class Operator {
     }
     SimServer server = servers.any();
     command(
-        "removes " + server,
+        "removes",
+        server,
         (at, answer) -> at.node().removeServer(server.name(), false, at.loop(), answer),
         view -> view.healthy() && !lists(view, server),
         () -> servers.retire(server, Host.Crash.KILL));
@@ -59,7 +60,8 @@ final class Operator {
     SimServer server = servers.any();
     servers.retire(server, Host.Crash.POWER_LOSS);
     command(
-        "declares " + server + " lost",
+        "declares lost",
+        server,
         (at, answer) -> at.node().removeServer(server.name(), true, at.loop(), answer),
         view -> view.healthy() && !lists(view, server),
         () -> add(losses::awaitRepair));
@@ -68,17 +70,20 @@ final class Operator {
   private void add(Runnable done) {
     SimServer server = servers.provision();
     command(
-        "adds " + server,
+        "adds",
+        server,
         (at, answer) -> at.node().addServer(Servers.listing(server.name()), at.loop(), answer),
         view -> view.healthy() && lists(view, server),
         done);
   }
 
   private void command(
-      String what,
+      String verb,
+      SimServer subject,
       BiConsumer<ServerProcess, Consumer<Answer>> call,
       Predicate<ClusterView> shows,
       Runnable done) {
+    String what = verb + " " + subject;
     stage.trace().note("OPERATOR: %s", what);
     busy = true;
     var command =
@@ -95,6 +100,7 @@ final class Operator {
           }
         });
     servers.whenStatus(
+        server -> !server.equals(subject),
         shows,
         () -> {
           stage.trace().note("OPERATOR is done: %s", what);
