@@ -1,11 +1,13 @@
 """Checks on jobs that `squall worker` ran, from what their commands wrote down."""
 
 import base64
+import re
 from collections import Counter
 from collections.abc import Iterator
 
 from audit.check.history import History
 from audit.load.real_workers import STEADY_WORKER
+from audit.record import Call, Json
 
 # With shorter leases, a busy machine can starve a healthy worker for a whole one.
 _DEFAULT_LEASE_S = 30
@@ -20,21 +22,30 @@ def resumption(history: History) -> Iterator[str]:
         job = history.jobs.get(start["job"])
         for call in job.checkpoint_reads if job else ():
             if call.ok and call.reply.get("data"):
-                writer, step = map(int, base64.b64decode(call.reply["data"]).split())
-                if writer < start["epoch"] and step > start["step"]:
-                    yield f"{start} is behind step {step} of epoch {writer}, seen in {call}"
+                yield from _behind(start, call)
 
 
-def healthy_losses(history: History) -> list[str]:
+def _behind(start: Json, read: Call) -> Iterator[str]:
+    saved = re.fullmatch(rb"(\d+) (\d+)\n", base64.b64decode(read.reply["data"]))
+    if not saved:
+        yield f"{start['job']} never wrote the checkpoint in {read}"
+    elif int(saved[1]) < start["epoch"] and int(saved[2]) > start["step"]:
+        yield f"{start} is behind step {saved[2]} of epoch {saved[1]}, seen in {read}"
+
+
+def healthy_losses(history: History, started: bool) -> list[str]:
+    """The unharmed worker's expired leases. One that it never started was lost on its way."""
+    starts = {(note.facts["job"], note.facts["epoch"]) for note in history.record.noted("start")}
     return [
         f"{job.id}: the unharmed worker lost {attempt}"
         for job in history.jobs.values()
         for _, view in job.views[-1:]
         for attempt in view.get("attempts", [])
         if attempt.get("worker") == STEADY_WORKER and attempt.get("outcome") == "OUTCOME_LOST"
+        if ((job.id, attempt["epoch"]) in starts) == started
     ]
 
 
 def calm_workers(history: History) -> Iterator[str]:
     if any(run.facts["lease_s"] >= _DEFAULT_LEASE_S for run in history.record.noted("run")):
-        yield from healthy_losses(history)
+        yield from healthy_losses(history, started=True)

@@ -83,6 +83,7 @@ def evidence(history: History) -> dict[str, float]:
         "renewals refused": sum(one.lost for job in all_jobs for one in job.renewals),
         "real attempts": len(starts),
         "real attempts resumed": sum(note.facts["step"] > 0 for note in starts),
-        "leases lost by the unharmed worker": len(real_jobs.healthy_losses(history)),
+        "leases lost by the unharmed worker": len(real_jobs.healthy_losses(history, started=True)),
+        "grants that never reached it": len(real_jobs.healthy_losses(history, started=False)),
         "longest requeue, s": round(max((s for s, _ in leases.silences(history)), default=0), 1),
     }

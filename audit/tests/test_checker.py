@@ -32,7 +32,7 @@ def sweep(story: Story, **counts: int) -> Story:
     return story.call("/v1/sweeps/s1", None, 200, total=3, **counts)
 
 
-LOST_ATTEMPT = {"worker": "steady", "outcome": "OUTCOME_LOST"}
+LOST_ATTEMPT = {"epoch": 1, "worker": "steady", "outcome": "OUTCOME_LOST"}
 TWO_JOBS = {"jobs": [spec(), spec("second")]}
 OTHER = spec("second")
 
@@ -105,11 +105,15 @@ PLANTED: dict[str, dict[str, Story]] = {
     "real-resumption": {
         "step 3 after step 7": queued()
         .call(f"/v1/jobs/{JOB}/checkpoint", None, data="MSA3")
-        .note("start", job=JOB, epoch=2, step=3)
+        .note("start", job=JOB, epoch=2, step=3),
+        "another job's bytes": queued()
+        .call(f"/v1/jobs/{JOB}/checkpoint", None, data="b3RoZXI=")
+        .note("start", job=JOB, epoch=1, step=0),
     },
     "calm-workers": {
         "a healthy worker loses a lease": queued()
         .note("run", lease_s=30)
+        .note("start", job=JOB, epoch=1, step=0)
         .read(view("queued", 1, attempts=[LOST_ATTEMPT]))
     },
     "full-term": {

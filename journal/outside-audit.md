@@ -1,0 +1,31 @@
+# An audit that knows only the documents
+
+## The problem
+
+The rig and the simulation use the product's own worker and client, so a promise that we misread would be misread on both
+sides. We wanted a judge with no such ties, whose verdict does not depend on how busy the machine is.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Search for a legal order of each job's calls | General, but over a third of a run's calls get no definite answer, and each widens the search. A failure names no culprit |
+| Compare only the final state with the acknowledgements | Misses stale reads, and stale reports that are later overwritten |
+| **Treat a job's life, and its checkpoint's sequence, as values that only rise** | Chosen. Each answer bounds the value, one sorted pass finds a step back, and a breach is a pair of calls |
+
+Checks on time take the reading that is kindest to the servers: a lease is counted from the start of its last confirmed
+renewal to the end of the first call that found it lost. Runs at a load average near 100 on 32 cores raised no false alarm.
+
+## Does it see anything?
+
+Hand-written records plant breaches for every check. We also restored all three servers from copies a few seconds old,
+which no cluster can survive: 13 of the 21 checks failed.
+
+## What we got wrong
+
+- A cancel that answered "running" passed, since order compares only different calls. A planted breach showed it.
+- The first runs never grew the log to where it is trimmed, so no repair needed a snapshot. One checkpoint in 20 is now 400 kB.
+- We counted every expired lease of the unharmed worker against the servers. Both cases at the default lease were grants
+  made during an outage that never reached it. No protocol can rule that out, so they are now counted apart.
