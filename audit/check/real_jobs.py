@@ -30,7 +30,7 @@ def _behind(start: Json, read: Call) -> Iterator[str]:
     if not saved:
         yield f"{start['job']} never wrote the checkpoint in {read}"
     elif int(saved[1]) < start["epoch"] and int(saved[2]) > start["step"]:
-        yield f"{start} is behind step {saved[2]} of epoch {saved[1]}, seen in {read}"
+        yield f"{start} is behind the checkpoint {saved[0]!r}, seen in {read}"
 
 
 def healthy_losses(history: History, started: bool) -> list[str]:
