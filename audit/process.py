@@ -38,6 +38,8 @@ class Process:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                # Or a frozen process is hung up on when the shell that started the audit exits.
+                start_new_session=True,
             )
         self.pid = self._child.pid
 

@@ -28,7 +28,9 @@ class Faults:
         self._a, self._b, self._c = self._dice.sample(range(3), 3)
         self._note("fault", name=name, servers=[self._a, self._b, self._c])
         FAULTS[name](self)
-        whole = self._expect(f"all recover from {name}", self._cluster.await_health(RECOVERY_S))
+        whole = self._cluster.await_health(RECOVERY_S)
+        alive = [server.running for server in self._cluster.servers]
+        self._expect(f"all recover from {name}", whole, f"Still running: {alive}")
         self._note("back", servers=[0, 1, 2] if whole else [])
         self._pause(0.5, 2)
         return whole

@@ -1,0 +1,71 @@
+"""Reclaim notices, a job that kills its machines, and a server that never returns."""
+
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+from audit.api import eventually, state_of
+from audit.conformance.command_case import CommandCase
+
+
+class MockMetadata(BaseHTTPRequestHandler):
+    """Says "preempted" all along, but at first only in the body of an error."""
+
+    status = 500
+
+    def do_GET(self) -> None:
+        self.send_response(self.status)
+        self.send_header("Metadata-Flavor", "Google")
+        self.end_headers()
+        self.wfile.write(b"TRUE")
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+
+class BadDayTest(CommandCase):
+    options = ("--workers", "0", "--lease", "5s")
+
+    def test_a_notice_makes_a_worker_hand_back_and_an_error_does_not(self) -> None:
+        mock = HTTPServer(("127.0.0.1", self.cluster.port + 17), MockMetadata)
+        threading.Thread(target=mock.serve_forever, daemon=True).start()
+        self.addCleanup(mock.server_close)
+        self.addCleanup(mock.shutdown)
+        watch = ("--notice", "gcp", "--notice-url", f"http://127.0.0.1:{mock.server_port}")
+        machine = self.cluster.add_worker("spot", "--label", "spot=yes", *watch)
+        job = self.script("sleep 100", "--require", "spot=yes")
+        self.await_state(job, "running")
+        time.sleep(5)
+        self.assertTrue(machine.running)
+        MockMetadata.status = 200
+        self.assertEqual(0, machine.wait())
+        self.assertEqual(["OUTCOME_RELEASED"], [a["outcome"] for a in self.read(job)["attempts"]])
+
+    def test_a_job_that_kills_six_machines_is_failed_without_another_run(self) -> None:
+        job = self.script(f"touch {self.scratch}/ran", "--require", "doomed=yes")
+        for _ in range(6):
+            self.assertEqual([], self.lost(*self.take(1, labels={"doomed": "yes"})))
+        machine = self.cluster.add_worker("seventh", "--label", "doomed=yes")
+        self.addCleanup(machine.stop)
+        (ended,) = self.results(job, code=1)
+        self.assertEqual("OUTCOME_KILLS_MACHINES", ended["result"]["outcome"])
+        self.assertFalse((self.scratch / "ran").exists())
+
+
+class LostServerTest(CommandCase):
+    def test_declaring_a_server_lost_ends_the_wait_and_loses_nothing(self) -> None:
+        request = {"jobs": [{"command": ["true"]}]}
+        ids = [self.expect(self.user.settle("/v1/jobs", request))["ids"][0] for _ in range(50)]
+        name = self.cluster.layout["servers"][0]["name"]
+        self.assertNotEqual(0, self.cluster.squall("cluster", "remove", name, "--lost").returncode)
+        for server in self.cluster.servers:
+            server.stop()
+        for server in self.cluster.servers[1:]:
+            server.start()
+        advice = f"cluster remove {name} --lost"
+        self.assertTrue(
+            eventually(lambda: advice in self.cluster.squall("cluster", "status").stdout, 60)
+        )
+        self.squall(*advice.split())
+        self.assertEqual({"queued"}, {state_of(self.read(job_id)) for job_id in ids})
+        self.expect(self.user.settle("/v1/jobs", request))
