@@ -66,6 +66,17 @@ public interface Cluster {
       Executor on,
       Consumer<Answer> callback);
 
-  /** One server. {@code reachable} says whether it was heard from in the last seconds. */
-  record Member(String name, String url, String peerAddress, String zone, boolean reachable) {}
+  /**
+   * One server.
+   *
+   * @param reachable whether it was heard from in the last seconds
+   * @param diskFull whether its writes were waiting for room, when it was last heard
+   */
+  record Member(
+      String name,
+      String url,
+      String peerAddress,
+      String zone,
+      boolean reachable,
+      boolean diskFull) {}
 }

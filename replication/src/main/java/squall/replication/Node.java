@@ -203,7 +203,8 @@ public final class Node implements Cluster {
                     s.getUrl(),
                     s.getPeerAddress(),
                     s.getZone(),
-                    s.getName().equals(self()) || roster.reachable(s.getName())))
+                    s.getName().equals(self()) || roster.reachable(s.getName()),
+                    roster.pulse(s.getName()).getDiskFull()))
         .toList();
   }
 

@@ -25,6 +25,8 @@ final class FakeCluster implements Cluster {
   /** It answers no call of another server, though they still take it for reachable. */
   boolean deaf;
 
+  boolean diskFull;
+
   FakeCluster(TestCluster all, int number) {
     this.all = all;
     this.number = number;
@@ -62,7 +64,9 @@ final class FakeCluster implements Cluster {
   @Override
   public List<Member> members() {
     return all.servers.stream()
-        .map(server -> new Member(server.self(), "http://" + server.self(), "", "", true))
+        .map(
+            server ->
+                new Member(server.self(), "http://" + server.self(), "", "", true, server.diskFull))
         .toList();
   }
 

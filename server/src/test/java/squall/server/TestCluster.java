@@ -80,6 +80,11 @@ public final class TestCluster {
     this.diskShort = diskShort;
   }
 
+  /** Only what the server says of its disk. The test takes down the partitions that would stop. */
+  public void setDiskFull(int server, boolean diskFull) {
+    servers.get(server).diskFull = diskFull;
+  }
+
   /** A deaf server ignores the other servers' calls, though it still reaches the partitions. */
   public void setDeaf(int server, boolean deaf) {
     servers.get(server).deaf = deaf;

@@ -97,6 +97,23 @@ class AdmissionTest {
   }
 
   @Test
+  void aPartitionThatFullDisksHaveStoppedRefusesWithAHint() {
+    Desk desk = new Desk(new TestCluster(1, 3, 1, TestCluster.DEFAULTS));
+    desk.cluster.partition(0).setDown(true);
+    desk.cluster.setDiskFull(0, true);
+    desk.cluster.advance(10_000);
+    assertRefused(503, () -> desk.submit(jobs(1, "q").setKey("k")));
+
+    desk.cluster.setDiskFull(2, true);
+    assertRefused(429, () -> desk.submit(jobs(1, "q").setKey("k"))).contains("full at s0, s2");
+    assertRefused(429, () -> desk.submit(jobs(1, "q"))).contains("Repeat it in");
+
+    desk.cluster.partition(0).setDown(false);
+    desk.cluster.advance(10_000);
+    assertThat(desk.submit(jobs(1, "q").setKey("k"))).hasSize(1);
+  }
+
+  @Test
   void aSmallSubmitterGetsIntoABacklogThatAFloodHasFilled() {
     Desk desk = withLimit(10_000, 1);
 

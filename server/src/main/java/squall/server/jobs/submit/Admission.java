@@ -1,9 +1,11 @@
 package squall.server.jobs.submit;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
 
@@ -50,7 +52,26 @@ final class Admission {
 
   /** Throws unless a partition has room for staged rows, which count as heavy. */
   void checkBulk(int partition) {
+    checkNotStoppedByDisks(partition);
     check(partition, 0);
+  }
+
+  /**
+   * A partition that full disks have stopped cannot say that it is short of room, so this goes by
+   * the servers' word. One full disk among several stops nothing.
+   */
+  void checkNotStoppedByDisks(int partition) {
+    if (!parts.board().isStalled(partition)) {
+      return;
+    }
+    List<Member> servers = parts.cluster().members();
+    List<String> full =
+        servers.stream().filter(s -> s.reachable() && s.diskFull()).map(Member::name).toList();
+    if (full.size() > 1 || (full.size() == 1 && servers.size() <= 2)) {
+      throw overloaded(
+          "The disk is full at %s. Free or add space there.".formatted(String.join(", ", full)),
+          DISK_WAIT_MS);
+    }
   }
 
   private void check(int partition, double lightness) {

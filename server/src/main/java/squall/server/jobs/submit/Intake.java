@@ -60,6 +60,8 @@ final class Intake {
    */
   CompletableFuture<OrderReply> save(
       int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
+    // Such a partition could not look up the key either.
+    admission.checkNotStoppedByDisks(home);
     CompletableFuture<OrderReply> attempt =
         contents
             .get()
