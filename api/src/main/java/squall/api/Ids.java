@@ -9,6 +9,12 @@ public final class Ids {
     return id.startsWith("s") && id.indexOf(':') < 0;
   }
 
+  /** The same for jobs outside a sweep that can only be deleted together. Otherwise the ID. */
+  public static String batchOf(String id) {
+    int dash = id.indexOf('-');
+    return id.startsWith("j") && dash > 0 ? id.substring(0, dash + 1) : id;
+  }
+
   public static String ofSweepJob(String sweep, int index) {
     return sweep + ":" + index;
   }

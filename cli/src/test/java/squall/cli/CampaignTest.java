@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
@@ -14,8 +15,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import squall.api.JobSpec;
+import squall.api.JobsGrpc;
+import squall.api.SubmitRequest;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.TestCluster;
+import squall.client.SquallClient;
 
 /** The user's commands on a real cluster. */
 @Timeout(180)
@@ -58,6 +63,19 @@ class CampaignTest {
     assertThat(output)
         .contains("some failed", "2 jobs, exit code 1", "it fails here too", "ship it");
     assertThat(desk.resolve("report.xml")).content().contains("tests=\"4\" failures=\"0\"");
+  }
+
+  @Test
+  void jobsThatWereSubmittedTogetherAreDeletedOnlyWhenAllAreNamed() {
+    JobSpec job = JobSpec.newBuilder().addCommand("true").build();
+    SubmitRequest pair = SubmitRequest.newBuilder().addJobs(job).addJobs(job).build();
+    try (SquallClient client = cluster.connect()) {
+      List<String> ids = client.call(JobsGrpc.getSubmitMethod(), pair).getIdsList();
+      ids.forEach(id -> cluster.squall("wait", id).ok());
+
+      assertThat(cluster.squall("delete", ids.get(0)).err()).contains("Name them all");
+      assertThat(cluster.squall("delete", ids.get(1), ids.get(0)).ok()).endsWith("deleted 2 jobs");
+    }
   }
 
   @Test

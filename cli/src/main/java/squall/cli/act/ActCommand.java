@@ -1,5 +1,6 @@
 package squall.cli.act;
 
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import squall.api.ActReply;
 import squall.api.ActRequest;
@@ -31,10 +32,16 @@ abstract class ActCommand extends ClientCommand {
   /** The request, without its selector. */
   abstract ActRequest.Builder action();
 
+  /** One request for each selector, unless a command has to join some. */
+  List<ActRequest> requests(List<Selector> selectors) {
+    return selectors.stream().map(selector -> action().setSelector(selector).build()).toList();
+  }
+
   @Override
   protected int run(SquallClient client) {
-    for (Selector selector : selection.each()) {
-      ActReply reply = client.call(JobsGrpc.getActMethod(), action().setSelector(selector).build());
+    for (ActRequest request : requests(selection.each())) {
+      Selector selector = request.getSelector();
+      ActReply reply = client.call(JobsGrpc.getActMethod(), request);
       String changed = Text.count(reply.getChanged(), "job");
       if (reply.getChanged() == 0 && Selectors.isOneJob(selector)) {
         terminal.note("Its state is: " + JobText.state(client.job(selector.getId())) + ".");

@@ -1,14 +1,20 @@
 package squall.cli.act;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import squall.api.ActRequest;
+import squall.api.Ids;
+import squall.api.Selector;
 import squall.api.Verb;
 import squall.cli.Terminal;
 
 @Command(
     description = {
       "Forget submissions that have ended, and free their disk.",
-      "This cannot be undone, so run 'squall export' first. Nothing is deleted otherwise."
+      "This cannot be undone, so run 'squall export' first. Nothing is deleted otherwise.",
+      "Jobs that were submitted in one call with the same settings must be named together."
     },
     footer = {"  squall export $sweep --out record.jsonl.gz && squall delete $sweep"})
 final class DeleteCommand extends ActCommand {
@@ -20,5 +26,20 @@ final class DeleteCommand extends ActCommand {
   @Override
   ActRequest.Builder action() {
     return ActRequest.newBuilder().setVerb(Verb.VERB_DELETE);
+  }
+
+  @Override
+  List<ActRequest> requests(List<Selector> selectors) {
+    Map<String, ActRequest.Builder> byBatch = new LinkedHashMap<>();
+    for (Selector selector : selectors) {
+      ActRequest.Builder request =
+          byBatch.computeIfAbsent(Ids.batchOf(selector.getId()), _ -> action());
+      if (request.hasSelector()) {
+        request.addAlongWith(selector.getId());
+      } else {
+        request.setSelector(selector);
+      }
+    }
+    return byBatch.values().stream().map(ActRequest.Builder::build).toList();
   }
 }

@@ -137,6 +137,23 @@ class ActTest {
   }
 
   @Test
+  void noJobIsDeletedThatWasNotNamed() {
+    List<String> ids = desk.submit(jobs(3, ""));
+    String alone = desk.submit(job("x"));
+    desk.act(VERB_CANCEL, queue("default"));
+    ActRequest.Builder delete =
+        ActRequest.newBuilder().setVerb(VERB_DELETE).setSelector(id(ids.get(1))).setKey("k");
+
+    assertRefused(400, () -> desk.act(delete)).contains(ids.get(0) + " to " + ids.get(2));
+    assertRefused(400, () -> desk.act(delete.addAlongWith(ids.get(0)).addAlongWith(alone)));
+    assertThat(desk.count(queue("default"))).isEqualTo(4);
+
+    delete.addAlongWith(ids.get(2));
+    assertThat(desk.act(delete)).isEqualTo(desk.act(delete)).isEqualTo(3);
+    assertThat(desk.act(VERB_DELETE, id(alone))).isEqualTo(1);
+  }
+
+  @Test
   void deletingAQueueLeavesWhatHasNotEnded() {
     desk.submit(jobs(5, ""));
     desk.submit(array("1-5000"));

@@ -2,7 +2,9 @@ package squall.server.jobs.act;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.CONFLICT;
+import static squall.server.call.Refusal.Kind.INVALID;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.ActReply;
@@ -74,7 +76,9 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             .thenCompose(
                 spec -> {
                   Rights.checkQueue(deed.token(), spec.getQueue());
-                  return checkEnded(deed).thenCompose(_ -> send(keyed(deed), spec));
+                  return checkEnded(deed)
+                      .thenCompose(_ -> checkNamed(deed))
+                      .thenCompose(_ -> send(keyed(deed), spec));
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
         .thenCompose(reply -> changed(courier, partition(target), accepted(reply, target)));
@@ -94,6 +98,23 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             sweep -> {
               if (sweep.unfinished() > 0) {
                 throw unfinished(target);
+              }
+            });
+  }
+
+  /** A batch is deleted whole. Its size never changes, which makes a read enough. */
+  private CompletableFuture<?> checkNamed(Deed deed) {
+    Target target = deed.target();
+    if (deed.act().getVerb() != Verb.VERB_DELETE || target.isSweep()) {
+      return completedFuture(true);
+    }
+    return Standings.COUNTS
+        .read(finder, List.of(target.batch()))
+        .thenAccept(
+            batches -> {
+              int size = batches.getFirst().counts().getTotal();
+              if (deed.named() < size) {
+                throw notAllNamed(target.batch(), size);
               }
             });
   }
@@ -144,6 +165,14 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   private static boolean isUnfinished(Job job) {
     return job.getState() == JobState.JOB_STATE_QUEUED
         || job.getState() == JobState.JOB_STATE_RUNNING;
+  }
+
+  private static Refusal notAllNamed(long batch, int size) {
+    return INVALID.because(
+        ("The %d jobs from %s to %s were submitted together and can only be deleted together, so"
+                + " none was. Name them all (in the API, with `alongWith`), or name their queue to"
+                + " delete all that has ended in it.")
+            .formatted(size, new JobId(batch, 0), new JobId(batch, size - 1)));
   }
 
   private static Refusal unfinished(Target target) {

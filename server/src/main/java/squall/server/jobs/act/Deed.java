@@ -2,7 +2,10 @@ package squall.server.jobs.act;
 
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import squall.api.ActRequest;
 import squall.api.Action;
@@ -10,6 +13,7 @@ import squall.api.Limits;
 import squall.api.Token;
 import squall.api.Verb;
 import squall.core.BatchIds;
+import squall.core.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Order;
 import squall.server.jobs.find.Target;
@@ -21,9 +25,10 @@ import squall.server.jobs.input.Rights;
 /**
  * A request to act, checked.
  *
+ * @param named it names every job of the target's batch below this index
  * @param stamp the start of every order for it: the caller's key, if any, a digest and a name
  */
-record Deed(Target target, Act act, Action audit, Order stamp, Token token) {
+record Deed(Target target, int named, Act act, Action audit, Order stamp, Token token) {
 
   static Deed of(ActRequest request, Token token, int partitions) {
     Checks.atMost(
@@ -57,17 +62,38 @@ record Deed(Target target, Act act, Action audit, Order stamp, Token token) {
             .setDigest(new Digest().add(request).finish())
             .setBy(token.getName())
             .build();
-    return new Deed(target, act.setVerb(verb).build(), audit.build(), stamp, token);
+    return new Deed(
+        target,
+        countNamed(request, target, partitions),
+        act.setVerb(verb).build(),
+        audit.build(),
+        stamp,
+        token);
   }
 
   Deed withKey(ByteString key) {
-    return new Deed(target, act, audit, stamp.toBuilder().setKey(key).build(), token);
+    return new Deed(target, named, act, audit, stamp.toBuilder().setKey(key).build(), token);
   }
 
   /** The start of the order for one of many steps, each of which a repeat must skip. */
   Order.Builder step(String name, long number) {
     ByteString key = new Digest().add(stamp.getKey().toByteArray()).add(name).add(number).finish();
     return stamp.toBuilder().setKey(key);
+  }
+
+  private static int countNamed(ActRequest request, Target target, int partitions) {
+    Checks.atMost("IDs in `along_with`", request.getAlongWithCount(), Limits.JOBS_IN_SUBMISSION);
+    if (request.getAlongWithCount() > 0 && request.getVerb() != Verb.VERB_DELETE) {
+      throw INVALID.because("`along_with` is only for VERB_DELETE.");
+    }
+    BitSet indexes = new BitSet();
+    for (String text : Iterables.concat(List.of(target.id()), request.getAlongWithList())) {
+      JobId job = JobId.parse(text, partitions);
+      if (job != null && job.batch() == target.batch() && job.index() < Limits.JOBS_IN_SUBMISSION) {
+        indexes.set(job.index());
+      }
+    }
+    return indexes.nextClearBit(0);
   }
 
   private static void checkDeletable(Target target) {
