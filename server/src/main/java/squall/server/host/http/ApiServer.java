@@ -168,6 +168,8 @@ public final class ApiServer implements AutoCloseable {
         .http2MaxResetFramesPerWindow(100_000, 10)
         .gracefulShutdownTimeoutMillis(0, 0)
         .errorHandler(new JsonReplies())
+        // Armeria would report every cancelled call. The error handler logs what is a real fault.
+        .unloggedExceptionsReportIntervalMillis(0)
         .meterRegistry(NoopMeterRegistry.get())
         .disableServerHeader()
         .disableDateHeader();

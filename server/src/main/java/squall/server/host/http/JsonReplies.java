@@ -15,6 +15,10 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.ShuttingDownException;
+import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.server.HttpResponseException;
+import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.RequestTimeoutException;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
@@ -24,10 +28,13 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.server.call.Refusal;
 
 /** Replies and errors as JSON, Armeria's own errors included. */
 final class JsonReplies implements ServerErrorHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(JsonReplies.class);
   private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
 
@@ -67,7 +74,12 @@ final class JsonReplies implements ServerErrorHandler {
               Status.DEADLINE_EXCEEDED
                   .withDescription("The request did not arrive whole, in time.")
                   .asRuntimeException());
-      default -> null;
+      default -> {
+        if (!isRoutine(cause)) {
+          LOG.error("A call to {} failed", call.config().route().patternString(), cause);
+        }
+        yield null;
+      }
     };
   }
 
@@ -93,6 +105,15 @@ final class JsonReplies implements ServerErrorHandler {
                   .name();
         };
     return respond(ResponseHeaders.builder(status), error(code, message).toString());
+  }
+
+  /** Clients hedge by cancelling, workers move by it, and machines vanish in the midst of calls. */
+  private static boolean isRoutine(Throwable cause) {
+    return Exceptions.isStreamCancelling(cause)
+        || Exceptions.isExpected(cause)
+        || cause instanceof HttpStatusException
+        || cause instanceof HttpResponseException
+        || cause instanceof ShuttingDownException;
   }
 
   private static ObjectNode error(String code, String message) {
