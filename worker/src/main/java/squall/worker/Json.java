@@ -11,6 +11,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
+import squall.api.ResultData;
 
 /** Reads a JSON object that someone else wrote. */
 public final class Json {
@@ -70,7 +71,14 @@ public final class Json {
       case START_ARRAY -> value.setListValue(list());
       case VALUE_STRING -> value.setStringValue(censor.apply(parser.getText()));
       case VALUE_TRUE, VALUE_FALSE -> value.setBoolValue(parser.getBooleanValue());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> value.setNumberValue(number());
+      case VALUE_NUMBER_INT -> {
+        if (ResultData.isKeptAsText(parser.getBigIntegerValue())) {
+          value.setStringValue(censor.apply(parser.getText()));
+        } else {
+          value.setNumberValue(number());
+        }
+      }
+      case VALUE_NUMBER_FLOAT -> value.setNumberValue(number());
       default -> value.setNullValue(NullValue.NULL_VALUE);
     }
     return value.build();

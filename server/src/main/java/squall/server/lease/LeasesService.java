@@ -41,6 +41,9 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
         parts.loop(),
         caller,
         () -> {
+          if (request.getSlots() == 0) {
+            return () -> CompletableFuture.completedFuture(LeaseReply.getDefaultInstance());
+          }
           var call =
               new Acquisition(parts, sessions.dispatcher, sessions.reports, Hellos.of(request));
           if (caller instanceof ServerCallStreamObserver<LeaseReply> cancellable) {

@@ -61,6 +61,13 @@ class DispatchTest {
   }
 
   @Test
+  void aCallWithNoFreeSlotsGetsAnEmptyReply() {
+    fleet.submit(job("q", 1), 1);
+
+    assertThat(acquire(0, 0)).isEmpty();
+  }
+
+  @Test
   void jobsInOnePartitionFillEverySlotAtEveryServer() {
     fleet.submit(job("q", FOR_EVER_MS), 2_000);
     fleet.add(60, 25);

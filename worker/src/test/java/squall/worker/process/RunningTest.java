@@ -107,6 +107,16 @@ class RunningTest extends Bench {
   }
 
   @Test
+  void anIntegerTooWideForADoubleKeepsItsDigitsAsText() throws Exception {
+    String data = "{\"fits\": 9007199254740992, \"wide\": -9007199254740993}";
+    Ending ending = run(script("echo '" + data + "' > $SQUALL_RESULT"));
+
+    assertThat(ending.data().getFieldsOrThrow("fits").getNumberValue()).isEqualTo(0x1p53);
+    assertThat(ending.data().getFieldsOrThrow("wide").getStringValue())
+        .isEqualTo("-9007199254740993");
+  }
+
+  @Test
   void aSecretGoesOnlyToAJobThatAsksAndIsNeverRecorded() throws Exception {
     String text =
         "printf 'a hunter2'; sleep 0.1; echo \"${LICENCE#hunter2} b hunter\"; echo \"{\\\"k\\\":"

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import squall.api.Limits;
@@ -25,7 +24,6 @@ final class Bodies {
   /** Large bodies cannot take the last of the room, so small calls always pass them. */
   private static final int SMALL_BYTES = 64 << 10;
 
-  private static final int MAX_BYTES = Limits.REQUEST_BYTES + GrpcDialect.FRAME_BYTES;
   private static final int MEAN_WAIT_MS = 500;
 
   private final long largeLimit;
@@ -33,17 +31,17 @@ final class Bodies {
   private final AtomicLong used = new AtomicLong();
 
   Bodies(long bytes) {
-    largeLimit = Math.max(bytes * 3 / 4, MAX_BYTES + (1 << 20));
+    largeLimit = Math.max(bytes * 3 / 4, Limits.REQUEST_BYTES + (1 << 20));
     smallLimit = largeLimit * 4 / 3;
   }
 
-  /** Hands the whole body to {@code use}, or fails with a {@link Refusal}. On the event loop. */
-  CompletableFuture<HttpResponse> read(
-      ServiceRequestContext call, Function<byte[], CompletableFuture<HttpResponse>> use) {
-    Body body = new Body();
+  /** Hands the whole body to the dialect, or fails with a {@link Refusal}. On the event loop. */
+  CompletableFuture<HttpResponse> read(ServiceRequestContext call, Dialect dialect) {
+    Body body = new Body(dialect.maxBodyBytes());
     body.makeRoom(Math.max(0, call.request().headers().contentLength()), 0);
     call.request().subscribe(body, call.eventLoop(), SubscriptionOption.WITH_POOLED_OBJECTS);
-    CompletableFuture<HttpResponse> reply = body.whole.thenCompose(_ -> use.apply(body.take()));
+    CompletableFuture<HttpResponse> reply =
+        body.whole.thenCompose(_ -> dialect.serve(call, body.take()));
     // A caller may leave while its body still waits to be parsed.
     var _ =
         CompletableFuture.allOf(reply, call.log().whenComplete())
@@ -54,18 +52,23 @@ final class Bodies {
   /** One body on its way in. Its event loop owns it until it is whole or has failed. */
   private final class Body implements Subscriber<HttpObject> {
     final CompletableFuture<Boolean> whole = new CompletableFuture<>();
+    private final int maxBytes;
     private byte[] bytes = new byte[0];
     private int size;
     private long charged;
 
+    Body(int maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
     /** Room for {@code needed} bytes, and for {@code wished} within the limit on one request. */
     void makeRoom(long needed, long wished) {
-      if (needed > MAX_BYTES) {
+      if (needed > maxBytes) {
         throw Refusal.Kind.TOO_LARGE.because(
             "The request is over the limit of %d bytes. Send it in smaller parts."
                 .formatted(Limits.REQUEST_BYTES));
       }
-      int capacity = Math.clamp(wished, (int) needed, MAX_BYTES);
+      int capacity = Math.clamp(wished, (int) needed, maxBytes);
       long more = BYTES_PER_CALL + capacity - charged;
       if (used.addAndGet(more) > (capacity > SMALL_BYTES ? largeLimit : smallLimit)) {
         used.addAndGet(-more);

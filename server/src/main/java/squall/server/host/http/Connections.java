@@ -5,8 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import squall.platform.real.RocksStore;
 import squall.server.call.Refusal;
@@ -51,6 +55,26 @@ public final class Connections {
       channel.attr(OVER).set(true);
       channel.eventLoop().schedule(() -> channel.close(), REFUSED_FOR_S, SECONDS);
     }
+  }
+
+  /**
+   * Completes when a call has ended or its connection has closed. Armeria alone would end an HTTP/1
+   * call a second after the close, and in that second a parked pull could be granted jobs.
+   */
+  static CompletableFuture<Boolean> whenOver(ServiceRequestContext call) {
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    ChannelFuture closed = Objects.requireNonNull(call.log().partial().channel()).closeFuture();
+    ChannelFutureListener onClose = _ -> over.complete(true);
+    var _ = closed.addListener(onClose);
+    var _ =
+        call.log()
+            .whenComplete()
+            .thenRun(
+                () -> {
+                  var _ = closed.removeListener(onClose);
+                  over.complete(true);
+                });
+    return over;
   }
 
   boolean isOverLimit(ServiceRequestContext call) {

@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One way of carrying a method's calls over HTTP. */
 interface Dialect {
+  /** The longest body that can hold a request within the limit. */
+  int maxBodyBytes();
+
   /** Serves a call that has been let in, whose body is whole. Runs on the call's event loop. */
   CompletableFuture<HttpResponse> serve(ServiceRequestContext call, byte[] body);
 

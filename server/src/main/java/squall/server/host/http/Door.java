@@ -66,11 +66,7 @@ final class Door implements ServerInterceptor {
         LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) ? workersBodies : usersBodies;
     return (call, _) -> {
       meters.watch(call, rights.action(), true);
-      return guard(
-          call,
-          rights,
-          dialect::refuse,
-          () -> bodies.read(call, body -> dialect.serve(call, body)));
+      return guard(call, rights, dialect::refuse, () -> bodies.read(call, dialect));
     };
   }
 

@@ -15,13 +15,19 @@ import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import squall.api.Limits;
 import squall.server.call.Refusal;
 
 /** One method's calls as gRPC, which Armeria's own service decodes. */
 record GrpcDialect(HttpService service, Descriptor requestType) implements Dialect {
-  static final int FRAME_BYTES = 5;
+  private static final int FRAME_BYTES = 5;
   private static final Metadata.Key<byte[]> DETAILS =
       Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
+
+  @Override
+  public int maxBodyBytes() {
+    return Limits.REQUEST_BYTES + FRAME_BYTES;
+  }
 
   @Override
   public CompletableFuture<HttpResponse> serve(ServiceRequestContext call, byte[] body) {

@@ -12,6 +12,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
 import squall.server.call.Refusal;
 
 /**
@@ -24,6 +25,11 @@ record JsonDialect<Q, R>(
     ServerMethodDefinition<Q, R> method, Message prototype, Executor sideThread)
     implements Dialect {
   private static final int LARGE_BYTES = 64 << 10;
+
+  @Override
+  public int maxBodyBytes() {
+    return Limits.REQUEST_BYTES;
+  }
 
   @Override
   public CompletableFuture<HttpResponse> serve(ServiceRequestContext call, byte[] body) {
@@ -57,7 +63,7 @@ record JsonDialect<Q, R>(
           method.getServerCallHandler().startCall(call, new Metadata());
       listener.onMessage((Q) request);
       listener.onHalfClose();
-      var _ = context.log().whenComplete().thenRun(() -> call.finish(listener));
+      var _ = Connections.whenOver(context).thenRun(() -> call.finish(listener));
     }
     return call.reply;
   }

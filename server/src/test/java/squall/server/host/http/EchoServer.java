@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import squall.api.CompleteRequest;
+import squall.api.Done;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
@@ -53,6 +55,7 @@ final class EchoServer implements AutoCloseable {
   final ThreadLoop loop = new ThreadLoop("host", Throwable::printStackTrace);
   final Tokens tokens = new Tokens(cluster, loop);
   final List<String> events = new CopyOnWriteArrayList<>();
+  final List<CompleteRequest> results = new CopyOnWriteArrayList<>();
   final CompletableFuture<Boolean> release = new CompletableFuture<>();
   final ApiServer api;
   final int port;
@@ -138,6 +141,12 @@ final class EchoServer implements AutoCloseable {
     public void acquire(LeaseRequest request, StreamObserver<LeaseReply> caller) {
       ((ServerCallStreamObserver<LeaseReply>) caller).setOnCancelHandler(() -> events.add("left"));
       events.add("parked");
+    }
+
+    @Override
+    public void complete(CompleteRequest request, StreamObserver<Done> caller) {
+      results.add(request);
+      answer(caller, Done.getDefaultInstance());
     }
 
     @Override

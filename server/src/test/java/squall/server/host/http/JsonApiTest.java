@@ -8,6 +8,7 @@ import static squall.server.host.http.EchoServer.READER;
 import static squall.server.host.http.EchoServer.USER;
 import static squall.server.host.http.EchoServer.WORKER;
 
+import com.google.protobuf.util.Values;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -66,11 +67,35 @@ class JsonApiTest {
         "{\"jbos\": []} | jbos",
         "{\"jobs\": 3} | Expected an array",
         "{\"jobs\": [null]} | null",
-        "{\"jobs\": [{\"slots\": -1}]} | -1",
+        "{\"jobs\": [{}, {\"slots\": -1}]} | jobs[1].slots",
+        "{\"jobs\": [{\"priority\": \"high\"}]} | jobs[0].priority",
+        "{\"key\": \"k\\ud800\"} | /key has a lone surrogate",
+        "{\"jobs\": [{\"command\": [\"a\\udc80b\"]}]} | /jobs/0/command/0 has a lone",
+        "{\"jobs\": [{\"env\": {\"\\udc80\": \"\"}}]} | surrogate",
         "{\"jobs\": [{\"priority\": 1e99}]} | 1e99"
       })
   void badInputIsRefusedWithItsCause(String body, String cause) {
     assertReply(server.post(USER, "/v1/jobs", body), 400, cause);
+  }
+
+  @Test
+  void aResultKeepsItsWideIntegersAndIsNotRefusedForItsOutput() {
+    String data = "{\"seed\": 9007199254740993, \"loss\": 0.1, \"steps\": 7}";
+    String body = "{\"output\": \"\\udc80\", \"data\": " + data + "}";
+
+    assertReply(server.post(WORKER, "/v1/jobs/j1/complete", body), 200, "{}");
+    assertThat(server.results.getFirst().getData().getFieldsMap())
+        .containsEntry("seed", Values.of("9007199254740993"))
+        .containsEntry("loss", Values.of(0.1))
+        .containsEntry("steps", Values.of(7));
+  }
+
+  @Test
+  void theLimitOnABodyIsExact() {
+    String largest = "{}" + " ".repeat(Limits.REQUEST_BYTES - 2);
+
+    assertReply(server.post(USER, "/v1/jobs", largest), 200, "user");
+    assertReply(server.post(USER, "/v1/jobs", largest + " "), 413, "bytes");
   }
 
   @Test
@@ -164,7 +189,7 @@ class JsonApiTest {
   }
 
   @Test
-  void aLongPollWhoseCallerHangsUpIsCancelled() throws IOException {
+  void aLongPollIsCancelledAsSoonAsItsCallerHangsUp() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
       String request =
           String.join(
@@ -177,9 +202,13 @@ class JsonApiTest {
               "");
       socket.getOutputStream().write(request.getBytes(UTF_8));
       await().until(() -> server.events.contains("parked"));
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
-    await().until(() -> server.events.contains("left"));
+    // The server has one event loop, so it has dealt with the close before it answers this.
+    assertReply(server.get("", "/healthz"), 200, "ok");
+    assertThat(server.events).contains("left");
   }
 
   @Test
