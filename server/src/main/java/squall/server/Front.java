@@ -4,7 +4,6 @@ import io.grpc.BindableService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import squall.api.Sample;
 import squall.platform.Loop;
 import squall.replication.Cluster;
 import squall.replication.Machine;
@@ -75,11 +74,6 @@ public final class Front {
   /** Workers with a stream to this server. */
   public int workers() {
     return sessions.count();
-  }
-
-  /** The whole cluster as of a few seconds ago. */
-  public Sample latestSample() {
-    return fleets.latestSample();
   }
 
   /** Sends workers to other servers, ahead of a stop. */

@@ -57,6 +57,11 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     return historian.latest();
   }
 
+  /** Any thread may ask. */
+  public Tally tally() {
+    return historian.tally();
+  }
+
   @Override
   public void getFleet(FleetRequest request, StreamObserver<Fleet> caller) {
     Calls.answer(parts.loop(), caller, () -> () -> fleet(request));

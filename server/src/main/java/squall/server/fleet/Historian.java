@@ -31,6 +31,7 @@ final class Historian {
   private @Nullable Totals totalsBefore;
   private int silentBefore;
   private volatile Sample latest = Sample.getDefaultInstance();
+  private volatile Tally tally = Tally.NOTHING;
 
   Historian(FrontParts parts, Sessions sessions) {
     this.parts = parts;
@@ -50,6 +51,11 @@ final class Historian {
   /** Any thread may ask. */
   Sample latest() {
     return latest;
+  }
+
+  /** Any thread may ask. */
+  Tally tally() {
+    return tally;
   }
 
   /** A long stretch is thinned, with the events of each run of samples added up. */
@@ -125,7 +131,13 @@ final class Historian {
             .setEnded((int) (totals.getEnded() - before.getEnded()))
             .build();
     silentBefore = results.silent().size();
-    samples.addLast(latest);
+    remember(latest);
+  }
+
+  private void remember(Sample sample) {
+    Tally before = tally;
+    tally = before.plus(sample);
+    samples.addLast(sample);
     if (samples.size() > KEPT_SAMPLES) {
       samples.removeFirst();
     }

@@ -15,16 +15,19 @@ import squall.platform.real.RealPlatform;
 import squall.platform.real.RocksStore;
 import squall.platform.real.ThreadLoop;
 import squall.replication.Node;
+import squall.server.fleet.FleetsService;
+import squall.server.fleet.Tally;
 import squall.server.host.security.TlsFiles;
 
 /** Names a server's figures. Each is read only when it is scraped, so none costs anything. */
 record Metrics(MeterRegistry registry) {
   /** Call it once all the loops exist. */
-  void addAll(RealPlatform platform, Node node, Supplier<Sample> fleet, @Nullable TlsFiles tls) {
+  void addAll(RealPlatform platform, Node node, FleetsService fleets, @Nullable TlsFiles tls) {
     addProcess();
     addPlatform(platform);
     addNode(node);
-    addFleet(fleet);
+    addFleet(fleets::latestSample);
+    addChurn(fleets::tally);
     if (tls != null) {
       addCertificate(tls);
     }
@@ -116,6 +119,15 @@ record Metrics(MeterRegistry registry) {
         () -> fleet.get().getWantedSlots());
     gauge("squall.jobs.queued", "Jobs that wait.", () -> fleet.get().getQueued());
     gauge("squall.jobs.running", "Jobs that are leased.", () -> fleet.get().getRunning());
+  }
+
+  /** These too are of the whole cluster. */
+  private void addChurn(Supplier<Tally> tally) {
+    counter("squall.fleet.joins", "Machines that joined.", () -> tally.get().joins());
+    counter("squall.fleet.losses", "Machines that left or vanished.", () -> tally.get().losses());
+    counter("squall.jobs.submitted", "Jobs that were accepted.", () -> tally.get().submitted());
+    counter("squall.jobs.requeued", "Jobs that were queued again.", () -> tally.get().requeues());
+    counter("squall.jobs.ended", "Jobs that reached a final state.", () -> tally.get().ended());
   }
 
   private void addCertificate(TlsFiles tls) {

@@ -65,7 +65,7 @@ public final class SquallServer {
     List<ServerServiceDefinition> services = new ArrayList<>();
     front.services().forEach(service -> services.add(service.bindService()));
     services.add(new AdminService(node, tokens, loop, tls != null, api::workers).bindService());
-    new Metrics(registry).addAll(platform, node, front::latestSample, tls);
+    new Metrics(registry).addAll(platform, node, front.fleets(), tls);
     api.start(services, () -> node.caughtUp() && !stopping);
   }
 

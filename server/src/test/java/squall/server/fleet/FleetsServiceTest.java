@@ -123,6 +123,9 @@ class FleetsServiceTest {
     samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
     assertThat(samples.stream().mapToInt(Sample::getRequeues).sum()).isEqualTo(8);
     assertThat(samples.getLast().getQueued()).isEqualTo(8);
+    assertThat(cluster.front(0).fleets().tally())
+        .returns(2L, Tally::losses)
+        .returns(8L, Tally::requeues);
   }
 
   @Test
