@@ -11,8 +11,11 @@ export class Refused extends Error {
 
 /** The token lasts as long as the tab. @param {string} token */
 export function useToken(token) {
-  sessionStorage.setItem(TOKEN, token.trim());
+  // A header cannot hold every character. A real token has none that this changes.
+  sessionStorage.setItem(TOKEN, encodeURIComponent(token.trim()));
 }
+
+export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
 
 /**
  * A GET, or with a body a POST.

@@ -43,8 +43,14 @@ export const muted = (text) => element("span.muted", text);
 export const tile = (label, value, note = "") =>
   element("div.card.tile", muted(label), element("b", count(value)), muted(note));
 
-/** @param {string[]} lines */
-export const alerts = (lines) => lines.map((line) => element("div.card.alert", line));
+/** The servers set commands between backticks. @param {string[]} lines */
+export const alerts = (lines) =>
+  lines.map((line) =>
+    element(
+      "div.card.alert",
+      ...line.split(/`([^`]+)`/).map((text, i) => (i % 2 ? element("code", text) : text)),
+    ),
+  );
 
 /** @param {Numeric} whole @param {[Tone, Numeric][]} parts */
 export function bar(whole, ...parts) {

@@ -19,6 +19,9 @@ export const percent = (part, whole) =>
 /** @param {Numeric} ms */
 export function duration(ms) {
   const seconds = Math.max(0, number(ms)) / 1000;
+  if (seconds < 1) {
+    return `${Math.round(seconds * 1000)} ms`;
+  }
   if (seconds < 60) {
     return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
   }
@@ -28,12 +31,16 @@ export function duration(ms) {
     : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
-/** With the date only if it is not today's. @param {Numeric} unixMs */
-export function time(unixMs) {
+/**
+ * With the date only if it is not today's.
+ * @param {Numeric} unixMs
+ * @param {"medium" | "short"} timeStyle Whether with or without the seconds.
+ */
+export function time(unixMs, timeStyle = "medium") {
   const at = new Date(number(unixMs));
   const today = at.toDateString() === new Date().toDateString();
   return at.toLocaleString([], {
-    timeStyle: "medium",
+    timeStyle,
     hourCycle: "h23",
     ...(!today && { dateStyle: "medium" }),
   });
@@ -45,3 +52,13 @@ export const word = (name) =>
     .replace(/^(JOB_STATE|OUTCOME)_(UNSPECIFIED)?/, "")
     .toLowerCase()
     .replaceAll("_", " ");
+
+/** Drops the sequences that would have coloured it on a terminal. @param {string} output */
+// biome-ignore lint/suspicious/noControlCharactersInRegex: such a sequence starts with one
+export const plain = (output) => output.replace(/\x1b\[[\d;?]*[A-Za-z]/g, "");
+
+/** Quoted as for a shell, so that it shows where each argument ends. @param {string[]} words */
+export const commandLine = (words = []) =>
+  words
+    .map((one) => (/^[\w./:=@%+{}-]+$/.test(one) ? one : `'${one.replaceAll("'", "'\\''")}'`))
+    .join(" ");

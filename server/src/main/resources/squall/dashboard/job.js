@@ -1,6 +1,6 @@
 import { call } from "./api.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
-import { count, duration, number, time, word } from "./format.js";
+import { commandLine, count, duration, number, plain, time, word } from "./format.js";
 
 /** @import { Tone } from "./dom.js" */
 /** @import { Attempt, Job, Page } from "./types.js" */
@@ -30,9 +30,12 @@ export function jobPage(id) {
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
     /** @type {{ output?: string }} */
     const logs = await call(`${path}/logs`);
-    fill(output, logs.output || muted("None."));
+    fill(output, logs.output ? plain(logs.output) : muted("None."));
   }
-  return { elements: [summary, card("The end of its output", output)], updates: [[3000, update]] };
+  return {
+    elements: [summary, card("The end of its output", element("div.tail", output))],
+    updates: [[3000, update]],
+  };
 }
 
 /** @param {Job} job @param {string} why */
@@ -40,7 +43,8 @@ function describe(job, why) {
   const [sweep = "", index] = job.id.split(":");
   const { checkpoint } = job;
   const facts = Object.entries({
-    command: job.spec?.command?.join(" "),
+    name: job.spec?.name,
+    command: commandLine(job.spec?.command),
     queue: job.spec?.queue,
     priority: String(number(job.spec?.priority)),
     slots: count(job.spec?.slots),
@@ -69,15 +73,20 @@ function describe(job, why) {
 
 /** @param {[string, string | undefined][]} entries */
 const pairs = (entries) =>
-  table(entries, "None.", {
-    Name: ([name]) => name,
-    Value: ([, value = ""]) => element("code", value),
-  });
+  entries.length === 0
+    ? muted("None.")
+    : element(
+        "dl",
+        ...entries.flatMap(([name, value = ""]) => [
+          element("dt.muted", name),
+          element("dd", element("code", value)),
+        ]),
+      );
 
 /** @param {Attempt[] | undefined} attempts */
 const attemptTable = (attempts) =>
   table(attempts, "It has not started.", {
-    ">Epoch": (attempt) => count(attempt.epoch),
+    Epoch: (attempt) => count(attempt.epoch),
     Machine: (attempt) => attempt.worker ?? "",
     Started: (attempt) => time(attempt.startedMs),
     ">Took": (attempt) =>
@@ -86,5 +95,5 @@ const attemptTable = (attempts) =>
     ">Exit code": (attempt) => String(attempt.exitCode || ""),
     ">CPU": (attempt) => (number(attempt.cpuMs) ? duration(attempt.cpuMs) : ""),
     ">Memory": (attempt) => (attempt.peakMemoryMib ? `${count(attempt.peakMemoryMib)} MiB` : ""),
-    Detail: (attempt) => element("code", attempt.detail ?? ""),
+    Detail: (attempt) => element("div.tail", element("pre", plain(attempt.detail ?? ""))),
   });

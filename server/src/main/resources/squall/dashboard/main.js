@@ -1,6 +1,6 @@
 // Shows the page that the address names, and keeps it current while it is visible.
 
-import { Refused, useToken } from "./api.js";
+import { hasToken, Refused, useToken } from "./api.js";
 import { card, element } from "./dom.js";
 import { jobPage } from "./job.js";
 import { overview } from "./overview.js";
@@ -24,7 +24,8 @@ function route() {
     useToken(token);
     history.replaceState(null, "", "#/");
   }
-  const id = decodeURIComponent(location.hash.slice(2));
+  // Unlike decodeURIComponent, this lets a mistyped address through, to be answered "not found".
+  const id = new URLSearchParams(`id=${location.hash.slice(2)}`).get("id");
   document.title = id ? `${id} · Squall` : "Squall";
   show(id ? (/^s[^:]*$/.test(id) ? sweepPage(id) : jobPage(id)) : overview());
 }
@@ -63,7 +64,10 @@ function explain(failure, update) {
   if (!(failure instanceof Refused)) {
     failures.set(update, "this server does not answer. Any other has the same page.");
   } else if (failure.status === 401 || failure.status === 403) {
-    show({ elements: [signIn(failure.message)], updates: [] });
+    show({
+      elements: [signIn(hasToken() ? failure.message : "Any token but a worker's will do.")],
+      updates: [],
+    });
   } else if (failure.status === 404) {
     show({ elements: [card("Not found", failure.message)], updates: [] });
   } else {
@@ -76,6 +80,7 @@ function signIn(why) {
   const input = Object.assign(document.createElement("input"), {
     type: "password",
     size: 48,
+    placeholder: "Token",
     ariaLabel: "Token",
   });
   const form = element("form.row", input, element("button", "Sign in"));
@@ -86,7 +91,7 @@ function signIn(why) {
   };
   const hint = element(
     "p.muted",
-    "For one that can only look: ",
+    "To make one that can only look: ",
     element("code", "squall token create NAME --role read-only"),
   );
   return card("Sign in with a token", element("p", why), form, hint);

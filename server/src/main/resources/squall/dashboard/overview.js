@@ -1,12 +1,12 @@
 import { call } from "./api.js";
-import { Chart } from "./chart.js";
-import { alerts, badge, bar, card, element, fill, link, muted, table, tile } from "./dom.js";
-import { count, number, percent } from "./format.js";
+import { alerts, badge, bar, card, element, fill, link, muted, table } from "./dom.js";
+import { count, number } from "./format.js";
+import { History } from "./history.js";
 import { outlook, progress } from "./sweep.js";
 
 /** @import { Cluster, Fleet, Page, Queue, Sample, Sweep } from "./types.js" */
 
-const WINDOWS = { "10 minutes": 600_000, hour: 3_600_000, "12 hours": 43_200_000 };
+const CAMPAIGNS_SHOWN = 12;
 
 /** @returns {Page} */
 export function overview() {
@@ -22,10 +22,11 @@ export function overview() {
     elements: [
       problems,
       fleetProblems,
+      history.warnings,
       history.tiles,
       card("Campaigns", campaigns),
       element("div.row", muted("The last"), history.window),
-      element("div.columns", ...history.charts.map((chart) => chart.element)),
+      element("div.charts", ...history.charts.map((chart) => chart.element)),
       element(
         "div.columns",
         card("Queues", queues),
@@ -34,10 +35,7 @@ export function overview() {
     ],
     updates: [
       [2000, () => history.update()],
-      [
-        3000,
-        async () => fill(campaigns, campaignTable(await call("sweeps?pageSize=10&detail=true"))),
-      ],
+      [3000, async () => fill(campaigns, campaignTable(await readCampaigns()))],
       [3000, async () => fill(queues, queueTable(await call("queues?limit=12"), history.latest()))],
       [3000, async () => showCluster(await call("cluster"), servers, problems)],
       [
@@ -48,85 +46,24 @@ export function overview() {
   };
 }
 
-/** The samples of the chosen window, and all that is drawn from them. */
-class History {
-  /** @type {Sample[]} */
-  samples = [];
-  tiles = element("div.tiles");
-  window = document.createElement("select");
-  charts = [
-    new Chart("Slots", [
-      { label: "alive", field: "slots", colour: "green" },
-      { label: "busy", field: "busySlots", colour: "blue", filled: true },
-      { label: "wanted", field: "wantedSlots", colour: "grey" },
-    ]),
-    new Chart("Churn, a second", [
-      { label: "joins", field: "joins", colour: "green", perSecond: true },
-      { label: "losses", field: "losses", colour: "red", perSecond: true, filled: true },
-      { label: "requeued jobs", field: "requeues", colour: "amber", perSecond: true, filled: true },
-    ]),
-    new Chart("Jobs, a second", [
-      { label: "submitted", field: "submitted", colour: "grey", perSecond: true },
-      { label: "ended", field: "ended", colour: "green", perSecond: true, filled: true },
-    ]),
-  ];
-
-  constructor() {
-    this.window.ariaLabel = "Time shown";
-    this.window.append(
-      ...Object.entries(WINDOWS).map(([name, ms]) => new Option(name, String(ms))),
-    );
-    this.window.onchange = () => {
-      this.samples = [];
-    };
-  }
-
-  latest() {
-    return this.samples.at(-1) ?? {};
-  }
-
-  async update() {
-    const windowMs = Number(this.window.value);
-    const before = this.samples;
-    const afterMs = this.latest().atMs ?? Date.now() - windowMs;
-    /** @type {{ samples?: Sample[] }} */
-    const { samples = [] } = await call(`timeline?afterMs=${afterMs}`);
-    if (this.samples !== before) {
-      return; // The window was changed meanwhile.
-    }
-    const sinceMs = number((samples.at(-1) ?? this.latest()).atMs) - windowMs;
-    this.samples = [...before, ...samples].filter((sample) => number(sample.atMs) > sinceMs);
-    for (const chart of this.charts) {
-      chart.show(this.samples);
-    }
-    const now = this.latest();
-    fill(
-      this.tiles,
-      tile(
-        "Machines",
-        now.machines,
-        `+${count(this.lastMinute("joins"))} −${count(this.lastMinute("losses"))} in a minute`,
-      ),
-      tile("Slots alive", now.slots, `${percent(now.busySlots, now.slots)} busy`),
-      tile("Slots wanted", now.wantedSlots),
-      tile("Running", now.running),
-      tile("Queued", now.queued, `${count(this.lastMinute("submitted"))} came in a minute`),
-      tile("Requeued", this.lastMinute("requeues"), "in a minute"),
-    );
-  }
-
-  /** @param {keyof Sample} field */
-  lastMinute(field) {
-    return this.samples
-      .filter((sample) => number(sample.atMs) > number(this.latest().atMs) - 60_000)
-      .reduce((sum, sample) => sum + number(sample[field]), 0);
-  }
+/** Those that are unfinished come first, so that a stream of small sweeps cannot hide a long one. */
+async function readCampaigns() {
+  const path = `sweeps?pageSize=${CAMPAIGNS_SHOWN}&detail=true`;
+  /** @type {{ sweeps?: Sweep[] }[]} */
+  const replies = await Promise.all([call(`${path}&unfinishedOnly=true`), call(path)]);
+  const byId = new Map(replies.flatMap(({ sweeps = [] }) => sweeps).map((one) => [one.id, one]));
+  return [...byId.values()].slice(0, CAMPAIGNS_SHOWN);
 }
 
-/** @param {{ sweeps?: Sweep[] }} reply */
-const campaignTable = ({ sweeps }) =>
+/** @param {Sweep[]} sweeps */
+const campaignTable = (sweeps) =>
   table(sweeps, "No sweeps yet. Try: squall submit --array 1-100 -- echo {index}", {
-    Sweep: (sweep) => link(sweep.id, sweep.job?.name || sweep.id),
+    Sweep: (sweep) =>
+      element(
+        "span.row",
+        link(sweep.id, sweep.job?.name || sweep.id),
+        muted(sweep.rerunOf ? `rerun of ${sweep.rerunOf}` : sweep.job?.name ? sweep.id : ""),
+      ),
     Queue: (sweep) => sweep.job?.queue ?? "",
     Progress: progress,
     ">Jobs": (sweep) => count(sweep.total),
@@ -166,7 +103,8 @@ function showCluster(cluster, slot, problems) {
       ">Replicas": (server) => count(server.replicas),
       ">Catching up": (server) => count(behind.filter((name) => name === server.name).length),
       ">Workers": (server) => count(server.workers),
-      ">Free disk": (server) => `${(number(server.freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
+      ">Free disk": ({ state, freeDiskBytes }) =>
+        state === "unreachable" ? "" : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
     }),
   );
 }

@@ -1,6 +1,6 @@
 import { call } from "./api.js";
 import { alerts, badge, bar, card, element, fill, link, muted, table, tile } from "./dom.js";
-import { count, duration, number, percent, time, word } from "./format.js";
+import { commandLine, count, duration, number, percent, time, word } from "./format.js";
 
 /** @import { FailureGroup, Job, Numeric, Page, Spread, Sweep } from "./types.js" */
 
@@ -74,12 +74,12 @@ export const progress = (sweep) =>
 export function outlook(sweep) {
   const { forecast } = sweep;
   if (!sweep.queued && !sweep.running) {
-    return badge("ended", sweep.failed || sweep.cancelled ? "plain" : "good");
+    return sweep.failed || sweep.cancelled ? badge("ended", "plain") : badge("all passed", "good");
   }
   if (!forecast?.finishMs) {
     return muted(sweep.running ? "too early to tell" : "waiting");
   }
-  const finish = `ends about ${time(forecast.finishMs)}`;
+  const finish = `ends about ${time(forecast.finishMs, "short")}`;
   const deadlineMs = sweep.options?.deadlineMs;
   if (!number(deadlineMs)) {
     return finish;
@@ -88,26 +88,23 @@ export function outlook(sweep) {
     ? `short by about ${count(forecast.slotsShort)} slots`
     : "will be late";
   const verdict = forecast.onTrack ? badge("on track", "good") : badge(short, "bad");
-  return element("span.row", verdict, finish, muted(`due ${time(deadlineMs)}`));
+  return element("span.row", verdict, finish, muted(`due ${time(deadlineMs, "short")}`));
 }
 
 /** @param {Sweep} sweep */
 function describe(sweep) {
   const origin = `${sweep.id} · queue ${sweep.job?.queue} · submitted ${time(sweep.submittedMs)} by ${sweep.submittedBy}`;
+  const original = sweep.rerunOf ? link(sweep.rerunOf, `a rerun of ${sweep.rerunOf}`) : "";
   const reruns = (sweep.reruns ?? []).map((rerun) => link(rerun, `rerun ${rerun}`));
   return [
     element("div.row", element("h1", sweep.job?.name || sweep.id), outlook(sweep)),
-    element("div.row", muted(origin), ...reruns),
+    element("div.row", muted(origin), original, ...reruns),
     ...alerts(sweep.notes ?? []),
-    element(
-      "div.card.stack",
-      element("code", sweep.job?.command?.join(" ") ?? ""),
-      progress(sweep),
-    ),
+    element("div.card.stack", element("code", commandLine(sweep.job?.command)), progress(sweep)),
     element(
       "div.tiles",
       tile("Jobs", sweep.total),
-      tile("Queued", sweep.queued),
+      tile("Queued", sweep.queued, sweep.held ? `${count(sweep.held)} held` : ""),
       tile("Running", sweep.running),
       tile(
         "Succeeded",

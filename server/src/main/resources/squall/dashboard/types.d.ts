@@ -31,7 +31,15 @@ export type Spread = Numbers<"p50" | "p90" | "p99" | "max">;
 
 export interface Sweep
   extends Numbers<
-    "total" | "queued" | "running" | "succeeded" | "failed" | "cancelled" | "flaky" | "submittedMs"
+    | "total"
+    | "queued"
+    | "running"
+    | "succeeded"
+    | "failed"
+    | "cancelled"
+    | "held"
+    | "flaky"
+    | "submittedMs"
   > {
   id: string;
   job?: JobSpec;
@@ -40,6 +48,7 @@ export interface Sweep
   forecast?: Numbers<"finishMs" | "slotsShort"> & { onTrack?: boolean };
   usage?: { runMs?: Spread; cpuMs?: Spread; peakMemoryMib?: Spread };
   notes?: string[];
+  rerunOf?: string;
   reruns?: string[];
 }
 

@@ -1,0 +1,109 @@
+import { call } from "./api.js";
+import { Chart, usual } from "./chart.js";
+import { alerts, element, fill, tile } from "./dom.js";
+import { compact, count, number, percent } from "./format.js";
+
+/** @import { Sample } from "./types.js" */
+
+const WINDOWS = { "10 minutes": 600_000, hour: 3_600_000, "12 hours": 43_200_000 };
+
+/** A loss of this share of the machines within a minute is more than ordinary churn. */
+const MASS_LOSS = 0.05;
+
+/** The samples of the chosen window, and all that is drawn from them. */
+export class History {
+  /** @type {Sample[]} */
+  samples = [];
+  warnings = element("div.stack");
+  tiles = element("div.tiles");
+  window = document.createElement("select");
+  charts = [
+    new Chart("Slots", [
+      { label: "alive", field: "slots", colour: "green" },
+      { label: "busy", field: "busySlots", colour: "blue", filled: true },
+    ]),
+    // A large sweep wants a hundred times the fleet, and would flatten the plot above.
+    new Chart("Slots wanted", [
+      { label: "wanted", field: "wantedSlots", colour: "grey", filled: true },
+      { label: "alive", field: "slots", colour: "green" },
+    ]),
+    new Chart("Churn, a second", [
+      { label: "joins", field: "joins", colour: "green", perSecond: true },
+      { label: "losses", field: "losses", colour: "red", perSecond: true, filled: true },
+      { label: "requeues", field: "requeues", colour: "amber", perSecond: true, ownAxis: true },
+    ]),
+    new Chart(
+      "Jobs, a second",
+      [
+        { label: "submitted", field: "submitted", colour: "grey", perSecond: true },
+        { label: "ended", field: "ended", colour: "green", perSecond: true, filled: true },
+      ],
+      usual,
+    ),
+  ];
+
+  constructor() {
+    this.window.ariaLabel = "Time shown";
+    this.window.append(
+      ...Object.entries(WINDOWS).map(([name, ms]) => new Option(name, String(ms))),
+    );
+    this.window.onchange = () => {
+      this.samples = [];
+    };
+  }
+
+  latest() {
+    return this.samples.at(-1) ?? {};
+  }
+
+  async update() {
+    const windowMs = Number(this.window.value);
+    const before = this.samples;
+    const afterMs = this.latest().atMs ?? Date.now() - windowMs;
+    /** @type {{ samples?: Sample[] }} */
+    const { samples = [] } = await call(`timeline?afterMs=${afterMs}`);
+    if (this.samples !== before) {
+      return; // The window was changed meanwhile.
+    }
+    const sinceMs = number((samples.at(-1) ?? this.latest()).atMs) - windowMs;
+    this.samples = [...before, ...samples].filter((sample) => number(sample.atMs) > sinceMs);
+    for (const chart of this.charts) {
+      chart.show(this.samples);
+    }
+    this.showTiles();
+    this.showMassLoss();
+  }
+
+  showMassLoss() {
+    const lost = this.lastMinute("losses");
+    const before = number(this.latest().machines) + lost - this.lastMinute("joins");
+    const text =
+      `${count(lost)} machines were lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
+      `${count(this.lastMinute("requeues"))} jobs went back in the queue. A lost machine fails no job.`;
+    fill(this.warnings, ...alerts(lost > Math.max(1, MASS_LOSS * before) ? [text] : []));
+  }
+
+  showTiles() {
+    const now = this.latest();
+    fill(
+      this.tiles,
+      tile(
+        "Machines",
+        now.machines,
+        `+${count(this.lastMinute("joins"))} −${count(this.lastMinute("losses"))} in a minute`,
+      ),
+      tile("Slots alive", now.slots, `${percent(now.busySlots, now.slots)} busy`),
+      tile("Slots wanted", now.wantedSlots),
+      tile("Running", now.running, `${compact(this.lastMinute("ended"))} ended in a minute`),
+      tile("Queued", now.queued, `+${compact(this.lastMinute("submitted"))} in a minute`),
+      tile("Requeued", this.lastMinute("requeues"), "in a minute"),
+    );
+  }
+
+  /** @param {keyof Sample} field */
+  lastMinute(field) {
+    return this.samples
+      .filter((sample) => number(sample.atMs) > number(this.latest().atMs) - 60_000)
+      .reduce((sum, sample) => sum + number(sample[field]), 0);
+  }
+}
