@@ -1,6 +1,3 @@
-// @ts-check
-"use strict";
-
 /**
  * @typedef {number | null} Figure
  * @typedef {{p50: Figure, p99: Figure, max: Figure}} Spread
@@ -10,7 +7,7 @@
  *   machines: number, connections: number, peakRunning: number, goodput: Figure,
  *   healthyLeasesLost: number, staleReportsRejected: number,
  *   violations: {promise: number, jobId: string, detail: string}[],
- *   gatesMissed: string[], troubles: string[], jobs: Record<string, number>,
+ *   gatesMissed: string[], troubles: string[], jobs: {accepted: number},
  *   requeueS: Spread, submitMs: Spread & {worstWindowP99: Figure}, statusMs: Spread,
  *   firstJobMs: Spread, filledMs: Spread, lostWorkS: {handedBack: Spread, leaseLost: Spread},
  *   sources: Record<string, {accepted: number, refused: number, ended: number, waitS: Spread,
@@ -21,12 +18,8 @@
  *   rig: {keptUp: boolean, timerLateMs: Spread, lostParts: string[], parts: {name: string,
  *     cpuSeconds: number, busiestThread: number, timerLateP99Ms: Figure}[]},
  *   timeline: Point[]}} RigReport
- * @typedef {{ctx: CanvasRenderingContext2D, bbox: {top: number, height: number},
- *   valToPos(value: number, scale: string, inCanvas: boolean): number}} Chart
  */
 
-/** @type {new (options: object, data: Figure[][], parent: HTMLElement) => Chart} */
-const Plot = Reflect.get(globalThis, "uPlot");
 /** @type {RigReport} */
 const report = JSON.parse(document.getElementById("data")?.textContent ?? "");
 const COLOURS = ["#1f6feb", "#d9730d", "#15803d", "#8250df", "#b3261e", "#0e7490"];
@@ -51,14 +44,14 @@ function table(title, headings, rows) {
   add(document.body, "h2", title);
   const element = add(document.body, "table");
   const head = add(element, "tr");
-  headings.forEach((heading) => add(head, "th", heading));
+  for (const heading of headings) add(head, "th", heading);
   for (const row of rows) {
     const line = add(element, "tr");
-    row.forEach((cell) => add(line, "td", show(cell)));
+    for (const cell of row) add(line, "td", show(cell));
   }
 }
 
-/** @param {Chart} chart */
+/** @param {uPlot} chart */
 function markFaults({ ctx, bbox, valToPos }) {
   ctx.save();
   ctx.strokeStyle = "#b3261e";
@@ -85,6 +78,7 @@ function plot(title, lines, log = false) {
     width: 2,
     points: { show: false },
   }));
+  /** @type {uPlot.Options} */
   const options = {
     width: holder.clientWidth,
     height: 230,
@@ -95,7 +89,7 @@ function plot(title, lines, log = false) {
     hooks: { draw: [markFaults] },
   };
   const columns = lines.map(([, of]) => report.timeline.map((point) => drawable(of(point))));
-  new Plot(options, [report.timeline.map((point) => point.atS), ...columns], holder);
+  new uPlot(options, [report.timeline.map((point) => point.atS), ...columns], holder);
 }
 
 function verdict() {
@@ -108,19 +102,21 @@ function verdict() {
       `TLS ${report.tls ? "on" : "off"}. ${show(report.endedS)} s, of which ` +
       `${show(report.warmupS)} s were warm-up. Dashed lines mark server faults and their ends.`,
   );
-  report.troubles.forEach((text) => add(document.body, "div", `Not a full run: ${text}`, "bad"));
-  report.gatesMissed.forEach((text) => add(document.body, "div", `Gate missed: ${text}`, "bad"));
+  for (const text of report.troubles) add(document.body, "div", `Not a full run: ${text}`, "bad");
+  for (const text of report.gatesMissed) add(document.body, "div", `Gate missed: ${text}`, "bad");
   if (report.gatesMissed.length === 0) add(document.body, "div", "Every gate was met.", "good");
   if (!report.rig.keptUp) add(document.body, "div", "The rig itself fell behind.", "bad");
   const tiles = add(document.body, "div", "", "tiles");
-  for (const [label, value] of [
+  /** @type {[string, string][]} */
+  const figures = [
     ["goodput", show(times(report.goodput, 100), "%")],
     ["jobs accepted", show(report.jobs.accepted)],
     ["running at the peak", show(report.peakRunning)],
     [`machines on ${show(report.connections)} sockets`, show(report.machines)],
     ["longest requeue", show(report.requeueS.max, " s")],
     ["worst submit p99", show(report.submitMs.worstWindowP99, " ms")],
-  ]) {
+  ];
+  for (const [label, value] of figures) {
     const tile = add(tiles, "div");
     add(tile, "b", value);
     tile.append(label);
@@ -146,7 +142,7 @@ function plots() {
   );
   plot(
     "Cores used by each server",
-    report.servers.map((_, i) => [`server ${i + 1}`, (point) => point.serverCores[i]]),
+    report.servers.map((_, i) => [`server ${i + 1}`, (point) => point.serverCores[i] ?? null]),
   );
 }
 
