@@ -1,0 +1,54 @@
+"""Runs every test, shows what broke, tries those on the mended firmware, and gates the release.
+
+It needs the `squall` package, and the lab's address in $LAB.
+"""
+
+import csv
+import os
+import sys
+from pathlib import Path
+
+import squall
+from run_test import NOT_THE_TESTS_FAULT
+from squall import Client, File, JobSpec, State
+
+HERE = Path(__file__).parent
+
+
+def submit(client: Client) -> str:
+    job = JobSpec(
+        ["python3", "run_test.py", "{test}", "{firmware}", "{steps}"],
+        name="firmware",
+        queue="firmware-nightly",
+        setup_script="./fetch-image.sh",
+        finally_script="./upload-log.sh",
+        env={"LAB": os.environ["LAB"]},
+        secrets=["LICENCE_KEY"],
+        retry_on=[NOT_THE_TESTS_FAULT],
+        memory_mib=128,
+        timeout_column="limit",
+    )
+    files = [File.read(HERE / name) for name in ("run_test.py", "fetch-image.sh", "upload-log.sh")]
+    # The client is small enough to travel with the jobs, so the workers need only Python.
+    package = Path(squall.__file__).parent
+    files += [File(f"squall/{path.name}", path.read_bytes()) for path in package.glob("*.py")]
+    with open(HERE / "tests.csv", newline="") as table:
+        return client.sweep(job, rows=csv.DictReader(table), files=files)
+
+
+def main() -> int:
+    with Client() as client:
+        sweep = submit(client)
+        for job in client.as_ended(sweep):
+            if job.state is State.FAILED and job.result:
+                print(job.id, job.params["test"], job.result.outcome, job.result.data.get("log"))
+
+        counts = client.status(sweep)
+        if counts.failed and not counts.cancelled:
+            counts = client.wait(client.rerun(sweep, params={"firmware": "4.3"}))
+    print("Ship it." if counts.all_succeeded else "Do not ship it.")
+    return 0 if counts.all_succeeded else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
