@@ -1,0 +1,119 @@
+"""The manual's examples, taken from its pages and run against a real cluster.
+
+Those of first-campaign.md are run by CampaignTest, in the cli module.
+"""
+
+import contextlib
+import gzip
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from clusters import LAUNCHER, Cluster, local_cluster
+from squall import File, JobSpec, Selection, State
+
+
+def examples(page: str, heading: str = "", language: str = "sh") -> str:
+    """The code blocks of a page, or of the part between one heading and the next."""
+    text = (LAUNCHER.parent / "docs" / page).read_text()
+    if heading:
+        text = re.split(r"\n##+ ", text.split(f"# {heading}\n")[1])[0]
+    blocks = re.findall(rf"^```{language}\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
+    assert blocks, f"{page} has no examples under {heading!r}"
+    return "\n".join(blocks)
+
+
+class InAFolder(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, self.folder)
+
+    def shell(self, *parts: str, **variables: str) -> str:
+        """Runs the parts as one script, in which every command must succeed."""
+        path = f"{LAUNCHER.parent}{os.pathsep}{os.environ['PATH']}"
+        done = subprocess.run(
+            ["bash", "-eu", "-o", "pipefail", "-c", "\n".join(parts)],
+            cwd=self.folder,
+            env={**os.environ, "PATH": path, **variables},
+            capture_output=True,
+            text=True,
+            timeout=300,
+            check=False,
+        )
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+        return done.stdout
+
+
+class PagesTest(InAFolder):
+    cluster: Cluster
+    address: dict[str, str]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        stack = contextlib.ExitStack()
+        cls.addClassCleanup(stack.close)
+        cls.cluster = stack.enter_context(local_cluster("--server-count=1", "--workers=1"))
+        cls.address = {"SQUALL_SERVERS": cls.cluster.urls[0], "SQUALL_TOKEN": cls.cluster.token}
+
+    def test_running_a_campaign(self) -> None:
+        (self.folder / "cases.csv").write_text(
+            "test,seed,suite,firmware\nuart,1,boot,4.1\nuart,1,boot,4.2\nsoak,2,slow,4.2\n"
+        )
+        self.shell(
+            "printf '#!/bin/sh\\n' > run.sh && chmod +x run.sh",
+            examples("campaigns.md", "Submit"),
+            examples("campaigns.md", "Act"),
+            "squall release $sweep; squall fleet brake off",
+            examples("campaigns.md", "Gate"),
+            examples("campaigns.md", "Keep the record"),
+            **self.address,
+        )
+
+        with gzip.open(self.folder / "release-42.jsonl.gz") as export:
+            kinds = {kind for line in export for kind in json.loads(line)}
+        self.assertEqual(kinds, {"export", "sweep", "files", "job", "action", "end"})
+
+    def test_a_first_sweep_from_python(self) -> None:
+        (self.folder / "first.py").write_text(
+            examples("python-client.md", "A first sweep", "python")
+        )
+        printed = self.shell('"$PYTHON" first.py', PYTHON=sys.executable, **self.address)
+
+        self.assertEqual(printed.count("succeeded"), 100)
+
+    def test_the_checkpoint_loop_resumes_where_it_failed(self) -> None:
+        simulate = b'#!/bin/sh\necho "$2"; [ "$2 $SQUALL_EPOCH" != "995 1" ]'
+        job = JobSpec(["sh", "-c", examples("jobs.md", "Checkpoints")], retries=1)
+        with self.cluster.client() as client:
+            job_id = client.submit(job, files=[File("simulate", simulate, executable=True)])
+            self.assertTrue(client.wait(job_id, timeout_s=120).all_succeeded)
+            self.assertEqual(client.logs(job_id).split(), ["995", "996", "997", "998", "999"])
+
+    def test_a_saved_folder_comes_back(self) -> None:
+        resume, save = examples("jobs.md", "A folder").splitlines()
+        work = "cat state/note && exit; mkdir state; echo kept > state/note"
+        job = JobSpec(["sh", "-c", "\n".join([resume, work, save, "exit 1"])], retries=1)
+        with self.cluster.client() as client:
+            job_id = client.submit(job)
+            self.assertTrue(client.wait(job_id, timeout_s=120).all_succeeded)
+            self.assertEqual(client.logs(job_id), "kept\n")
+
+
+@unittest.skipUnless(shutil.which("jq") and shutil.which("curl"), "needs jq and curl")
+class HttpApiTest(InAFolder):
+    def test_curl_submits_steers_and_works(self) -> None:
+        with local_cluster("--server-count=1", "--workers=0") as cluster:
+            printed = self.shell(
+                examples("api.md"), SERVER=cluster.urls[0], SQUALL_TOKEN=cluster.token
+            )
+            with cluster.client() as client:
+                states = [job.state for job in client.results(Selection())]
+
+        self.assertNotIn('"code"', printed)
+        self.assertEqual((states.count(State.SUCCEEDED), states.count(State.CANCELLED)), (1, 3))
