@@ -150,8 +150,9 @@ test("names, parameters and output stay text", async () => {
   assert.equal(await madeElements(), 0);
   await card("Failures, by cause").getByRole("link").click();
   await sees(card("Parameters"), markup);
-  await sees(page.locator("pre"), markup);
-  assert.equal(await page.locator("pre").textContent(), `${markup}\n`);
+  const output = card("The end of its output").locator("pre");
+  await sees(output, markup);
+  assert.equal(await output.textContent(), `${markup}\n`);
   assert.equal(await madeElements(), 0);
 });
 
