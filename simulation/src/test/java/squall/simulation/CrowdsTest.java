@@ -41,7 +41,8 @@ final class CrowdsTest {
     List<Long> submitMs = lab.keepSubmitting(10, () -> lab.stage.nowMs() < healedMs + 5_000);
     lab.sim.runFor(5_000);
 
-    // A worker may give a stream up just as a grant comes down it, and those jobs wait out a lease.
+    // A stream that its worker gave up may be granted jobs before its close arrives. They wait a
+    // lease.
     assertThat(lab.msUntil(() -> lab.stillHeldBy(workers) >= 360)).isLessThan(5_000);
     assertThat(lab.msUntil(() -> lab.truth.unfinished() == 400 && lab.stillHeldBy(workers) == 400))
         .isLessThan(LEASE_MS + 5_000);

@@ -1,5 +1,7 @@
 package squall.simulation.fault;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,12 +12,25 @@ import squall.simulation.cluster.SimServer;
 import squall.simulation.cluster.Stage;
 
 /** What goes wrong between servers. Clients still reach them all, and so can be told wrong. */
-record NetworkFaults(Stage stage, Servers servers, Spells spells) {
+final class NetworkFaults {
   private record Link(SimServer from, SimServer to) {
     @Override
     public String toString() {
       return from + ">" + to;
     }
+  }
+
+  private final Stage stage;
+  private final Servers servers;
+  private final Spells spells;
+
+  /** A link stays cut until the last of the faults that cut it is over. */
+  private final Multiset<Link> cuts = HashMultiset.create();
+
+  NetworkFaults(Stage stage, Servers servers, Spells spells) {
+    this.stage = stage;
+    this.servers = servers;
+    this.spells = spells;
   }
 
   void isolate(SimServer server, long forMs) {
@@ -76,7 +91,13 @@ record NetworkFaults(Stage stage, Servers servers, Spells spells) {
         }
       }
     }
-    spells.cast(
-        "cut " + links, forMs, () -> links.forEach(l -> network.mend(l.from.host(), l.to.host())));
+    cuts.addAll(links);
+    spells.cast("cut " + links, forMs, () -> links.forEach(this::mend));
+  }
+
+  private void mend(Link link) {
+    if (cuts.remove(link, 1) == 1) {
+      stage.world().network().mend(link.from.host(), link.to.host());
+    }
   }
 }
