@@ -68,6 +68,24 @@ final class DisksTest {
   }
 
   @Test
+  void aSoleSurvivorAppliesNothingThatItsOwnDiskMayYetLose() {
+    Lab lab = new Lab(1);
+    SimServer survivor = lab.leaderOf(0);
+    List<SimServer> lost = lab.servers().stream().filter(s -> !s.equals(survivor)).toList();
+    survivor.disk().setStalled(true);
+    lost.forEach(server -> lab.sim.servers().retire(server, Crash.POWER_LOSS));
+    assertThat(lab.callAt(survivor, lab.submission(1, Lab.ENDLESS).call()).isInDoubt()).isTrue();
+
+    lost.forEach(
+        server -> Lab.node(survivor).removeServer(server.name(), true, Runnable::run, _ -> {}));
+    lab.sim.runFor(10_000);
+    assertThat(lab.truth.submitted()).isZero();
+
+    survivor.disk().setStalled(false);
+    lab.sim.await("the new era", () -> lab.truth.submitted() == 1);
+  }
+
+  @Test
   void theLogLevelsOffWhileOneJobHoldsItsCheckpointAndAnotherKeepsFailing() {
     Lab lab = new Lab(TINY_LOG);
     lab.worker(200);

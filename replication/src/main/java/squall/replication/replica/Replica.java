@@ -186,10 +186,10 @@ public final class Replica {
       case RestartPoll.Floor(int term, Rank rank) -> {
         log.raiseTerm(term);
         floor = rank;
+        takePart();
       }
       case RestartPoll.Survivor(int term, int era) -> beginEra(term, era);
     }
-    takePart();
   }
 
   private void beginEra(int term, int era) {
@@ -198,8 +198,15 @@ public final class Replica {
     Membership.Builder alone = Membership.newBuilder().addVoters(seat.site.self);
     log.raiseTerm(term);
     log.append(List.of(Entry.of(alone.setIndex(index).setTerm(term).setEra(era).build())));
-    log.commitThrough(index);
-    floor = Rank.NONE;
+    // The whole log commits with this entry, and part of it may be on no disk yet.
+    log.afterSync(
+        () -> {
+          if (phase == Phase.POLLING && poll == null) {
+            log.commitThrough(index);
+            floor = Rank.NONE;
+            takePart();
+          }
+        });
   }
 
   private void takePart() {
