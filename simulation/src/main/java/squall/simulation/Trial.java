@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import squall.replication.Tuning;
 import squall.simulation.client.Campaign;
 import squall.simulation.client.Follower;
 import squall.simulation.client.Reader;
@@ -106,6 +107,9 @@ final class Trial {
 
   /** Healing everything would hide a cluster that needs all its servers to make progress. */
   private void workDespiteOneServer(Nemesis nemesis) {
+    // A status may be two pulses old, and so miss a member that was voted out as the storm ended.
+    simulation.awaitHealthy();
+    simulation.runFor(3 * Tuning.PULSE_MS);
     simulation.awaitHealthy();
     nemesis.breakOneServerForGood();
     long untilMs = stage.nowMs() + LAST_SUBMISSIONS_MS;

@@ -21,7 +21,7 @@ public enum Fault {
   BAD_NETWORK,
   /** A cut, a crash or a pause just as a vote, a change of members or the like is sent. */
   AT_A_DELICATE_MOMENT,
-  /** The same, at a change of members that is brought on for the purpose. */
+  /** A split in two, at a change of members that is brought on for the purpose. */
   AT_A_CHANGE_OF_MEMBERS,
   PAUSED_SERVER,
   /** Its peers' messages are lost meanwhile, so it wakes with no idea that it was deposed. */

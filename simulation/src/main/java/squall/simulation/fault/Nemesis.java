@@ -135,9 +135,12 @@ public final class Nemesis {
   /** A member is kept away until it may be voted out, and is taken back afterwards. */
   private void strikeAtAChangeOfMembers() {
     if (spells.isEmpty()) {
-      network.isolate(servers.any(), stage.setup().tuning().voteOutMs() + stage.between(0, 1_000));
+      network.isolate(servers.any(), stage.setup().tuning().voteOutMs() + stage.between(0, 300));
     }
-    lookout.atNext(Moment.CHANGE_OF_MEMBERS, this::strike);
+    // Long enough for the other side to elect a leader, under the membership that it knows.
+    int apartMs = stage.between(2_000, 5_000);
+    lookout.atNext(
+        Moment.CHANGE_OF_MEMBERS, (from, to) -> network.separate(List.of(from, to), apartMs));
   }
 
   /** It runs inside the sender's task, so all but a cut wait until that is over. */
@@ -146,7 +149,7 @@ public final class Nemesis {
     Runnable later =
         switch (stage.between(1, 8)) {
           case 1, 2, 3 -> {
-            network.separate(List.of(sender, receiver));
+            network.separate(List.of(sender, receiver), spells.anyLengthMs());
             yield () -> {};
           }
           case 4 -> () -> network.isolate(victim, spells.anyLengthMs());

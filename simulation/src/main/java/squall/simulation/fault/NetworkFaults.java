@@ -50,12 +50,12 @@ final class NetworkFaults {
   void splitInTwo() {
     List<SimServer> all = new ArrayList<>(servers.all());
     Collections.shuffle(all, stage.random());
-    separate(all.subList(0, all.size() / 2));
+    separate(all.subList(0, all.size() / 2), spells.anyLengthMs());
   }
 
   /** Cuts some servers off from the rest. */
-  void separate(List<SimServer> side) {
-    cut((from, to) -> side.contains(from) != side.contains(to), spells.anyLengthMs());
+  void separate(List<SimServer> side, long forMs) {
+    cut((from, to) -> side.contains(from) != side.contains(to), forMs);
   }
 
   void cutOneWay() {
