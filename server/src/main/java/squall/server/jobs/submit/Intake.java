@@ -1,6 +1,7 @@
 package squall.server.jobs.submit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
@@ -15,6 +16,7 @@ import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Submit;
 import squall.server.FrontParts;
+import squall.server.call.Refusal;
 import squall.server.chores.Courier;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Outcomes;
@@ -60,8 +62,15 @@ final class Intake {
    */
   CompletableFuture<OrderReply> save(
       int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
-    // Such a partition could not look up the key either.
-    admission.checkNotStoppedByDisks(home);
+    try {
+      admission.checkNotStoppedByDisks(home);
+    } catch (Refusal full) {
+      // A leader with a full disk can still look the key up. With none, the refusal names the
+      // cause.
+      return Repeats.orFirstReply(failedFuture(full), finder, home, order)
+          .exceptionallyCompose(_ -> failedFuture(full))
+          .thenApply(Intake::accepted);
+    }
     CompletableFuture<OrderReply> attempt =
         contents
             .get()
