@@ -42,7 +42,9 @@ choose_flags() {
   case $2 in
     server | rig)
       flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5
-        -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem)
+        -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
+        # Deep inlining gains little here, and keeps a new server slow for twice as long.
+        -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800)
       return
       ;;
     worker)

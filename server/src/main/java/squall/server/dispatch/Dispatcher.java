@@ -38,7 +38,7 @@ public final class Dispatcher {
    * While this many jobs are being granted, further pulls wait their turn. That keeps a stampede
    * from delaying renewals, and bounds the leases that a failure can strand on their way.
    */
-  private static final int MAX_JOBS_IN_FLIGHT = 10_000;
+  private static final int MAX_JOBS_IN_FLIGHT = 20_000;
 
   private final Loop loop;
   private final Board board;

@@ -13,6 +13,7 @@ import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Dispatcher;
+import squall.server.route.Partitions;
 
 /**
  * The workers connected to this server, and what their sessions share. The front's loop owns it.
@@ -31,7 +32,7 @@ public final class Sessions {
   /** Leaves a second of the three within which a save is to be accepted. */
   private static final int LONGEST_GATHER_MS = 2_000;
 
-  private static final int ANSWERS_GATHER_MS = 100;
+  private static final int ANSWERS_GATHER_MS = 150;
   private static final int SWEEP_MS = 1_000;
 
   final Loop loop;
@@ -45,6 +46,7 @@ public final class Sessions {
 
   final long inboxLimitBytes;
 
+  private final Partitions partitions;
   private final int leaseMs;
   private final Map<Long, Session> open = new LinkedHashMap<>();
   private final ArrayDeque<Gathering> gathering = new ArrayDeque<>();
@@ -59,6 +61,7 @@ public final class Sessions {
 
   public Sessions(FrontParts parts) {
     loop = parts.loop();
+    partitions = parts.partitions();
     leaseMs = parts.config().leaseMs();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size);
@@ -98,7 +101,7 @@ public final class Sessions {
   }
 
   int gatherMs() {
-    return open.size() < MANY_WORKERS ? 0 : Math.min(LONGEST_GATHER_MS, leaseMs / 15);
+    return partitions.isCrowded() ? Math.min(LONGEST_GATHER_MS, leaseMs / 15) : 0;
   }
 
   /** Sends a session's gathered answers within a moment, if nothing else has by then. */
@@ -159,6 +162,7 @@ public final class Sessions {
   }
 
   private void sweep() {
+    partitions.setCrowded(open.size() >= MANY_WORKERS);
     long silentSinceMs = loop.nowMs() - leaseMs;
     List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();
     for (Session session : silent) {

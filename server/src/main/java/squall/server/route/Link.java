@@ -33,10 +33,12 @@ final class Link {
   private static final int CONGESTED_MS = 1_000;
 
   private static final int RETRY_PAUSE_MS = 20;
-  private static final int LINGER_MS_PER_COMMAND = 2;
+  private static final int LINGER_MS_PER_COMMAND = 3;
 
   /** With this much waiting, an entry is worth sending at once. */
   private static final int WORTHWHILE_BYTES = 48 << 10;
+
+  private static final int CROWDED_WORTHWHILE_BYTES = 512 << 10;
 
   private final int partition;
   private final Cluster cluster;
@@ -45,6 +47,9 @@ final class Link {
   private final HintListener hints;
   private final List<Line> lines;
   private final List<Shipment> inFlight = new ArrayList<>();
+
+  /** See {@link Partitions#setCrowded}. */
+  boolean crowded;
 
   private long lastSentMs;
   private int lastCount;
@@ -143,8 +148,10 @@ final class Link {
     if (line.waiting.isEmpty() || inFlight.size() >= MAX_IN_FLIGHT) {
       return;
     }
-    long linger = Math.min(line.traffic.lingerMs, (lastCount - 1L) * LINGER_MS_PER_COMMAND);
-    long atMs = Math.max(line.bytes >= WORTHWHILE_BYTES ? 0 : lastSentMs + linger, pausedUntilMs);
+    long linger =
+        Math.min(line.traffic.lingerMs(crowded), (lastCount - 1L) * LINGER_MS_PER_COMMAND);
+    int worthwhileBytes = crowded ? CROWDED_WORTHWHILE_BYTES : WORTHWHILE_BYTES;
+    long atMs = Math.max(line.bytes >= worthwhileBytes ? 0 : lastSentMs + linger, pausedUntilMs);
     if (Math.max(atMs, now) < sendAtMs) {
       if (sendTimer != null) {
         sendTimer.cancel();

@@ -46,6 +46,18 @@ public final class Partitions {
     return links.size();
   }
 
+  /**
+   * An entry costs about the same whatever its size. With many workers, none of which gains much
+   * from a quicker answer, a server sends fewer and fuller ones.
+   */
+  public void setCrowded(boolean crowded) {
+    links.forEach(link -> link.crowded = crowded);
+  }
+
+  public boolean isCrowded() {
+    return links.getFirst().crowded;
+  }
+
   public void send(int partition, Command command) {
     links.get(partition).send(command);
   }

@@ -5,29 +5,31 @@ package squall.server.route;
  * its own share of memory, so a flood of one kind never holds up another.
  */
 public enum Traffic {
-  RENEWALS("renewals", 512, 5, Pace.LAZY),
-  RESULTS("results", 1024, 15, Pace.PROMPT),
-  CHECKPOINTS("checkpoints", 2048, 30, Pace.LAZY),
-  LARGE_CHECKPOINTS("large checkpoints", 1024, 20, Pace.LAZY),
-  GRANTS("grants", 128, 5, Pace.PROMPT),
-  ACTIONS("actions", 256, 5, Pace.PROMPT),
-  SUBMISSIONS("submissions", 1024, 20, Pace.PROMPT);
-
-  /** The longest that a busy server lets a command wait for others to share its entry. */
-  private static final class Pace {
-    static final int PROMPT = 10;
-    static final int LAZY = 50;
-  }
+  // Name; KiB in an entry; percent of memory; linger in ms, usually and on a crowded server.
+  RENEWALS("renewals", 512, 5, 50, 100),
+  RESULTS("results", 1024, 15, 10, 50),
+  CHECKPOINTS("checkpoints", 2048, 30, 50, 100),
+  LARGE_CHECKPOINTS("large checkpoints", 1024, 20, 50, 100),
+  GRANTS("grants", 128, 5, 10, 50),
+  ACTIONS("actions", 256, 5, 10, 10),
+  SUBMISSIONS("submissions", 1024, 20, 5, 5);
 
   final String label;
   final int entryBytes;
   final int memoryPercent;
-  final int lingerMs;
+  private final int lingerMs;
+  private final int crowdedLingerMs;
 
-  Traffic(String label, int entryKib, int memoryPercent, int lingerMs) {
+  Traffic(String label, int entryKib, int memoryPercent, int lingerMs, int crowdedLingerMs) {
     this.label = label;
     this.entryBytes = entryKib << 10;
     this.memoryPercent = memoryPercent;
     this.lingerMs = lingerMs;
+    this.crowdedLingerMs = crowdedLingerMs;
+  }
+
+  /** The longest that a busy link lets such a command wait for others to share its entry. */
+  int lingerMs(boolean crowded) {
+    return crowded ? crowdedLingerMs : lingerMs;
   }
 }
