@@ -90,6 +90,15 @@ class EachFileTest {
   }
 
   @Test
+  void unitsAndTotalsBecomeJobsWithAWarning() {
+    String rows = "boot,1.5\nuart,20\n";
+
+    assertThat(submit(("test,t\n" + rows).getBytes(UTF_8), List.of()).err()).isEmpty();
+    assertThat(submit(("test,t\n,ms\n" + rows + "Total,21.5").getBytes(UTF_8), List.of()).err())
+        .contains("line 2 looks like units", "line 5 looks like a spreadsheet's totals");
+  }
+
+  @Test
   void nestedJsonIsPassedOnAsJson() {
     submit("{\"a\": [1, {\"x\": 2.50}], \"b\": null}".getBytes(UTF_8), List.of());
     assertThat(staged()).containsExactly(List.of("[1,{\"x\":2.50}]", ""));
@@ -120,6 +129,7 @@ class EachFileTest {
         bad("{\"t\":\"1s\"}\n{\"t\":\"1s\"\n{\"t\":\"1s\"}\n", 2, "not valid JSON"),
         bad("{\"t\":\"1s\",\"a\":1}\n\n{\"t\":\"1s\"}\n", 3, "lacks \"a\""),
         bad("{\"t\":\"1s\"}\n{\"t\":\"1s\",\"a\":1}\n", 2, "has no \"a\""),
+        bad("{\"t\":\"1s\",\"a\":\"\\udc80\"}\n", 1, "lone surrogate"),
         bad("{\"t\":\"1s\"}\n[1]\n", 2, "must be an object"));
   }
 

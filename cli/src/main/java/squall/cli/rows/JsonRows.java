@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Utf8;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -102,11 +103,23 @@ final class JsonRows implements RowSource {
     }
     Map<String, String> object = new LinkedHashMap<>();
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-      if (object.put(key, readValue()) != null) {
+      String value = readValue();
+      checkSurrogates(key);
+      checkSurrogates(value);
+      if (object.put(key, value) != null) {
         throw new BadRow(line, "The row gives \"%s\" twice.", key);
       }
     }
     return object;
+  }
+
+  /** An escape can spell half a character, which would reach the job as a question mark. */
+  private void checkSurrogates(String text) {
+    try {
+      var _ = Utf8.encodedLength(text);
+    } catch (IllegalArgumentException _) {
+      throw new BadRow(line, "The row has a lone surrogate, which UTF-8 cannot hold.");
+    }
   }
 
   private String readValue() throws IOException {

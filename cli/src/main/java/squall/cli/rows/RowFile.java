@@ -117,9 +117,9 @@ public final class RowFile {
     try {
       checkText(source.columns());
       Consumer<List<String>> check = checks.apply(source.columns());
-      List<String> last = List.of();
+      OddRows odd = new OddRows();
       for (List<String> row = source.next(); row != null; row = source.next()) {
-        last = row;
+        odd.see(row, source.line());
         checkText(row);
         check.accept(row);
         rows.add(row);
@@ -131,7 +131,7 @@ public final class RowFile {
         throw new IllegalArgumentException(
             "There are no rows. The first line names the columns, and each other is a job.");
       }
-      warnOfTotals(last, source.line());
+      odd.warnings().forEach(terminal::warn);
       return rows;
     } catch (IOException | RuntimeException e) {
       rows.close();
@@ -139,13 +139,6 @@ public final class RowFile {
         throw new BadRow(source.line(), "%s", e.getMessage());
       }
       throw e;
-    }
-  }
-
-  /** A test may really be called "total", so this is no reason to refuse. */
-  private void warnOfTotals(List<String> lastRow, long line) {
-    if (lastRow.getFirst().matches("(?i)\\s*(grand )?(totals?|sum):?\\s*")) {
-      terminal.warn("line " + line + " looks like a spreadsheet's totals, and becomes a job too.");
     }
   }
 
