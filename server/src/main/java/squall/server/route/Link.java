@@ -4,15 +4,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.core.Codecs;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
 import squall.core.proto.Replies;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.server.FrontConfig;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
 /**
@@ -215,9 +218,7 @@ final class Link {
     pausedUntilMs = now + RETRY_PAUSE_MS;
     hints.stalled(partition);
     if (maybeApplied && shipment.hasGrants()) {
-      // Otherwise jobs that it did lease would wait, with no worker, for their leases to run out.
-      Order recall = Order.newBuilder().setRecall(shipment.id).build();
-      send(new Command.Ask(recall, true, Reply.ignored()));
+      recall(shipment.id);
     }
     for (Waiting waiting : shipment.contents.reversed()) {
       waiting.maybeApplied |= maybeApplied;
@@ -230,5 +231,17 @@ final class Link {
         line.bytes += waiting.bytes;
       }
     }
+  }
+
+  /**
+   * Takes back the jobs that a shipment did lease, which would otherwise wait with no worker for
+   * their leases to run out. Leases outlast any outage, so this must too.
+   */
+  private void recall(long shipment) {
+    CompletableFuture<OrderReply> done = new CompletableFuture<>();
+    send(
+        new Command.Ask(
+            Order.newBuilder().setRecall(shipment).build(), true, Reply.completing(done)));
+    Calls.whenDone(done, _ -> {}, _ -> loop.schedule(RETRY_PAUSE_MS, () -> recall(shipment)));
   }
 }

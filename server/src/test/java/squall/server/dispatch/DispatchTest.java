@@ -239,6 +239,23 @@ class DispatchTest {
   }
 
   @Test
+  void leasesWhoseAnswerWasLostInALongOutageAreTakenBackAfterIt() {
+    String id = fleet.submit(job("q", FOR_EVER_MS), 1).getFirst();
+    cluster.advance(100);
+    IntStream.range(0, 6).forEach(partition -> cluster.partition(partition).loseAnswers(1));
+    IntStream.range(0, 6).forEach(partition -> cluster.partition(partition).setCommitMs(500));
+    fleet.add(1, 1);
+    cluster.advance(250);
+    IntStream.range(0, 6).forEach(partition -> cluster.partition(partition).setDown(true));
+    cluster.advance(60_000);
+    IntStream.range(0, 6).forEach(partition -> cluster.partition(partition).setDown(false));
+    cluster.advance(15_000);
+
+    assertThat(fleet.running()).singleElement().matches(lease -> lease.getLosses() == 0);
+    assertThat(fleet.job(id).getEpoch()).isEqualTo(2);
+  }
+
+  @Test
   void otherPartitionsKeepMachinesBusyWhileOneIsDown() {
     fleet.sweep(job("q", FOR_EVER_MS), 100_000);
     cluster.advance(100);
