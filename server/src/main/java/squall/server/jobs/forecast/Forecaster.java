@@ -18,6 +18,9 @@ public final class Forecaster {
   /** It speaks once this many jobs have ended, or a quarter of a small sweep. */
   private static final int ENOUGH_ENDED = 10;
 
+  /** A first wave's earliest endings say little of the rest, so it awaits one in this many. */
+  private static final int RUNNING_PER_ENDED = 10;
+
   private static final double HOUR_MS = 3_600_000;
 
   private final RunTimes runTimes;
@@ -53,7 +56,7 @@ public final class Forecaster {
       SweepOrBuilder sweep, Histogram endedMs, Histogram startedMs, long nowMs) {
     int running = sweep.getRunning();
     int enough = Math.min(ENOUGH_ENDED, Math.ceilDiv(sweep.getTotal(), 4));
-    if (running == 0 || endedMs.getTotalCount() < enough) {
+    if (running == 0 || endedMs.getTotalCount() < Math.max(enough, running / RUNNING_PER_ENDED)) {
       return Optional.empty();
     }
     long unfinished = (long) running + sweep.getQueued();

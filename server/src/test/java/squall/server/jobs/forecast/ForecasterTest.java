@@ -110,6 +110,14 @@ class ForecasterTest {
   }
 
   @Test
+  void nothingIsSaidFromTheFirstFewEndingsOfALargeWave() {
+    History history = new History(3_000, 3_000, random -> random.nextDouble(20, 40));
+
+    assertThat(history.forecastAt(21 * MINUTE, 0)).isEqualTo(Forecast.getDefaultInstance());
+    assertThat(history.forecastAt(25 * MINUTE, 0).getFinishMs()).isPositive();
+  }
+
+  @Test
   void nothingIsSaidBeforeJobsHaveEnded() {
     assertThat(new History(100, 10, _ -> 5).forecastAt(MINUTE, 0))
         .isEqualTo(Forecast.getDefaultInstance());
