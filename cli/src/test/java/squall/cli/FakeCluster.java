@@ -2,6 +2,7 @@ package squall.cli;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,9 +61,11 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private final AtomicInteger callsToFail = new AtomicInteger();
   private final Server server;
 
-  public FakeCluster() throws IOException {
+  public FakeCluster(BindableService... others) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = NettyServerBuilder.forAddress(address).addService(this).build().start();
+    NettyServerBuilder builder = NettyServerBuilder.forAddress(address).addService(this);
+    Arrays.stream(others).forEach(builder::addService);
+    server = builder.build().start();
   }
 
   public String url() {

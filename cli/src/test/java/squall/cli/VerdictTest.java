@@ -50,7 +50,9 @@ class VerdictTest {
     assertThat(desk.run("wait", "s1:3").exitCode()).isEqualTo(ExitCode.FAILED);
     assertThat(desk.run("wait", "s1", "s1:1").exitCode()).isEqualTo(ExitCode.FAILED);
     assertThat(desk.run("wait", "s9", "--timeout", "1m").exitCode()).isEqualTo(ExitCode.USAGE);
-    assertThat(desk.run("wait", "s2", "--timeout", "1s").exitCode()).isEqualTo(ExitCode.TIMEOUT);
+    Desk.Run timedOut = desk.run("wait", "s2", "--timeout", "2s");
+    assertThat(timedOut.exitCode()).isEqualTo(ExitCode.TIMEOUT);
+    assertThat(timedOut.err()).contains("s2: 1 job: 1 running");
   }
 
   @Test
@@ -77,8 +79,9 @@ class VerdictTest {
         "s1",
         job(2, JOB_STATE_FAILED).putParams("fw", "c"),
         job(3, JOB_STATE_SUCCEEDED).putParams("fw", "c"));
-    assertThat(desk.run("wait", "s1", "--with-reruns").out())
-        .isEqualTo("s1: 3 jobs: 2 succeeded, 1 failed\n");
+    Desk.Run oneLeft = desk.run("wait", "s1", "--with-reruns");
+    assertThat(oneLeft.out()).isEqualTo("s1: 3 jobs: 2 succeeded, 1 failed\n");
+    assertThat(oneLeft.err()).contains("squall results s1 --state failed --with-reruns");
 
     cluster.addSweep("s3", "s2", job(2, JOB_STATE_SUCCEEDED).putParams("fw", "c"));
     assertThat(desk.run("wait", "s1", "--with-reruns").exitCode()).isEqualTo(ExitCode.OK);

@@ -1,5 +1,7 @@
 package squall.cli.fleet;
 
+import java.util.HashSet;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +34,8 @@ final class DrainCommand extends ClientCommand {
   @Option(names = "--wait", description = "Return only when each is safe to stop, or has left.")
   private boolean waits;
 
+  private final Set<String> silentServers = new HashSet<>();
+
   DrainCommand(Terminal terminal) {
     super(terminal);
   }
@@ -46,7 +50,8 @@ final class DrainCommand extends ClientCommand {
     }
     terminal.println("Draining " + Text.count(matching, "machine") + ".");
     if (waits) {
-      new Outages(terminal).readUntil(() -> read(client, Limits.ITEMS_IN_CALL), this::allSafe);
+      new Outages(terminal)
+          .readUntil(() -> noteSilence(read(client, Limits.ITEMS_IN_CALL)), this::allSafe);
       terminal.println("Safe to stop.");
     }
     return ExitCode.OK;
@@ -55,6 +60,18 @@ final class DrainCommand extends ClientCommand {
   private Fleet read(SquallClient client, int listed) {
     var request = FleetRequest.newBuilder().putAllLabels(machines.labels()).setMachines(listed);
     return client.call(FleetsGrpc.getGetFleetMethod(), request.build());
+  }
+
+  private Fleet noteSilence(Fleet fleet) {
+    for (String server : fleet.getSilentServersList()) {
+      if (silentServers.add(server)) {
+        terminal.note(
+            ("Waiting for server %s, which is silent and may have some of these machines."
+                    + " If it is gone for good: squall cluster remove %s --lost")
+                .formatted(server, server));
+      }
+    }
+    return fleet;
   }
 
   /** A machine that is not listed may be busy behind a server that did not answer. */

@@ -27,7 +27,7 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
     }
     Verdict verdict = await(terminal, client, Selectors.of(id), false);
     terminal.note(verdict.summary());
-    verdict.advise(terminal);
+    verdict.advise(terminal, false);
     return verdict.exitCode();
   }
 
@@ -66,9 +66,12 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   }
 
   /** Points at what to look at next. */
-  void advise(Terminal terminal) {
+  void advise(Terminal terminal, boolean withReruns) {
     if (job != null && !job.getCancelReason().isEmpty()) {
       terminal.note("Reason: " + job.getCancelReason());
+    } else if (counts.getFailed() > 0 && job == null && withReruns) {
+      String failed = Selectors.arguments(Selectors.inAnyState(selector)) + " --state failed";
+      terminal.note("See those that still fail: squall results " + failed + " --with-reruns");
     } else if (counts.getFailed() > 0 && job == null) {
       terminal.note("See why: squall failures " + Selectors.arguments(selector));
     } else if (counts.getFailed() > 0 && job != null && !job.getResult().getOutput().isBlank()) {

@@ -74,7 +74,7 @@ final class WaitCommand extends ClientCommand {
     for (Selector selector : selectors) {
       Verdict verdict = Verdict.await(terminal, client, selector, reruns.wanted());
       terminal.println(json.wanted() ? verdict.json() : verdict.summary());
-      verdict.advise(terminal);
+      verdict.advise(terminal, reruns.wanted());
       exitCode = Math.max(exitCode, verdict.exitCode());
     }
     return exitCode;

@@ -13,6 +13,7 @@ import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
 import squall.cli.Terminal;
+import squall.cli.output.JobText;
 import squall.cli.output.ProgressLine;
 import squall.cli.output.Text;
 import squall.cli.select.Family;
@@ -31,6 +32,7 @@ final class Watch {
   private final boolean withReruns;
   private final Rate rate = new Rate();
   private final Set<String> notesShown = new HashSet<>();
+  private Counts latest = Counts.getDefaultInstance();
   private Sweep detail = Sweep.getDefaultInstance();
   private long detailDueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
 
@@ -46,6 +48,11 @@ final class Watch {
       Counts last = new Outages(terminal).readUntil(() -> show(line, read()), JobStates::allEnded);
       if (last.getTotal() == 0) { // A slip in a filter must not pass a gate.
         throw CliException.usage("No job matches %s.", Selectors.arguments(selector));
+      }
+    } finally {
+      // A wait that is cut short leaves no progress line behind, and a log has had none.
+      if (latest.getQueued() + latest.getRunning() > 0) {
+        terminal.note(Selectors.arguments(selector) + ": " + JobText.counts(latest));
       }
     }
   }
@@ -76,6 +83,7 @@ final class Watch {
   }
 
   private Counts show(ProgressLine line, Counts counts) {
+    latest = counts;
     rate.record(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), JobStates.ended(counts));
     line.show(() -> describe(counts));
     return counts;
