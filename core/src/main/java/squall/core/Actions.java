@@ -59,11 +59,13 @@ final class Actions {
     Selection selection = select(act);
     Batches.Slice slice =
         state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, !deleting);
-    long changed = 0;
-    for (long id : slice.ids().toLongArray()) {
-      Batch batch = deleting && BatchIds.isSweep(id) ? null : state.batches.find(id);
-      changed += batch == null ? 0 : apply(act, batch, batch.all(), selection);
-    }
+    long changed =
+        state.batches.sum(
+            slice,
+            batch ->
+                deleting && BatchIds.isSweep(batch.id)
+                    ? 0
+                    : apply(act, batch, batch.all(), selection));
     return OrderReply.newBuilder().setChanged(changed).setNextBatch(slice.next());
   }
 

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
@@ -44,9 +45,28 @@ final class Batches {
 
   /** Do not keep a batch that is not {@link #changed} while finding others: it may be read anew. */
   @Nullable Batch find(long id) {
-    Batch batch = active.get(id);
-    batch = batch != null ? batch : recent.getAndMoveToLast(id);
-    return batch != null ? batch : load(id);
+    Batch batch = inMemory(id);
+    if (batch != null) {
+      return batch;
+    }
+    byte[] header = store.get(Keys.header(id));
+    return header == null ? null : load(id, header, store.get(Keys.progress(id)));
+  }
+
+  /** Finds each of a slice's batches in turn, and adds up what the visitor gives. */
+  long sum(Slice slice, ToLongFunction<Batch> visitor) {
+    if (slice.ids().isEmpty()) {
+      return 0;
+    }
+    ReadAhead headers = new ReadAhead(store, Keys::header, slice.ids());
+    ReadAhead progress = new ReadAhead(store, Keys::progress, slice.ids());
+    long sum = 0;
+    for (long id : slice.ids().toLongArray()) {
+      Batch batch = inMemory(id);
+      batch = batch != null ? batch : load(id, headers.get(id), progress.get(id));
+      sum += batch == null ? 0 : visitor.applyAsLong(batch);
+    }
+    return sum;
   }
 
   /** Keeps a batch in memory until a save finds it with no started jobs. */
@@ -160,9 +180,12 @@ final class Batches {
     }
   }
 
-  private @Nullable Batch load(long id) {
-    byte[] header = store.get(Keys.header(id));
-    byte[] progress = header == null ? null : store.get(Keys.progress(id));
+  private @Nullable Batch inMemory(long id) {
+    Batch batch = active.get(id);
+    return batch != null ? batch : recent.getAndMoveToLast(id);
+  }
+
+  private @Nullable Batch load(long id, byte @Nullable [] header, byte @Nullable [] progress) {
     if (header == null || progress == null) {
       return null;
     }

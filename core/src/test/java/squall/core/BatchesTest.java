@@ -14,6 +14,7 @@ import squall.api.Row;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.proto.Act;
+import squall.core.proto.ActOnQueue;
 import squall.core.proto.Filter;
 import squall.core.proto.Image;
 import squall.core.proto.Order;
@@ -55,6 +56,22 @@ class BatchesTest {
         Shard.sweep(
             spec().addCommand("{test}/{FW}/{index}/{other}"),
             indexes("1-" + count).setRowsId(ROWS).addColumns("test").addColumns("fw")));
+  }
+
+  @Test
+  void anActionOnAQueueFindsItsSavedBatchesHoweverFarApartTheyLie() {
+    List<Long> batches =
+        IntStream.range(0, 30)
+            .mapToObj(i -> shard.submit(Shard.jobs(spec().setQueue("q" + i % 3), 2)))
+            .toList();
+    shard.restless.restart(0);
+    ActOnQueue.Builder cancel =
+        ActOnQueue.newBuilder().setQueue("q1").setAct(act(Verb.VERB_CANCEL, ""));
+
+    assertThat(shard.order(Order.newBuilder().setActOnQueue(cancel)).getChanged()).isEqualTo(20);
+    for (int i = 0; i < batches.size(); i++) {
+      assertThat(shard.counts(batches.get(i)).getCancelled()).isEqualTo(i % 3 == 1 ? 2 : 0);
+    }
   }
 
   @Test
