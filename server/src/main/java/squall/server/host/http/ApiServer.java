@@ -181,6 +181,7 @@ public final class ApiServer implements AutoCloseable {
         .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
         // The door can weigh only what it can see.
         .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, true))
+        .exceptionHandler((_, _, cause, _) -> GrpcDialect.statusOfLostCaller(cause))
         .maxRequestMessageLength(Limits.REQUEST_BYTES)
         .build();
   }

@@ -9,12 +9,15 @@ import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
 import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.server.call.Refusal;
 
@@ -41,6 +44,14 @@ record GrpcDialect(HttpService service, Descriptor requestType) implements Diale
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /**
+   * A call whose connection broke has been cancelled. Armeria would take a write to a vanished
+   * machine for the service's own failure, and log it. Null leaves any other cause to Armeria.
+   */
+  static @Nullable Status statusOfLostCaller(Throwable cause) {
+    return Exceptions.isExpected(cause) ? Status.CANCELLED.withCause(cause) : null;
   }
 
   /** As trailers alone, which tells a stock client that it may repeat the call. */

@@ -110,6 +110,14 @@ class GrpcApiTest {
     await().until(() -> server.events.contains("broken") && server.api.workers() == 0);
   }
 
+  @Test
+  void aBrokenConnectionCountsAsACancelAndARealFaultDoesNot() {
+    assertThat(GrpcDialect.statusOfLostCaller(new IOException("write failed: Broken pipe")))
+        .extracting(Status::getCode)
+        .isEqualTo(Status.Code.CANCELLED);
+    assertThat(GrpcDialect.statusOfLostCaller(new IllegalStateException("A bug."))).isNull();
+  }
+
   private static SubmitRequest.Builder sized(String key, int bytes) {
     return SubmitRequest.newBuilder()
         .setKey(key)
