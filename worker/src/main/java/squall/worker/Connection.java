@@ -15,6 +15,10 @@ import squall.api.WorkerMessage;
  */
 final class Connection {
   private static final long PATIENCE_MS = 4_000;
+
+  /** A new machine that has picked a silent server must still have work within a second. */
+  private static final long FIRST_PATIENCE_MS = 700;
+
   private static final long BACKOFF_MS = 2_000;
   private static final long FIRST_BACKOFF_MS = 20;
 
@@ -127,6 +131,9 @@ final class Connection {
   long patienceMs() {
     if (owner.holdsLeases()) {
       return Math.min(PATIENCE_MS, leaseMs / 4);
+    }
+    if (!everHeard && failures == 0 && link.serverCount() > 1) {
+      return FIRST_PATIENCE_MS;
     }
     // With nothing at stake, outwait a handshake on a machine that is starved of CPU.
     return PATIENCE_MS << Math.min(3, failures / link.serverCount());

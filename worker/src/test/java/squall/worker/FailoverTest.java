@@ -58,6 +58,17 @@ class FailoverTest {
   }
 
   @Test
+  void everyNewMachineHasWorkWithinASecondThoughAServerIsSilent() {
+    cluster.health[0] = Health.FROZEN;
+    cluster.sweep(30, HOUR);
+    List<FakeMachine> machines =
+        IntStream.range(0, 30).mapToObj(_ -> new FakeMachine(cluster, 1)).toList();
+    time.advance(1_000);
+
+    assertThat(machines).allMatch(machine -> machine.running() == 1);
+  }
+
+  @Test
   void jobsRunOnWhileNoServerAnswers() {
     FakeMachine machine = new FakeMachine(cluster, 1);
     cluster.submit(HOUR);
