@@ -51,6 +51,7 @@ public final class Node implements Cluster {
   private final DirectoryClient directory;
   private final Health health;
   private volatile boolean caughtUp;
+  private volatile long reserveBytes;
 
   private Node(Platform platform, NodeConfig config, Machine.Factory machines) throws IOException {
     this.config = config;
@@ -113,6 +114,11 @@ public final class Node implements Cluster {
   /** Whether a write has failed for lack of room, and is being tried again. */
   public boolean diskFull() {
     return site.diskFull();
+  }
+
+  /** With less free disk than this, it leaves leading to voters that have room. */
+  public void setDiskReserve(long bytes) {
+    reserveBytes = bytes;
   }
 
   /** As measured in the last second. */
@@ -282,6 +288,7 @@ public final class Node implements Cluster {
           .setFit(site.fit())
           .setCaughtUp(caughtUp)
           .setDiskFull(diskFull())
+          .setBelowReserve(freeDiskBytes() < reserveBytes)
           .setFreeDiskBytes(freeDiskBytes());
     }
 

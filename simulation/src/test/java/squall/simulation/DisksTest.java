@@ -2,6 +2,7 @@ package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,49 @@ final class DisksTest {
     lab.servers().forEach(server -> server.crash(Crash.KILL, 0));
     lab.worker(64);
     lab.finish();
+  }
+
+  @Test
+  void aServerBelowItsReserveLeadsNothingUntilItHasRoomAgain() {
+    Lab lab = new Lab(3);
+    SimServer cramped = lab.leaderOf(0);
+
+    keepBelowReserve(lab, cramped, 8_000);
+    lab.sim.runFor(5_000);
+
+    assertThat(Lab.node(cramped).diskFull()).isFalse();
+    assertThat(List.of(lab.leaderOf(0), lab.leaderOf(1), lab.leaderOf(2))).doesNotContain(cramped);
+    for (SimServer server : lab.servers()) {
+      Reply<SubmitReply> reply = lab.callAt(server, lab.submission(1, Lab.ENDLESS).call());
+      assertThat(reply.code()).as("%s", reply).isEqualTo(Status.Code.OK);
+    }
+    lab.sim.await("its return to office", () -> lab.leaderOf(0).equals(cramped));
+  }
+
+  @Test
+  void serversThatAreAllBelowTheirReserveKeepOfficeButStillHandOverToStop() {
+    Lab lab = new Lab(1);
+    lab.servers().forEach(server -> keepBelowReserve(lab, server, 60_000));
+    lab.sim.runFor(5_000);
+    SimServer leader = lab.leaderOf(0);
+    int elections = lab.stage.trace().tallies().count("elections");
+
+    lab.sim.runFor(10_000);
+    assertThat(lab.stage.trace().tallies().count("elections")).isEqualTo(elections);
+    assertThat(lab.callAt(leader, lab.submission(1, Lab.ENDLESS).call()).isOverloaded()).isTrue();
+
+    Lab.node(leader).handOver(5_000, Runnable::run, () -> {});
+    lab.sim.runFor(1_000);
+    assertThat(lab.leaderOf(0)).isNotEqualTo(leader);
+  }
+
+  /** The disk grows with what is written, so that no write fails. */
+  private static void keepBelowReserve(Lab lab, SimServer server, int forMs) {
+    SimDisk disk = server.disk();
+    for (int atMs = 0; atMs < forMs; atMs += 5) {
+      lab.stage.after(atMs, () -> disk.setCapacity(disk.usedBytes() + 3_500));
+    }
+    lab.stage.after(forMs, () -> disk.setCapacity(1L << 40));
   }
 
   @Test

@@ -7,12 +7,12 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
-import squall.replication.wire.Placement;
 
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
- * leaving, or has a stalled disk or a cut link. New commands wait while those in the log are
- * answered, so that no caller is left in doubt.
+ * leaving, or has a stalled disk or a cut link. A server below its reserve of disk passes it to one
+ * with room. New commands wait while those in the log are answered, so that no caller is left in
+ * doubt.
  */
 final class Handover {
   /** How long to wait for answers alone, and then for the successor's log. */
@@ -22,6 +22,9 @@ final class Handover {
   private static final long REST_MS = 3000;
   private static final long STUCK_MS = 2000;
 
+  /** Disks that fill together are measured up to a second apart, so room elsewhere may be stale. */
+  private static final long CRAMPED_MS = 2000;
+
   private final Seat seat;
   private final GroupLog log;
   private final Consensus consensus;
@@ -30,6 +33,7 @@ final class Handover {
   private long begunAtMs;
   private long lastCommit;
   private long stuckMs;
+  private long crampedMs;
   private long restUntilMs = Long.MIN_VALUE;
 
   Handover(Seat seat, Consensus consensus, Feeds feeds) {
@@ -45,6 +49,7 @@ final class Handover {
 
   void tick() {
     long nowMs = seat.loop.nowMs();
+    crampedMs = hasRoom(seat.site.self) ? 0 : crampedMs + PULSE_MS;
     if (target != null && nowMs - begunAtMs > GIVE_UP_MS) {
       target = null;
     } else if (!underWay()
@@ -82,22 +87,39 @@ final class Handover {
 
   /** The voter that should lead instead, if there is one. */
   Optional<Feed> successor() {
-    Placement placement = seat.placement();
-    List<String> placed = placement.getServersList();
+    List<String> placed = seat.placement().getServersList();
     boolean urgent = !seat.site.fit();
-    if (!urgent && feeds.sendingSnapshot()) {
-      return Optional.empty();
-    }
     List<Feed> fit =
         feeds.voters().stream()
             .filter(feed -> feed.keepingUp() && seat.site.roster.fit(feed.server()))
             .filter(feed -> urgent || placed.contains(feed.server()))
             .toList();
-    Optional<Feed> preferred =
-        fit.stream().filter(feed -> feed.server().equals(placement.getLeader())).findFirst();
-    if (preferred.isPresent() || fit.isEmpty() || (!urgent && placed.contains(seat.site.self))) {
-      return preferred;
+    List<Feed> roomy = fit.stream().filter(feed -> hasRoom(feed.server())).toList();
+    if (!roomy.isEmpty() && (urgent || crampedMs >= CRAMPED_MS)) {
+      return anyOf(roomy);
+    } else if (urgent) {
+      return anyOf(fit);
+    } else if (feeds.sendingSnapshot()) {
+      return Optional.empty();
+    } else if (!placed.contains(seat.site.self)) {
+      return anyOf(roomy.isEmpty() ? fit : roomy);
     }
-    return Optional.of(fit.get(seat.group % fit.size()));
+    return preferred(crampedMs >= CRAMPED_MS ? fit : roomy);
+  }
+
+  /** A reserve is no part of fitness: disks fill alike, and handovers must go on when all have. */
+  private boolean hasRoom(String server) {
+    return !seat.site.roster.pulse(server).getBelowReserve();
+  }
+
+  private Optional<Feed> preferred(List<Feed> heirs) {
+    String leader = seat.placement().getLeader();
+    return heirs.stream().filter(feed -> feed.server().equals(leader)).findFirst();
+  }
+
+  private Optional<Feed> anyOf(List<Feed> heirs) {
+    return heirs.isEmpty()
+        ? Optional.empty()
+        : preferred(heirs).or(() -> Optional.of(heirs.get(seat.group % heirs.size())));
   }
 }

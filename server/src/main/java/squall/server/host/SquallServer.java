@@ -56,6 +56,7 @@ public final class SquallServer {
     node =
         Node.start(
             platform, config.node(), Front.machines(config.cluster().partitions(), () -> diskLow));
+    node.setDiskReserve(config.diskReserveBytes());
     front = Front.start(platform.newLoop("front"), node, frontConfig).join();
     loop = platform.newLoop("host");
     Tokens tokens = new Tokens(node, loop);

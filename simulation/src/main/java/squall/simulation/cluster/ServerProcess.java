@@ -32,6 +32,7 @@ public final class ServerProcess {
     Setup setup = stage.setup();
     Machine.Factory machines = Front.machines(setup.partitions(), this::isDiskShort);
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
+    node.setDiskReserve(RESERVE_BYTES);
     FrontConfig limits =
         new FrontConfig(setup.leaseMs(), setup.backlogLimit(), setup.bufferBytes());
     front = Front.start(platform.newLoop("front"), node, limits);
