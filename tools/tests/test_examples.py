@@ -14,7 +14,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from clusters import LAUNCHER, Cluster, local_cluster
-from lab import LICENCE_KEY, Lab
+from lab import LICENCE_KEY, OUTAGE, Lab
 from squall import Client, DeniedError, Job, JobSpec, Selection, State
 
 EXAMPLE = LAUNCHER.parent / "examples" / "firmware"
@@ -107,6 +107,7 @@ class ExamplesTest(unittest.TestCase):
 
         jobs = list(self.admin.results(CAMPAIGN))
         self.assert_only_the_three_bugs_failed(jobs)
+        self.assert_each_refused_licence_was_logged(jobs)
         self.assert_each_failure_has_its_whole_log(jobs)
         self.assert_each_machine_fetched_the_image_once(jobs)
         self.assert_reclaimed_tests_resumed(jobs)
@@ -148,9 +149,21 @@ class ExamplesTest(unittest.TestCase):
         }
         bugs = {"usb": "failed", "wake": "timeout", "flash": "out_of_memory"}
         self.assertEqual(failed, {(test, "4.2"): outcome for test, outcome in bugs.items()})
-        # The outage did strike, and made no test so much as flaky.
-        self.assertTrue(any(b" 503" in log[:100] for log in self.lab.logs.values()))
+        # The outage made no test so much as flaky.
         self.assertEqual([job for job in jobs if job.raw.get("flaky")], [])
+
+    def assert_each_refused_licence_was_logged(self, jobs: list[Job]) -> None:
+        """Only an attempt that a reclaim cut short may have failed to write or upload it."""
+        refused = {path for path, log in self.lab.logs.items() if b" 503" in log[:100]}
+        cut_short = {
+            f"/logs/{job.id}/{attempt['epoch']}"
+            for job in jobs
+            for attempt in job.raw["attempts"]
+            if attempt["worker"] in self.fleet.reclaimed
+            and attempt["outcome"] == "OUTCOME_RELEASED"
+        }
+        unheard = [path for path in cut_short if self.lab.logs.get(path, b"").count(b"\n") < 2]
+        self.assertIn(len(refused), range(max(1, len(OUTAGE) - len(unheard)), len(OUTAGE) + 1))
 
     def assert_each_failure_has_its_whole_log(self, jobs: list[Job]) -> None:
         for job in jobs:

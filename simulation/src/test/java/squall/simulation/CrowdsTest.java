@@ -41,11 +41,9 @@ final class CrowdsTest {
     List<Long> submitMs = lab.keepSubmitting(10, () -> lab.stage.nowMs() < healedMs + 5_000);
     lab.sim.runFor(5_000);
 
-    // A stream that its worker gave up may be granted jobs before its close arrives. They wait a
-    // lease.
     assertThat(lab.msUntil(() -> lab.stillHeldBy(workers) >= 360)).isLessThan(5_000);
-    assertThat(lab.msUntil(() -> lab.truth.unfinished() == 400 && lab.stillHeldBy(workers) == 400))
-        .isLessThan(LEASE_MS + 5_000);
+    lab.sim.await("all", () -> lab.truth.unfinished() == 400 && lab.stillHeldBy(workers) == 400);
+    assertThat(lab.stage.nowMs() - healedMs).isLessThan(10_000);
     assertThat(workers.stream().mapToInt(SimWorker::running).sum()).isEqualTo(400);
     assertThat(submitMs).allMatch(ms -> ms <= SUBMIT_TARGET_MS);
   }

@@ -55,14 +55,18 @@ public final class StartRules {
     }
   }
 
-  /** A cap is acknowledged, and binds, once every partition has it. */
+  /**
+   * A cap is acknowledged, and binds, once every partition has it. While one cap replaces another,
+   * the higher binds.
+   */
   private void checkQueueCap(String queue) {
     List<QueueHint> parts = truth.queue(queue);
-    QueuePolicy policy = parts.getFirst().getPolicy();
-    if (policy.getMaxRunning() > 0
-        && parts.stream().allMatch(p -> p.getPolicy().getGeneration() == policy.getGeneration())) {
+    List<QueuePolicy> policies = parts.stream().map(QueueHint::getPolicy).toList();
+    var generations = policies.stream().mapToLong(QueuePolicy::getGeneration).summaryStatistics();
+    var caps = policies.stream().mapToInt(QueuePolicy::getMaxRunning).summaryStatistics();
+    if (caps.getMin() > 0 && generations.getMax() - generations.getMin() <= 1) {
       int running = parts.stream().mapToInt(QueueHint::getRunning).sum();
-      checkCap("Queue " + queue, running, policy.getMaxRunning());
+      checkCap("Queue " + queue, running, caps.getMax());
     }
   }
 

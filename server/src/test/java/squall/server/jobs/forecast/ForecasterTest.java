@@ -81,8 +81,8 @@ class ForecasterTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("sweeps")
   void theFinishIsForeseenFromEarlyOn(String name, History history) {
-    // While jobs older than any that ended are running, it may well err on the late side.
-    assertThat(history.errorAt(0.1)).isBetween(-0.05, 0.4);
+    // A heavy tail shows no ceiling until its longest jobs have ended, so that one errs late.
+    assertThat(history.errorAt(0.1)).isBetween(-0.05, name.equals("heavy-tailed") ? 0.4 : 0.15);
     assertThat(history.errorAt(0.25)).isBetween(-0.05, 0.05);
     assertThat(history.errorAt(0.5)).isBetween(-0.05, 0.05);
     assertThat(history.errorAt(0.9)).isBetween(-0.05, 0.05);
