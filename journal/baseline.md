@@ -57,11 +57,13 @@ timeout 740 ./squall rig run scenarios/zone-squeeze.toml --scale S --port P --di
 | 0.8 | 17-24 | 25-31 | 23000 | Every promise held, two gates missed |
 
 **The baseline was not shown to meet every gate at any of these scales.** No scale between them was
-tried.
+tried. Nor would a smaller one have helped: a new machine that picked the dead server waited 4 s
+for it, and that gate was missed in the same way at scale 0.02, before the wait was shortened. The
+largest scale at which the baseline kept every promise is 0.8.
 
 At 0.2 and 0.4 the rig's own fleet and client processes stopped, and the runs gave no goodput or
 latency figures. Their logs were not kept. Both summaries said "Every gate was met", but only
-because nothing had been measured. The run at 0.8 probably had the disk to itself for most of its
+because nothing had been measured; the rig no longer says that of a run cut short. The run at 0.8 probably had the disk to itself for most of its
 time:
 
 | Figure at 0.8 | Result | Gate missed |

@@ -70,3 +70,15 @@ A model that wrote none of these changes reviewed them against the promises. No 
   before its close arrives, and those wait out a lease. We loosened the test for that, and later found that it passes at its first limit again.
 - **One planted bug was too weak, and was replaced.** It answered a submission in doubt with a refusal, and two minutes of seeds did not catch it.
   The front looks the key up before any refusal, which hides that bug unless the entry commits later still.
+
+## Long runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `44d6c49` | 1 to 20,000 | None |
+| The same, with the change of `f7f9a25` | 25,001 to 50,000 | Two: a sole survivor applied entries before it had synced them, now mended; and a status that was 100 ms old misled the test |
+| `bdceb11` | 50,001 to 72,047 | Seed 57188, above |
+| `e8f4fe2` | 100,001 to 200,800 | None |
+
+The third row held 5.7 million jobs, 114,000 crashes, 9,800 lost disks, 12,700 changes of servers, 220,000 elections and 99,000
+snapshots.

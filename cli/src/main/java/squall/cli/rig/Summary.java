@@ -29,7 +29,7 @@ final class Summary {
   static String of(Report report) {
     List<String> lines = new ArrayList<>(List.of(figures(report).toString(), ""));
     report.gatesMissed().forEach(gate -> lines.add("Gate missed: " + gate));
-    if (report.gatesMissed().isEmpty()) {
+    if (report.gatesMissed().isEmpty() && report.troubles().isEmpty()) {
       lines.add("Every gate was met.");
     }
     if (!report.rig().keptUp()) {

@@ -104,7 +104,9 @@ function verdict() {
   );
   for (const text of report.troubles) add(document.body, "div", `Not a full run: ${text}`, "bad");
   for (const text of report.gatesMissed) add(document.body, "div", `Gate missed: ${text}`, "bad");
-  if (report.gatesMissed.length === 0) add(document.body, "div", "Every gate was met.", "good");
+  if (report.gatesMissed.length + report.troubles.length === 0) {
+    add(document.body, "div", "Every gate was met.", "good");
+  }
   if (!report.rig.keptUp) add(document.body, "div", "The rig itself fell behind.", "bad");
   const tiles = add(document.body, "div", "", "tiles");
   /** @type {[string, string][]} */
