@@ -61,10 +61,14 @@ tried. Nor would a smaller one have helped: a new machine that picked the dead s
 for it, and that gate was missed in the same way at scale 0.02, before the wait was shortened. The
 largest scale at which the baseline kept every promise is 0.8.
 
-At 0.2 and 0.4 the rig's own fleet and client processes stopped, and the runs gave no goodput or
-latency figures. Their logs were not kept. Both summaries said "Every gate was met", but only
-because nothing had been measured; the rig no longer says that of a run cut short. The run at 0.8 probably had the disk to itself for most of its
-time:
+The runs at 0.2 and 0.4 say nothing about the servers: the rig's own fleet and client processes
+stopped, and nothing was measured. Their logs were not kept, but 0.2 failed the same way on another
+machine, where the checker refused both parts at the start. The rig summed a scenario's weights in
+parallel, so the rounding depended on the number of cores, and parts pinned to two or three cores
+disagreed with the checker about the scenario. Seven cores agree with 32. The rig now sums in order;
+these two scales were not measured again.
+
+So the run at 0.8 most likely shared the disk with no other load:
 
 | Figure at 0.8 | Result | Gate missed |
 | --- | --- | --- |

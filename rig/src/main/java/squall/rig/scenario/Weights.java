@@ -10,7 +10,10 @@ public final class Weights {
 
   Weights(double... weights) {
     cumulative = weights.clone();
-    Arrays.parallelPrefix(cumulative, Double::sum);
+    // In order: a parallel sum rounds by the number of cores, and all parts of a run must agree.
+    for (int i = 1; i < cumulative.length; i++) {
+      cumulative[i] += cumulative[i - 1];
+    }
   }
 
   static Weights zipf(int size, double exponent) {
