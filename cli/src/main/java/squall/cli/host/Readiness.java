@@ -7,8 +7,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import squall.api.AdminGrpc;
-import squall.api.ClusterStatusRequest;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
 import squall.cli.CliException;
@@ -37,13 +35,7 @@ record Readiness(Terminal terminal, Check meanwhile) {
           "the servers to catch up",
           () ->
               cluster.servers().stream().allMatch(server -> isHealthy(server.url()))
-                  && client
-                      .call(
-                          AdminGrpc.getGetClusterMethod(),
-                          ClusterStatusRequest.getDefaultInstance())
-                      .getPartitionsList()
-                      .stream()
-                      .noneMatch(partition -> partition.getLeader().isEmpty()));
+                  && allHaveLeaders(client));
     }
   }
 
@@ -52,6 +44,11 @@ record Readiness(Terminal terminal, Check meanwhile) {
     try (SquallClient client = connect(cluster)) {
       await("the workers to join", () -> names.stream().allMatch(name -> hasJoined(client, name)));
     }
+  }
+
+  private static boolean allHaveLeaders(SquallClient client) {
+    return ClusterStatusCommand.read(client).getPartitionsList().stream()
+        .noneMatch(partition -> partition.getLeader().isEmpty());
   }
 
   private static boolean hasJoined(SquallClient client, String worker) {

@@ -1,6 +1,5 @@
 package squall.cli.host;
 
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -10,9 +9,8 @@ import squall.api.AdminGrpc;
 import squall.api.ListTokensReply;
 import squall.api.ListTokensRequest;
 import squall.api.RevokeTokenRequest;
-import squall.api.Role;
+import squall.api.Roles;
 import squall.api.Token;
-import squall.cli.CliException;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
@@ -64,7 +62,7 @@ final class TokenCommand {
     @Override
     protected int run(SquallClient client) {
       Token.Builder wanted =
-          Token.newBuilder().setName(name).setRole(role()).setQueuePrefix(queuePrefix);
+          Token.newBuilder().setName(name).setRole(Roles.parse(role)).setQueuePrefix(queuePrefix);
       if (maxPriority != null) {
         wanted.setMaxPriority(maxPriority);
       }
@@ -78,18 +76,6 @@ final class TokenCommand {
         terminal.println(whole);
       }
       return ExitCode.OK;
-    }
-
-    private Role role() {
-      return switch (role.toLowerCase(Locale.ROOT)) {
-        case "admin" -> Role.ROLE_ADMIN;
-        case "user" -> Role.ROLE_USER;
-        case "read-only" -> Role.ROLE_READ_ONLY;
-        case "worker" -> Role.ROLE_WORKER;
-        default ->
-            throw CliException.usage(
-                "'%s' is not a role. Use admin, user, read-only or worker.", role);
-      };
     }
   }
 
@@ -113,7 +99,7 @@ final class TokenCommand {
       for (Token token : reply.getTokensList()) {
         table.row(
             token.getName(),
-            Text.word(token.getRole()).replace(' ', '-'),
+            Roles.word(token.getRole()),
             token.getQueuePrefix() + "*",
             token.hasMaxPriority() ? Integer.toString(token.getMaxPriority()) : "-",
             Text.time(token.getCreatedMs()));

@@ -125,7 +125,7 @@ public final class Text {
         _ ->
             value
                 .name()
-                .replaceFirst("^(JOB_STATE|OUTCOME|ROLE|VERB)_", "")
+                .replaceFirst("^(JOB_STATE|OUTCOME|VERB)_", "")
                 .toLowerCase(Locale.ROOT)
                 .replace('_', ' '));
   }

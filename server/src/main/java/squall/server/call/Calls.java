@@ -14,7 +14,7 @@ import squall.platform.Loop;
 
 /** Joins gRPC's calls to work that runs on a loop and ends in a future. */
 public final class Calls {
-  private static final Logger log = LoggerFactory.getLogger(Calls.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
   private Calls() {}
 
@@ -38,6 +38,19 @@ public final class Calls {
         failure -> caller.onError(toStatus(failure)));
   }
 
+  /** The same for a call that has nothing to prepare. */
+  public static <T> void answerOnLoop(
+      Loop loop, StreamObserver<T> caller, Supplier<CompletableFuture<T>> work) {
+    answer(loop, caller, () -> work);
+  }
+
+  /** The future of a question that answers by callback, as the cluster's do. */
+  public static <T> CompletableFuture<T> ask(Consumer<Consumer<T>> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    question.accept(answer::complete);
+    return answer;
+  }
+
   /** Runs one of two callbacks. The second is given the cause itself, unwrapped. */
   public static <T> void whenDone(
       CompletableFuture<T> future, Consumer<T> onValue, Consumer<Throwable> onFailure) {
@@ -54,7 +67,7 @@ public final class Calls {
                 })
             .exceptionally(
                 bug -> {
-                  log.error("A callback failed", bug);
+                  LOG.error("A callback failed", bug);
                   return false;
                 });
   }
@@ -96,7 +109,7 @@ public final class Calls {
     if (failure instanceof Refusal refusal) {
       return refusal.toStatus();
     }
-    log.error("A call failed", failure);
+    LOG.error("A call failed", failure);
     return Status.INTERNAL.withDescription("The server's log has the cause.").asRuntimeException();
   }
 }

@@ -1,9 +1,6 @@
 package squall.server.host;
 
-import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -16,14 +13,11 @@ import squall.api.ClusterStatusRequest;
 import squall.api.Done;
 import squall.api.ListTokensReply;
 import squall.api.ListTokensRequest;
-import squall.api.PartitionStatus;
 import squall.api.RemoveServerRequest;
 import squall.api.RevokeTokenRequest;
-import squall.api.ServerStatus;
 import squall.api.Token;
 import squall.platform.Loop;
 import squall.replication.Answer;
-import squall.replication.ClusterView;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.server.call.Caller;
@@ -36,34 +30,24 @@ import squall.server.host.security.Tokens;
 /** Servers and tokens. Every change is logged with the name of the token that made it. */
 final class AdminService extends AdminGrpc.AdminImplBase {
   private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
-  private static final String COUNT_WORKERS = "count-workers";
-  private static final long COUNT_TIMEOUT_MS = 300;
 
   private final Node node;
   private final Tokens tokens;
   private final Loop loop;
   private final boolean tls;
+  private final ClusterStatuses statuses;
 
   AdminService(Node node, Tokens tokens, Loop loop, boolean tls, IntSupplier workers) {
     this.node = node;
     this.tokens = tokens;
     this.loop = loop;
     this.tls = tls;
-    node.serve(
-        COUNT_WORKERS,
-        loop,
-        (_, answer) -> answer.accept(ByteString.copyFrom(Ints.toByteArray(workers.getAsInt()))));
+    this.statuses = new ClusterStatuses(node, loop, workers);
   }
 
   @Override
   public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> caller) {
-    Calls.answer(
-        loop,
-        caller,
-        () ->
-            () ->
-                AdminService.<ClusterView>ask(done -> node.status(loop, done))
-                    .thenCompose(this::status));
+    Calls.answerOnLoop(loop, caller, statuses::read);
   }
 
   @Override
@@ -85,14 +69,13 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     String by = callerName();
     String deed =
         (request.getLost() ? "declared lost server " : "removed server ") + request.getName();
-    Calls.answer(
+    Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            () ->
-                changeServers(
-                        done -> node.removeServer(request.getName(), request.getLost(), loop, done))
-                    .thenApply(_ -> logged(by, deed)));
+            changeServers(
+                    done -> node.removeServer(request.getName(), request.getLost(), loop, done))
+                .thenApply(_ -> logged(by, deed)));
   }
 
   @Override
@@ -100,41 +83,38 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     String by = callerName();
     Token token =
         request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(TokenTable.newSecret()).build();
-    Calls.answer(
+    Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            () ->
-                tokens
-                    .change(table -> table.with(token))
-                    .thenApply(_ -> logged(by, "created token " + token.getName()))
-                    .thenApply(_ -> token));
+            tokens
+                .change(table -> table.with(token))
+                .thenApply(_ -> logged(by, "created token " + token.getName()))
+                .thenApply(_ -> token));
   }
 
   @Override
   public void revokeToken(RevokeTokenRequest request, StreamObserver<Done> caller) {
     String by = callerName();
-    Calls.answer(
+    Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            () ->
-                tokens
-                    .change(table -> table.without(request.getName()))
-                    .thenApply(_ -> logged(by, "revoked token " + request.getName())));
+            tokens
+                .change(table -> table.without(request.getName()))
+                .thenApply(_ -> logged(by, "revoked token " + request.getName())));
   }
 
   @Override
   public void listTokens(ListTokensRequest request, StreamObserver<ListTokensReply> caller) {
-    Calls.answer(
+    Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            () ->
-                tokens
-                    .latest()
-                    .thenApply(
-                        table -> ListTokensReply.newBuilder().addAllTokens(table.list()).build()));
+            tokens
+                .latest()
+                .thenApply(
+                    table -> ListTokensReply.newBuilder().addAllTokens(table.list()).build()));
   }
 
   private Server checked(AddServerRequest request) {
@@ -151,51 +131,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     }
   }
 
-  private CompletableFuture<ClusterStatus> status(ClusterView view) {
-    ClusterStatus.Builder status =
-        ClusterStatus.newBuilder()
-            .setClusterId(view.clusterId())
-            .setHealthy(view.healthy())
-            .setBalanced(view.balanced())
-            .addAllProblems(view.problems());
-    for (ClusterView.PartitionView partition : view.partitions()) {
-      status.addPartitions(
-          PartitionStatus.newBuilder()
-              .setPartition(partition.partition())
-              .setLeader(partition.leader())
-              .addAllVoters(partition.voters())
-              .addAllCatchingUp(partition.catchingUp()));
-    }
-    List<CompletableFuture<ServerStatus>> servers =
-        view.servers().stream().map(this::status).toList();
-    return Calls.all(servers).thenApply(all -> status.addAllServers(all).build());
-  }
-
-  private CompletableFuture<ServerStatus> status(ClusterView.ServerView view) {
-    Server server = view.server();
-    ServerStatus.Builder status =
-        ServerStatus.newBuilder()
-            .setName(server.name())
-            .setUrl(server.url())
-            .setPeerAddress(server.peerAddress())
-            .setZone(server.zone())
-            .setState(view.state())
-            .setReplicas(view.replicas())
-            .setLeaders(view.leaders())
-            .setFreeDiskBytes(view.freeDiskBytes());
-    return AdminService.<Answer>ask(
-            done ->
-                node.call(
-                    server.name(), COUNT_WORKERS, ByteString.EMPTY, COUNT_TIMEOUT_MS, loop, done))
-        .thenApply(
-            answer ->
-                answer instanceof Answer.Value(ByteString count)
-                    ? status.setWorkers(Ints.fromByteArray(count.toByteArray())).build()
-                    : status.build());
-  }
-
   private static CompletableFuture<Answer> changeServers(Consumer<Consumer<Answer>> change) {
-    return ask(change)
+    return Calls.ask(change)
         .thenApply(
             answer ->
                 switch (answer) {
@@ -203,12 +140,6 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                   case Answer.Refused(String reason) -> throw Kind.CONFLICT.because(reason);
                   case Answer.Unknown(String reason) -> throw Kind.UNAVAILABLE.because(reason);
                 });
-  }
-
-  private static <T> CompletableFuture<T> ask(Consumer<Consumer<T>> question) {
-    CompletableFuture<T> answer = new CompletableFuture<>();
-    question.accept(answer::complete);
-    return answer;
   }
 
   private static String callerName() {

@@ -2,12 +2,12 @@ package squall.server.host.security;
 
 import io.grpc.MethodDescriptor;
 import java.util.EnumSet;
-import java.util.Locale;
 import java.util.Set;
 import squall.api.FleetsGrpc;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Role;
+import squall.api.Roles;
 import squall.api.Token;
 import squall.server.call.Refusal;
 
@@ -63,13 +63,9 @@ public record Rights(String action, Set<Role> roles) {
           "The token '%s' has the role %s, and %s needs %s."
               .formatted(
                   token.getName(),
-                  word(token.getRole()),
+                  Roles.word(token.getRole()),
                   action,
-                  String.join(" or ", roles.stream().sorted().map(Rights::word).toList())));
+                  String.join(" or ", roles.stream().sorted().map(Roles::word).toList())));
     }
-  }
-
-  private static String word(Role role) {
-    return role.name().replace("ROLE_", "").replace('_', '-').toLowerCase(Locale.ROOT);
   }
 }

@@ -86,15 +86,19 @@ public final class Tokens {
         .thenCompose(
             old -> {
               TokenTable edited = edit.apply(old.table());
-              CompletableFuture<Answer> answer = new CompletableFuture<>();
-              cluster.changeSetting(
-                  TokenTable.SETTING, old.stored(), edited.stored(), loop, answer::complete);
-              return answer.thenCompose(
-                  outcome ->
-                      outcome instanceof Answer.Refused && attempts > 1
-                          ? change(edit, attempts - 1)
-                          : CompletableFuture.completedFuture(ifDone(outcome, edited)));
+              return replace(old, edited)
+                  .thenCompose(
+                      outcome ->
+                          outcome instanceof Answer.Refused && attempts > 1
+                              ? change(edit, attempts - 1)
+                              : CompletableFuture.completedFuture(ifDone(outcome, edited)));
             });
+  }
+
+  private CompletableFuture<Answer> replace(Parsed old, TokenTable edited) {
+    return Calls.ask(
+        done ->
+            cluster.changeSetting(TokenTable.SETTING, old.stored(), edited.stored(), loop, done));
   }
 
   private CompletableFuture<Pass> recogniseAfterRefresh(String hash, Executor later) {
@@ -118,11 +122,7 @@ public final class Tokens {
   private CompletableFuture<Parsed> refreshOnce() {
     return Calls.after(loop, REFRESH_GAP_MS)
         .thenCompose(
-            _ -> {
-              CompletableFuture<Answer> answer = new CompletableFuture<>();
-              cluster.refreshSettings(REFRESH_TIMEOUT_MS, loop, answer::complete);
-              return answer;
-            })
+            _ -> Calls.<Answer>ask(done -> cluster.refreshSettings(REFRESH_TIMEOUT_MS, loop, done)))
         .thenApply(outcome -> ifDone(outcome, current()));
   }
 
