@@ -33,7 +33,8 @@ export SQUALL_JAVA_OPTS=-XX:AOTMode=on
 "${small[0]}" worker --help >/dev/null
 unset SQUALL_JAVA_OPTS
 
-port=$((10000 + RANDOM % 10000))
+# Below the ports that the rig and the other tests pick.
+port=$((9000 + RANDOM % 900))
 while (: <"/dev/tcp/127.0.0.1/$port" || : <"/dev/tcp/127.0.0.1/$((port + 1))") 2>/dev/null; do
   port=$((port + 2))
 done

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
 const LAUNCHER = fileURLToPath(new URL("../../squall", import.meta.url));
-const PORTS = 6;
+const BLOCK = 20;
 
 /** Three real servers and a worker, as `squall up` starts them. */
 export class Cluster {
@@ -41,17 +41,25 @@ export class Cluster {
   }
 }
 
-/** The first of some, below those that the system hands to outgoing connections. */
+/** The first of 19 in a row. Holding the 20th keeps other tests away, as Ports.java explains. */
 async function freePorts() {
-  for (;;) {
-    const first = 10_000 + Math.floor(Math.random() * 10_000);
-    const probes = Array.from({ length: PORTS }, (_, i) =>
-      createServer().listen(first + i, "127.0.0.1"),
-    );
-    const tries = await Promise.allSettled(probes.map((probe) => once(probe, "listening")));
-    await Promise.all(probes.map((probe) => new Promise((closed) => probe.close(closed))));
-    if (tries.every(({ status }) => status === "fulfilled")) {
+  for (let first = 30_000; first < 32_760; first += BLOCK) {
+    try {
+      (await listen(first + BLOCK - 1)).unref();
+      for (let port = first; port < first + BLOCK - 1; port++) {
+        await once((await listen(port)).close(), "close");
+      }
       return first;
+    } catch {
+      // Another test has the block, or a stranger has part of it.
     }
   }
+  throw new Error("No block of ports is free.");
+}
+
+/** @param {number} port */
+async function listen(port) {
+  const server = createServer().listen(port, "127.0.0.1");
+  await once(server, "listening");
+  return server;
 }

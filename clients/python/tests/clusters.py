@@ -1,9 +1,9 @@
 """Real clusters for the tests, started with this checkout's `squall` command."""
 
+import atexit
 import contextlib
 import json
 import os
-import random
 import signal
 import socket
 import subprocess
@@ -15,6 +15,8 @@ from pathlib import Path
 from squall import Client
 
 LAUNCHER = Path(__file__).resolve().parents[3] / "squall"
+_CLAIMS = contextlib.ExitStack()
+atexit.register(_CLAIMS.close)
 
 
 @dataclass(frozen=True)
@@ -69,14 +71,15 @@ def tls_server() -> Iterator[Cluster]:
                 server.kill()
 
 
-def free_ports(count: int = 6) -> int:
-    """The first of some, below those that the system hands to outgoing connections."""
-    while True:
-        first = random.randrange(10_000, 20_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as probes:
-            for port in range(first, first + count):
-                probes.enter_context(socket.create_server(("127.0.0.1", port)))
+def free_ports() -> int:
+    """The first of 19 in a row. Holding the 20th keeps other tests away, as Ports.java explains."""
+    for first in range(30_000, 32_760, 20):
+        with contextlib.suppress(OSError):
+            _CLAIMS.enter_context(socket.create_server(("127.0.0.1", first + 19)))
+            for port in range(first, first + 19):
+                socket.create_server(("127.0.0.1", port)).close()
             return first
+    raise OSError("No block of ports is free.")
 
 
 def _squall(*arguments: str) -> None:

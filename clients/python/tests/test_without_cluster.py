@@ -13,7 +13,7 @@ JOB = JobSpec(["true"])
 
 class WithoutClusterTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.url = f"http://127.0.0.1:{free_ports(1)}"
+        self.url = f"http://127.0.0.1:{free_ports()}"
         self.client = Client(self.url, "token", give_up_after_s=0.2)
 
     def test_giving_up_names_the_server_and_the_cause(self) -> None:

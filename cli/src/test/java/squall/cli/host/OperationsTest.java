@@ -16,14 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import squall.cli.ExitCode;
 import squall.cli.testing.Launcher;
-import squall.cli.testing.TestCluster;
+import squall.cli.testing.Ports;
 
 /** Follows the operations page on a cluster with TLS, with only a token and an address in hand. */
 class OperationsTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d");
 
   private final Path dir;
-  private final int firstPort = TestCluster.freePorts(2 * NAMES.size());
+  private final int firstPort = Ports.reserve();
   private final Map<String, Process> servers = new LinkedHashMap<>();
 
   OperationsTest(@TempDir Path dir) {

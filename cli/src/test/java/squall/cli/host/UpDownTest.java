@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.cli.ExitCode;
 import squall.cli.testing.Launcher;
+import squall.cli.testing.Ports;
 import squall.cli.testing.TestCluster;
 
 class UpDownTest {
@@ -72,7 +73,7 @@ class UpDownTest {
 
   @Test
   void aTakenPortIsNamedAndNoClusterIsMade() throws IOException {
-    int first = TestCluster.freePorts(6);
+    int first = Ports.reserve();
     try (var _ = new ServerSocket(first + 3, 1, InetAddress.getLoopbackAddress())) {
       assertRefused(
           Launcher.run("up", "--dir", dir.toString(), "--port", Integer.toString(first)),

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import squall.cli.testing.Launcher;
+import squall.cli.testing.Ports;
 
 class BenchCommandTest {
   @Test
   void everyLifecycleThatItCountsIsOnTheServers() throws IOException {
     String command = "rig bench --checkpoints 2 --warmup 0s --measure 5s --batch 20 --window 40";
-    JsonNode figures = new ObjectMapper().readTree(Launcher.run(command.split(" ")).ok());
+    String[] words = (command + " --port " + Ports.reserve()).split(" ");
+    JsonNode figures = new ObjectMapper().readTree(Launcher.run(words).ok());
 
     long submitted = figures.get("submitted").asLong();
     assertThat(figures.get("verified").asBoolean()).isTrue();

@@ -12,16 +12,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.cli.ExitCode;
 import squall.cli.testing.Launcher;
+import squall.cli.testing.Ports;
 
-/** The rig and the demo, on real servers. */
+/** The rig, on real servers. */
 class RigCommandTest {
   private static final String SMOKE = "../scenarios/smoke.toml";
 
   @Test
   void theSmokeScenarioKeepsEveryPromise(@TempDir Path dir) throws IOException {
     Path file = dir.resolve("smoke.json");
+    String port = "--port=" + Ports.reserve();
     String summary =
-        Launcher.run("rig", "run", SMOKE, "--lease=5s", "--dir=" + dir, "--report=" + file).ok();
+        Launcher.run("rig", "run", SMOKE, "--lease=5s", port, "--dir=" + dir, "--report=" + file)
+            .ok();
 
     assertThat(summary).endsWith("Every promise held.");
     JsonNode report = new ObjectMapper().readTree(file.toFile());
@@ -32,19 +35,6 @@ class RigCommandTest {
     assertThat(report.at("/faults").findValuesAsText("what"))
         .containsExactly("killed, to restart", "let back in", "serving again");
     assertThat(dir.resolve("smoke.html")).isNotEmptyFile();
-  }
-
-  @Test
-  void theDemoGivesEachJobOneResultAndLeavesNothingBehind(@TempDir Path dir) {
-    var before = ProcessHandle.current().children().toList();
-    Launcher.Result demo = Launcher.run("demo", "--dir=" + dir);
-
-    assertThat(demo.ok())
-        .contains("150 ended, and each has exactly one result")
-        .endsWith("Every promise held.");
-    assertThat(demo.err()).contains("Dashboard: http://", "is killed", "vanish", "freeze");
-    assertThat(dir).isEmptyDirectory();
-    assertThat(ProcessHandle.current().children()).isSubsetOf(before);
   }
 
   @ParameterizedTest

@@ -4,8 +4,6 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,8 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.cli.host.LocalCluster;
 import squall.cli.host.Processes;
@@ -36,21 +32,13 @@ public final class TestCluster implements AutoCloseable {
   /** Takes the options of `up`, apart from --dir and --port. */
   public static TestCluster start(Path dir, String... options) {
     TestCluster cluster = new TestCluster(dir);
-    Launcher.Result result = cluster.up(concat(options, "--port", Integer.toString(freePorts(12))));
+    Launcher.Result result =
+        cluster.up(concat(options, "--port", Integer.toString(Ports.reserve())));
     if (result.exitCode() != 0) {
       cluster.close();
     }
     result.ok();
     return cluster;
-  }
-
-  /** The first of some free ports in a row, below those that the system hands out by itself. */
-  public static int freePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(10_000, 20_000)
-        .filter(first -> IntStream.range(first, first + count).allMatch(TestCluster::isFree))
-        .findFirst()
-        .orElseThrow();
   }
 
   /** Waits generously, since a busy machine is no failure. */
@@ -151,13 +139,5 @@ public final class TestCluster implements AutoCloseable {
 
   private static String[] concat(String[] first, String... rest) {
     return Stream.concat(Stream.of(first), Stream.of(rest)).toArray(String[]::new);
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }
