@@ -39,7 +39,7 @@ public final class Launcher {
   public record Result(int exitCode, String out, String err) {
     /** What it printed, stripped. Fails the test unless it succeeded. */
     public String ok() {
-      assertThat(exitCode).as(err).isZero();
+      assertThat(exitCode).as("%s%s", err, out).isZero();
       return out.strip();
     }
   }
