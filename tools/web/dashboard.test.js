@@ -156,6 +156,16 @@ test("names, parameters and output stay text", async () => {
   assert.equal(await madeElements(), 0);
 });
 
+test("two samples of one instant do not spoil the rates", async () => {
+  const sample = { atMs: String(Date.now()), ended: 7 };
+  await page.route("**/timeline?*", (route) =>
+    route.fulfill({ json: { samples: [sample, sample] } }),
+  );
+  await signIn();
+
+  await sees(card("Jobs, a second").locator(".u-series", { hasText: "ended" }), "7");
+});
+
 test("an ID that does not exist is said not to", async () => {
   await signIn();
 

@@ -84,8 +84,8 @@ export class Chart {
   /** @param {Sample[]} samples */
   show(samples) {
     const seconds = samples.map((sample) => number(sample.atMs) / 1000);
-    /** @param {number} i */
-    const span = (i) => (seconds[i] ?? 0) - (seconds[i - 1] ?? Number.NEGATIVE_INFINITY);
+    /** A stalled server can take two samples at once. @param {number} i */
+    const span = (i) => Math.max(1, (seconds[i] ?? 0) - (seconds[i - 1] ?? -Infinity));
     const values = this.series.map(({ field, perSecond }) =>
       samples.map((sample, i) => number(sample[field]) / (perSecond ? span(i) : 1)),
     );
