@@ -70,7 +70,7 @@ public interface Cluster {
    * One server.
    *
    * @param reachable whether it was heard from in the last seconds
-   * @param diskFull whether its writes were waiting for room, when it was last heard
+   * @param diskFull whether it had no room to write, when it was last heard
    */
   record Member(
       String name,

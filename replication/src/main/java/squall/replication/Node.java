@@ -287,7 +287,8 @@ public final class Node implements Cluster {
           .addAllReports(groups.reports())
           .setFit(site.fit())
           .setCaughtUp(caughtUp)
-          .setDiskFull(diskFull())
+          // An idle server has no write to fail.
+          .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setBelowReserve(freeDiskBytes() < reserveBytes)
           .setFreeDiskBytes(freeDiskBytes());
     }

@@ -1,11 +1,14 @@
 package squall.simulation;
 
+import static io.grpc.Status.Code.FAILED_PRECONDITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.SubmitReply;
@@ -22,6 +25,7 @@ import squall.simulation.cluster.SimServer;
 /** Disks that lose power or fill up, as users see them. Replication's tests damage them. */
 final class DisksTest {
   private static final Setup TINY_LOG = Setup.standard(2).withTuning(Tuning.TINY);
+  private static final Script BRIEF = Script.lasting(100);
 
   @Test
   void everyReturnedIdOutlastsPowerLossesOnAllServersDuringSubmission() {
@@ -40,32 +44,72 @@ final class DisksTest {
     assertThat(accepted).hasSizeGreaterThan(500);
   }
 
-  /** The wire fails the run if a refusal has no hint, and the last checks if one was saved. */
-  @Test
-  void fullDisksRefuseWithAHintLoseNothingAndRecoverWhenThereIsRoom() {
-    Lab lab = new Lab(TINY_LOG);
-    lab.submit(20, Script.lasting(100));
+  /** The last checks fail the run if a call that was refused was saved. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void fullDisksRefuseWithAHintKnowTheirKeysLoseNothingAndRecover(long seed) {
+    Lab lab = new Lab(seed, TINY_LOG);
+    Submission<SubmitReply> saved = lab.submission(20, BRIEF);
+    lab.sim.<Receipt>awaitAnswer(done -> lab.sim.submitter().submit(saved, done));
+    SubmitReply ids = lab.sim.ask(saved.call()).value();
     List<SimDisk> disks = lab.servers().stream().map(SimServer::disk).toList();
-
-    disks.getFirst().setCapacity(disks.getFirst().usedBytes());
+    disks.getFirst().setCapacity(0);
     for (int i = 0; i < 30; i++) {
-      lab.submit(5, Script.lasting(100));
+      lab.submit(5, BRIEF);
     }
-    // By then the logs are cut as far as they can be, so that no more room can be made.
-    lab.sim.runFor(10_000);
-    disks.forEach(disk -> disk.setCapacity(disk.usedBytes()));
-    // An idle front hears from each partition about every second and a half.
-    lab.sim.runFor(2_000);
+
+    disks.forEach(disk -> disk.setCapacity(0));
+    // Nobody has noticed yet, so its entry is in the logs, and a 429 would be untrue.
+    Submission<SubmitReply> first = lab.submission(1, BRIEF);
+    Reply<SubmitReply> inDoubt = lab.callAt(lab.servers().getLast(), first.call());
+
+    assertThat(inDoubt.hasHint()).as("%s", inDoubt).isTrue();
+    assertThat(inDoubt.toString()).contains("disk");
     for (SimServer server : lab.servers()) {
-      Reply<SubmitReply> reply = lab.callAt(server, lab.submission(1, Lab.ENDLESS).call());
-      assertThat(reply.isOverloaded()).as("%s", reply).isTrue();
+      Reply<SubmitReply> reply = lab.callAt(server, lab.submission(1, BRIEF).call());
+      assertThat(reply.isOverloaded() && reply.hasHint()).as("%s", reply).isTrue();
+      assertThat(lab.callAt(server, saved.call()).value()).isEqualTo(ids);
+      assertThat(lab.callAt(server, saved.altered()).code()).isEqualTo(FAILED_PRECONDITION);
     }
 
     disks.forEach(disk -> disk.setCapacity(1L << 40));
-    lab.submit(20, Script.lasting(100));
+    lab.sim.<Receipt>awaitAnswer(done -> lab.sim.submitter().submit(first, done));
     lab.servers().forEach(server -> server.crash(Crash.KILL, 0));
     lab.worker(64);
     lab.finish();
+  }
+
+  @Test
+  void halfASecondAfterIdleDisksFillTheFirstSubmissionIsRefusedOutright() {
+    for (long seed = 1; seed <= 10; seed++) {
+      Lab lab = new Lab(seed, TINY_LOG);
+      lab.sim.runFor(lab.stage.between(2_000, 4_000));
+
+      lab.servers().forEach(server -> server.disk().setCapacity(0));
+      lab.sim.runFor(500);
+
+      Reply<SubmitReply> reply =
+          lab.callAt(lab.stage.any(lab.servers()), lab.submission(1, BRIEF).call());
+      assertThat(reply.isOverloaded()).as("%s", reply).isTrue();
+    }
+  }
+
+  @Test
+  void withFullDisksAndNoLeaderAKeyThatCannotBeLookedUpIsNotRefused() {
+    Lab lab = new Lab(1);
+    Submission<SubmitReply> saved = lab.submission(1, BRIEF);
+    SubmitReply ids = lab.sim.ask(saved.call()).value();
+    SimServer leader = lab.leaderOf(0);
+    lab.servers().forEach(server -> server.disk().setCapacity(0));
+    leader.crash(Crash.KILL, 60_000);
+    lab.sim.runFor(10_000);
+
+    Reply<SubmitReply> repeat = lab.callAt(lab.anyBut(leader), saved.call());
+
+    assertThat(repeat.code()).isEqualTo(Status.Code.UNAVAILABLE);
+    assertThat(repeat.hasHint()).as("%s", repeat).isTrue();
+    lab.servers().forEach(server -> server.disk().setCapacity(1L << 40));
+    assertThat(lab.sim.ask(saved.call()).value()).isEqualTo(ids);
   }
 
   @Test

@@ -49,7 +49,11 @@ final class Lab {
   final Truth truth;
 
   Lab(Setup setup) {
-    sim = new Simulation(1, setup, null);
+    this(1, setup);
+  }
+
+  Lab(long seed, Setup setup) {
+    sim = new Simulation(seed, setup, null);
     stage = sim.stage();
     truth = sim.truth();
     sim.awaitHealthy();

@@ -25,6 +25,9 @@ final class Handover {
   /** Disks that fill together are measured up to a second apart, so room elsewhere may be stale. */
   private static final long CRAMPED_MS = 2000;
 
+  /** A full disk is more pressing, and waits only for the others' next measure of their own. */
+  private static final long FULL_MS = 500;
+
   private final Seat seat;
   private final GroupLog log;
   private final Consensus consensus;
@@ -34,6 +37,7 @@ final class Handover {
   private long lastCommit;
   private long stuckMs;
   private long crampedMs;
+  private long fullMs;
   private long restUntilMs = Long.MIN_VALUE;
 
   Handover(Seat seat, Consensus consensus, Feeds feeds) {
@@ -50,10 +54,11 @@ final class Handover {
   void tick() {
     long nowMs = seat.loop.nowMs();
     crampedMs = hasRoom(seat.site.self) ? 0 : crampedMs + PULSE_MS;
+    fullMs = seat.site.diskFull() ? fullMs + PULSE_MS : 0;
     if (target != null && nowMs - begunAtMs > GIVE_UP_MS) {
       target = null;
     } else if (!underWay()
-        && (nowMs >= restUntilMs || seat.site.stopping.get())
+        && (seat.site.stopping.get() || (nowMs >= restUntilMs && (fullMs == 0 || fullMs > FULL_MS)))
         && log.membership().getIndex() <= log.commit()) {
       target = successor().orElse(null);
       begunAtMs = nowMs;
@@ -93,6 +98,7 @@ final class Handover {
         feeds.voters().stream()
             .filter(feed -> feed.keepingUp() && seat.site.roster.fit(feed.server()))
             .filter(feed -> urgent || placed.contains(feed.server()))
+            .filter(feed -> seat.site.stopping.get() || !isFull(feed.server()))
             .toList();
     List<Feed> roomy = fit.stream().filter(feed -> hasRoom(feed.server())).toList();
     if (!roomy.isEmpty() && (urgent || crampedMs >= CRAMPED_MS)) {
@@ -110,6 +116,11 @@ final class Handover {
   /** A reserve is no part of fitness: disks fill alike, and handovers must go on when all have. */
   private boolean hasRoom(String server) {
     return !seat.site.roster.pulse(server).getBelowReserve();
+  }
+
+  /** Such an heir could not even store its term, and the group would be left with no leader. */
+  private boolean isFull(String server) {
+    return seat.site.roster.pulse(server).getDiskFull();
   }
 
   private Optional<Feed> preferred(List<Feed> heirs) {

@@ -15,7 +15,7 @@ public final class Refusal extends RuntimeException {
   public static final Metadata.Key<String> HTTP_STATUS =
       Metadata.Key.of("squall-http-status", Metadata.ASCII_STRING_MARSHALLER);
 
-  /** In the trailers of an overload refusal: how many milliseconds to wait. */
+  /** In the trailers of a refusal with a hint: how many milliseconds to wait. */
   public static final Metadata.Key<String> PUSHBACK_MS =
       Metadata.Key.of("grpc-retry-pushback-ms", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -62,9 +62,18 @@ public final class Refusal extends RuntimeException {
 
   /** The hint is drawn from half to one and a half times the mean, so that clients spread out. */
   public static Refusal overloaded(String cause, int meanWaitMs, RandomGenerator random) {
+    return hinted(Kind.OVERLOADED, cause + " This call saved nothing.", meanWaitMs, random);
+  }
+
+  /** For a call in doubt, when the cause is known and will not pass at once. */
+  public static Refusal unavailable(String cause, int meanWaitMs, RandomGenerator random) {
+    return hinted(
+        Kind.UNAVAILABLE, cause + " This call may or may not be saved.", meanWaitMs, random);
+  }
+
+  private static Refusal hinted(Kind kind, String text, int meanWaitMs, RandomGenerator random) {
     int waitMs = meanWaitMs / 2 + random.nextInt(meanWaitMs) + 1;
-    String text = cause + " This call saved nothing. Repeat it in " + waitMs + " ms.";
-    return new Refusal(Kind.OVERLOADED, text, waitMs);
+    return new Refusal(kind, text + " Repeat it in " + waitMs + " ms.", waitMs);
   }
 
   public static Refusal noSuchJob(String id) {

@@ -19,11 +19,14 @@ public final class PartitionMachine implements Machine {
   /** How long a question for hints is held if nothing changes. */
   private static final int HOLD_MS = 1_500;
 
+  private static final int DISK_CHECK_MS = 100;
+
   private final Partition partition;
   private final Loop loop;
   private final BooleanSupplier diskShort;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
   private @Nullable Ticker ticker;
+  private boolean watchingDisk;
 
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
@@ -62,9 +65,28 @@ public final class PartitionMachine implements Machine {
     Query query = Codecs.parse(Query.parser(), bytes);
     if (query.getHints().getWait() && !partition.hintsChangedAfter(query.getHints().getSince())) {
       held.addLast(new Held(query, answer, loop.schedule(HOLD_MS, this::answerHeld)));
+      watchDisk();
     } else {
       answer(query, answer);
     }
+  }
+
+  /** A disk that fills or is freed is news for held questions, though no entry brings it. */
+  private void watchDisk() {
+    if (watchingDisk || held.isEmpty()) {
+      return;
+    }
+    watchingDisk = true;
+    boolean wasShort = diskShort.getAsBoolean();
+    loop.schedule(
+        DISK_CHECK_MS,
+        () -> {
+          watchingDisk = false;
+          if (diskShort.getAsBoolean() != wasShort) {
+            answerHeld();
+          }
+          watchDisk();
+        });
   }
 
   private void answerHeld() {

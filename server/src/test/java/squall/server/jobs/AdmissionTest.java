@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,27 @@ class AdmissionTest {
     assertThat(submitAtOnce(desk, 3, 5)).isEqualTo(15);
   }
 
+  /** Two servers count at once: the first is silent, and the third cannot reach the second. */
+  @ParameterizedTest
+  @CsvSource({"1000, 10, 1030", "20, 5, 25"})
+  void whileTheServerThatCountsIsSilentTheLimitHoldsToAFewPercentOrOneSubmission(int limit, int jobsEach, int most) {
+    Desk desk = withLimit(limit, 1);
+    IntStream.range(0, 4).forEach(number -> desk.cluster.partition(number).setCommitMs(30));
+    desk.cluster.setDeaf(0, true);
+    desk.cluster.setDeaf(1, true);
+
+    // The third waits for two others, so it begins earlier by one wait.
+    for (int server : List.of(2, 1)) {
+      for (int call = 0; call < 200; call++) {
+        var _ = desk.cluster.start(desk.cluster.front(server).jobs()::submit, jobs(jobsEach, "q").build());
+      }
+      desk.cluster.advance(2_500);
+    }
+    desk.cluster.advance(10_000);
+
+    assertThat(desk.count(queue("q"))).isBetween(limit, most);
+  }
+
   @Test
   void whatASlowServerMayYetSaveIsNeverCalledRefused() {
     Desk desk = withLimit(5, 1);
@@ -105,7 +127,8 @@ class AdmissionTest {
     assertRefused(503, () -> desk.submit(jobs(1, "q").setKey("k")));
 
     desk.cluster.setDiskFull(2, true);
-    assertRefused(429, () -> desk.submit(jobs(1, "q").setKey("k"))).contains("full at s0, s2");
+    assertRefused(503, () -> desk.submit(jobs(1, "q").setKey("k")))
+        .contains("full at s0, s2", "Repeat it in");
     assertRefused(429, () -> desk.submit(jobs(1, "q"))).contains("Repeat it in");
 
     desk.cluster.partition(0).setDown(false);

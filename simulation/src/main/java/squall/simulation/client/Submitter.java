@@ -12,9 +12,6 @@ import squall.simulation.cluster.Wire;
 
 /** Sends submissions until their fate is certain, and holds their keys to their word. */
 public final class Submitter {
-  /** How long a front waits for a partition to answer a read, less a margin. */
-  private static final int LOOK_UP_MS = 3_900;
-
   private record Accepted<T>(Submission<T> submission, Receipt receipt) {}
 
   private final Stage stage;
@@ -110,15 +107,6 @@ public final class Submitter {
     return receipt;
   }
 
-  /** A partition that full disks have left with no leader is refused for, as the cause is known. */
-  private boolean couldNotLookUp(Reply<?> reply) {
-    boolean waitedForALeader = stage.nowMs() - reply.sentMs() >= LOOK_UP_MS;
-    return reply.isInDoubt()
-        || (reply.isOverloaded()
-            && waitedForALeader
-            && reply.toString().contains("disk is full at"));
-  }
-
   private <T> void repeat(Accepted<T> first) {
     boolean altered = stage.oneIn(4);
     Submission<T> submission = first.submission();
@@ -132,8 +120,7 @@ public final class Submitter {
           String id = first.receipt.ids().getFirst();
           stage
               .trace()
-              .require(
-                  right || couldNotLookUp(reply), Check.KEYS, "The key of %s got %s", id, reply);
+              .require(right || reply.isInDoubt(), Check.KEYS, "The key of %s got %s", id, reply);
         });
   }
 }

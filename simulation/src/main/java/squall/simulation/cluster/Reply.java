@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
+import squall.server.call.Refusal;
 
 /** How one call ended, and when it was sent. It has a value if its status is OK. */
 public record Reply<T>(@Nullable T content, StatusRuntimeException end, long sentMs) {
@@ -28,6 +29,10 @@ public record Reply<T>(@Nullable T content, StatusRuntimeException end, long sen
 
   public boolean isOverloaded() {
     return code() == Status.Code.RESOURCE_EXHAUSTED;
+  }
+
+  public boolean hasHint() {
+    return end.getTrailers() != null && end.getTrailers().containsKey(Refusal.PUSHBACK_MS);
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.server.Front;
-import squall.server.call.Refusal;
 import squall.simulation.check.Check;
 
 /**
@@ -142,8 +141,7 @@ public final class Wire {
       switch (end.getStatus().getCode()) {
         case OK, NOT_FOUND, FAILED_PRECONDITION, UNAVAILABLE, DEADLINE_EXCEEDED -> {}
         case RESOURCE_EXHAUSTED -> {
-          boolean hinted =
-              end.getTrailers() != null && end.getTrailers().containsKey(Refusal.PUSHBACK_MS);
+          boolean hinted = new Reply<>(null, end, sentMs).hasHint();
           stage.trace().require(hinted, Check.REQUEUE_AND_REFUSE, "No hint came with %s", end);
         }
         default -> stage.trace().fail(Check.NO_SERVER_ERROR, "A good call got " + end, end);

@@ -1,8 +1,12 @@
 package squall.server.jobs.submit;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static squall.server.call.Refusal.Kind.UNAVAILABLE;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.replication.Cluster.Member;
@@ -44,7 +48,7 @@ final class Admission {
   /** Sends an order to submit, or throws or fails with a refusal. */
   CompletableFuture<OrderReply> submit(int partition, Order order) {
     Load load = Load.of(order.getSubmit());
-    check(partition, rates.offer(load));
+    checkPressure(partition, rates.offer(load));
     return parts.config().backlogLimit() == 0
         ? parts.partitions().order(partition, order)
         : backlog.submit(partition, order, load);
@@ -52,34 +56,51 @@ final class Admission {
 
   /** Throws unless a partition has room for staged rows, which count as heavy. */
   void checkBulk(int partition) {
-    checkNotStoppedByDisks(partition);
-    check(partition, 0);
+    checkDisks(partition);
+    checkPressure(partition, 0);
+  }
+
+  /** Throws if the partition is short of disk. It reads nothing, so it can come before all else. */
+  void checkDisks(int partition) {
+    String shortage = diskShortage(partition);
+    if (shortage != null) {
+      throw overloaded(shortage, DISK_WAIT_MS);
+    }
   }
 
   /**
-   * A partition that full disks have stopped cannot say that it is short of room, so this goes by
-   * the servers' word. One full disk among several stops nothing.
+   * Adds the cause and a hint to a call that full disks have left in doubt. It cannot be refused:
+   * its entry may be waiting for room, or its key may have been used before.
    */
-  void checkNotStoppedByDisks(int partition) {
-    if (!parts.board().isStalled(partition)) {
-      return;
-    }
-    List<Member> servers = parts.cluster().members();
-    List<String> full =
-        servers.stream().filter(s -> s.reachable() && s.diskFull()).map(Member::name).toList();
-    if (full.size() > 1 || (full.size() == 1 && servers.size() <= 2)) {
-      throw overloaded(
-          "The disk is full at %s. Free or add space there.".formatted(String.join(", ", full)),
-          DISK_WAIT_MS);
-    }
+  <T> CompletableFuture<T> blamingDisks(int partition, CompletableFuture<T> call) {
+    return call.exceptionallyCompose(
+        failure -> {
+          String shortage = UNAVAILABLE.explains(failure) ? diskShortage(partition) : null;
+          return failedFuture(
+              shortage == null
+                  ? failure
+                  : Refusal.unavailable(shortage, DISK_WAIT_MS, parts.loop().random()));
+        });
   }
 
-  private void check(int partition, double lightness) {
-    if (parts.board().diskShort(partition)) {
-      throw overloaded(
-          "A server's disk is down to its reserve. Delete finished work, or add space.",
-          DISK_WAIT_MS);
+  private @Nullable String diskShortage(int partition) {
+    if (parts.board().isStalled(partition)) {
+      // A partition that full disks have stopped cannot say so, but the servers can. One full disk
+      // among several stops nothing.
+      List<Member> servers = parts.cluster().members();
+      List<String> full =
+          servers.stream().filter(s -> s.reachable() && s.diskFull()).map(Member::name).toList();
+      if (full.size() > 1 || (full.size() == 1 && servers.size() <= 2)) {
+        return "The disk is full at %s. Free or add space there."
+            .formatted(String.join(", ", full));
+      }
     }
+    return parts.board().diskShort(partition)
+        ? "A server's disk is down to its reserve. Delete finished work, or add space."
+        : null;
+  }
+
+  private void checkPressure(int partition, double lightness) {
     if (sustainedPressure(partition) > SHED_FROM + (1 - SHED_FROM) * lightness) {
       throw overloaded(
           "Submissions arrive faster than partition %d can save them, and this queue sends many."

@@ -1,11 +1,11 @@
 package squall.server.jobs.submit;
 
-import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static squall.server.call.Refusal.Kind.OVERLOADED;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import squall.core.Codecs;
@@ -32,7 +32,7 @@ final class Backlog {
   /** By this long after its answer, a submission is on every server's board. */
   private static final int SEEN_MS = 100;
 
-  private static final int HAND_OVER_MS = 1_500;
+  private static final int HAND_OVER_MS = Turnstile.PATIENCE_MS + 500;
 
   private final FrontParts parts;
   private final BacklogLimit limit;
@@ -61,7 +61,6 @@ final class Backlog {
     }
     HandOver submission = HandOver.newBuilder().setPartition(partition).setOrder(order).build();
     // A flood is refused where it arrives, and never reaches the one server.
-    // A flood is refused where it arrives, and never reaches the one server.
     CompletableFuture<Boolean> mayFit =
         limit.fits(load, 0)
             ? completedFuture(true)
@@ -69,40 +68,55 @@ final class Backlog {
     return mayFit.thenCompose(fits -> fits ? handOver(submission) : failedFuture(limit.full()));
   }
 
+  /** All servers try the same ones in the same order, so that they mostly agree on who counts. */
   private CompletableFuture<OrderReply> handOver(HandOver submission) {
     Cluster cluster = parts.cluster();
-    String keeper =
+    return handOver(
+        submission,
         cluster.members().stream()
             .filter(Cluster.Member::reachable)
             .map(Cluster.Member::name)
-            .min(naturalOrder())
-            .orElse(cluster.self());
-    if (keeper.equals(cluster.self())) {
+            .sorted()
+            .takeWhile(name -> !name.equals(cluster.self()))
+            .toList());
+  }
+
+  private CompletableFuture<OrderReply> handOver(HandOver submission, List<String> keepers) {
+    if (keepers.isEmpty()) {
       return turnstile.pass(submission);
     }
+    List<String> others = keepers.subList(1, keepers.size());
     CompletableFuture<Answer> answer = new CompletableFuture<>();
-    cluster.call(
-        keeper, SERVICE, submission.toByteString(), HAND_OVER_MS, parts.loop(), answer::complete);
+    parts
+        .cluster()
+        .call(
+            keepers.getFirst(),
+            SERVICE,
+            submission.toByteString(),
+            HAND_OVER_MS,
+            parts.loop(),
+            answer::complete);
     return answer.thenCompose(
         heard ->
             switch (heard) {
               case Answer.Value(var bytes) ->
-                  heed(Codecs.parse(HandOverReply.parser(), bytes), submission);
-              case Answer.Refused _ -> turnstile.pass(submission);
-              case Answer.Unknown _ -> sendAgain(submission);
+                  heed(Codecs.parse(HandOverReply.parser(), bytes), submission, others);
+              case Answer.Refused _ -> handOver(submission, others);
+              case Answer.Unknown _ -> sendAgain(submission, others);
             });
   }
 
-  private CompletableFuture<OrderReply> heed(HandOverReply reply, HandOver submission) {
+  private CompletableFuture<OrderReply> heed(
+      HandOverReply reply, HandOver submission, List<String> others) {
     if (reply.getFull()) {
       return failedFuture(limit.full());
     }
-    return reply.hasReply() ? completedFuture(reply.getReply()) : sendAgain(submission);
+    return reply.hasReply() ? completedFuture(reply.getReply()) : sendAgain(submission, others);
   }
 
   /** Its key makes this safe. But the other server may yet save it, so it cannot be refused. */
-  private CompletableFuture<OrderReply> sendAgain(HandOver submission) {
-    return Calls.afterSaving(turnstile.pass(submission));
+  private CompletableFuture<OrderReply> sendAgain(HandOver submission, List<String> others) {
+    return Calls.afterSaving(handOver(submission, others));
   }
 
   private void takeOver(ByteString request, Consumer<ByteString> answer) {

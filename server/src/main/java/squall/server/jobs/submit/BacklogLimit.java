@@ -40,7 +40,7 @@ record BacklogLimit(FrontParts parts) {
 
   Refusal full() {
     String cause =
-        "The backlog has no room for this: it holds %s, and its limit is %d."
+        "The backlog has no room for this: it holds %s besides any on their way, and its limit is %d."
             .formatted(count(parts.board().unfinished(), "unfinished job"), jobs());
     return Refusal.overloaded(cause, WAIT_MS, parts.loop().random());
   }

@@ -62,26 +62,8 @@ final class Intake {
    */
   CompletableFuture<OrderReply> save(
       int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
-    try {
-      admission.checkNotStoppedByDisks(home);
-    } catch (Refusal full) {
-      // A leader with a full disk can still look the key up. With none, the refusal names the
-      // cause.
-      return Repeats.orFirstReply(failedFuture(full), finder, home, order)
-          .exceptionallyCompose(_ -> failedFuture(full))
-          .thenApply(Intake::accepted);
-    }
-    CompletableFuture<OrderReply> attempt =
-        contents
-            .get()
-            .thenCompose(this::checkAfters)
-            .thenCompose(
-                submit -> {
-                  ByteString key = Keys.orDraw(order.getKey(), parts.loop());
-                  return admission.submit(
-                      home, order.toBuilder().setKey(key).setSubmit(submit).build());
-                });
-    return Repeats.orFirstReply(attempt, finder, home, order).thenApply(Intake::accepted);
+    var reply = Repeats.orFirstReply(attempt(home, order, contents), finder, home, order);
+    return admission.blamingDisks(home, reply).thenApply(Intake::accepted);
   }
 
   /** The same for a sweep, whose answer waits until every partition has its share. */
@@ -98,6 +80,24 @@ final class Intake {
                                 .setId(BatchIds.sweepText(reply.getBatches(0)))
                                 .setTotal((int) reply.getChanged())
                                 .build()));
+  }
+
+  private CompletableFuture<OrderReply> attempt(
+      int home, Order order, Supplier<CompletableFuture<Submit>> contents) {
+    try {
+      admission.checkDisks(home);
+    } catch (Refusal full) {
+      return failedFuture(full);
+    }
+    return contents
+        .get()
+        .thenCompose(this::checkAfters)
+        .thenCompose(
+            submit -> {
+              ByteString key = Keys.orDraw(order.getKey(), parts.loop());
+              return admission.submit(
+                  home, order.toBuilder().setKey(key).setSubmit(submit).build());
+            });
   }
 
   private CompletableFuture<Submit> checkAfters(Submit submit) {

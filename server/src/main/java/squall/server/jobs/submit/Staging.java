@@ -46,8 +46,10 @@ final class Staging {
       shares.keySet().forEach(admission::checkBulk);
       List<CompletableFuture<OrderReply>> sent = new ArrayList<>();
       shares.forEach(
-          (partition, pages) ->
-              sent.add(partitions.order(partition, Order.newBuilder().setStage(pages).build())));
+          (partition, pages) -> {
+            Order order = Order.newBuilder().setStage(pages).build();
+            sent.add(admission.blamingDisks(partition, partitions.order(partition, order)));
+          });
       return Calls.all(sent).thenApply(_ -> StageRowsReply.getDefaultInstance());
     };
   }

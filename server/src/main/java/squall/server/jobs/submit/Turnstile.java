@@ -7,16 +7,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.OrderReply;
 import squall.server.FrontParts;
+import squall.server.call.Refusal;
 import squall.server.proto.HandOver;
 
 /**
- * Lets submissions into the backlog in rounds, each on a fresh board. One is refused only if the
- * backlog is really full. If it is only those in flight that leave no room, it waits for the next
- * round, as they may fail or be counted twice. The front's loop owns it.
+ * Lets submissions into the backlog in rounds, each on a fresh board. If it is only those in flight
+ * that leave no room, one waits for the next round, as they may fail or be counted twice. The
+ * front's loop owns it.
+ *
+ * <p>While the server that counts is silent, another counts too, and neither sees what the other
+ * has in flight. So none ever has more in flight than a small share of the limit, or one
+ * submission, and that is the most by which it can carry the backlog past the limit.
  */
 final class Turnstile {
-  private static final int PAUSE_MS = 5;
-  private static final int PATIENCE_MS = 1_000;
+  static final int PATIENCE_MS = 2_000;
+
+  private static final int PAUSE_MS = 2;
+  private static final double SHARE_IN_FLIGHT = 0.03;
 
   /** The share of a front's buffers that may wait here. */
   private static final int MEMORY_DIVISOR = 10;
@@ -32,7 +39,8 @@ final class Turnstile {
 
   private long answered;
 
-  private record Waiter(Load load, int bytes, long sinceMs, CompletableFuture<Boolean> verdict) {}
+  private record Waiter(
+      HandOver submission, Load load, long sinceMs, CompletableFuture<Boolean> turn) {}
 
   Turnstile(FrontParts parts, BacklogLimit limit) {
     this.parts = parts;
@@ -45,16 +53,13 @@ final class Turnstile {
       return failedFuture(limit.full());
     }
     Load load = Load.of(submission.getOrder().getSubmit());
-    Waiter waiter =
-        new Waiter(
-            load, submission.getSerializedSize(), parts.loop().nowMs(), new CompletableFuture<>());
+    Waiter waiter = new Waiter(submission, load, parts.loop().nowMs(), new CompletableFuture<>());
     waiting.add(waiter);
-    waitingBytes += waiter.bytes;
+    waitingBytes += submission.getSerializedSize();
     if (!busy) {
       round();
     }
-    return waiter.verdict.thenCompose(
-        fits -> fits ? send(submission, load) : failedFuture(limit.full()));
+    return waiter.turn.thenCompose(_ -> send(submission, load));
   }
 
   private CompletableFuture<OrderReply> send(HandOver submission, Load load) {
@@ -76,18 +81,36 @@ final class Turnstile {
 
   private void judge(List<Waiter> judged, long onBoard) {
     List<Waiter> undecided = new ArrayList<>();
+    boolean open = true;
     for (Waiter waiter : judged) {
-      boolean fits = limit.fits(waiter.load, admitted - onBoard);
-      boolean patient = parts.loop().nowMs() - waiter.sinceMs < PATIENCE_MS;
-      if (!fits && patient && limit.fits(waiter.load, 0)) {
+      long inFlight = admitted - onBoard;
+      // An order for a stalled partition would stay in flight for long, and hold up the others.
+      boolean stalled = parts.board().isStalled(waiter.submission.getPartition());
+      boolean fits = !stalled && limit.fits(waiter.load, inFlight);
+      // Once one must wait for its share so must those behind it, or a large one might starve.
+      open &=
+          !fits || inFlight == 0 || inFlight + waiter.load.jobs() <= limit.jobs() * SHARE_IN_FLIGHT;
+      if (fits && open) {
+        admitted += waiter.load.jobs();
+        leave(waiter).complete(true);
+      } else if (!limit.fits(waiter.load, 0)) {
+        leave(waiter).completeExceptionally(limit.full());
+      } else if (parts.loop().nowMs() - waiter.sinceMs < PATIENCE_MS) {
         undecided.add(waiter);
       } else {
-        admitted += fits ? waiter.load.jobs() : 0;
-        waitingBytes -= waiter.bytes;
-        waiter.verdict.complete(fits);
+        leave(waiter).completeExceptionally(stalled ? silent() : limit.full());
       }
     }
     waiting.addAll(0, undecided);
     parts.loop().schedule(undecided.isEmpty() ? 0 : PAUSE_MS, this::round);
+  }
+
+  private CompletableFuture<Boolean> leave(Waiter waiter) {
+    waitingBytes -= waiter.submission.getSerializedSize();
+    return waiter.turn;
+  }
+
+  private static Refusal silent() {
+    return Refusal.Kind.UNAVAILABLE.because("A partition did not answer. Repeat this call.");
   }
 }
