@@ -23,4 +23,7 @@ public interface Platform {
 
   /** Stops the process at once, as a crash would, after saying why. */
   void halt(String reason, Throwable cause);
+
+  /** Like a halt, but the process then starts again by itself. */
+  void restart(String reason, Throwable cause);
 }

@@ -34,6 +34,31 @@ class DiskTest {
   }
 
   @Test
+  void aZeroedBlockBeforeGoodRecordsIsRepairedFromPeersAndNeverTrimmed() {
+    cluster.write(a, 30);
+    b.kill();
+    String segment = segments(b).getFirst();
+    disk.zero(segment, disk.size(segment) / 4, 512);
+
+    b.start();
+
+    assertThat(disk.fileNames()).contains("damaged-" + segment);
+    cluster.settle();
+    assertThat(b.node().counters().snapshotsInstalled()).isEqualTo(4);
+  }
+
+  @Test
+  void aWipedDiskIsRebuiltFromPeersThatKeepWhatTheyHave() {
+    cluster.write(a, 100);
+
+    b.restartEmpty();
+
+    cluster.settle();
+    assertThat(b.node().counters().snapshotsInstalled()).isEqualTo(4);
+    assertThat(cluster.others(b)).allMatch(box -> box.node().counters().snapshotsInstalled() == 0);
+  }
+
+  @Test
   void aZeroedTailIsTrimmedAndFetchedAgainFromTheLog() {
     cluster.write(a, 1);
     cluster.world.runFor(50);

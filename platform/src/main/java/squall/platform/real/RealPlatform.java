@@ -125,6 +125,18 @@ public final class RealPlatform implements Platform, AutoCloseable {
     }
   }
 
+  @Override
+  public void restart(String reason, Throwable cause) {
+    if (!closed) {
+      LOG.error("{}. Starting again.", reason, cause);
+      try {
+        Rebirth.exec();
+      } catch (IOException e) {
+        halt("It must be started again from outside", e);
+      }
+    }
+  }
+
   public List<ThreadLoop> loops() {
     return List.copyOf(loops);
   }

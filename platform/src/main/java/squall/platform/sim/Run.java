@@ -77,6 +77,12 @@ final class Run implements Platform, Network {
     host.disk().store().clear();
   }
 
+  /** Whoever runs the simulation starts a host again after any halt. */
+  @Override
+  public void restart(String reason, Throwable cause) {
+    halt(reason, cause);
+  }
+
   @Override
   public void halt(String reason, Throwable cause) {
     stop(reason, cause);

@@ -13,7 +13,7 @@ import squall.replication.log.SharedLog;
 
 /**
  * Deals with damaged data: it is put out of the way whole, and the server carries on as one with an
- * empty disk. Damage found while running stops the server, and leaves a note for its next start.
+ * empty disk. Damage found while running leaves a note, and restarts the server to act on it.
  */
 final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
@@ -36,11 +36,14 @@ final class Quarantine {
 
   RuntimeException stop(String what) {
     RuntimeException failure = new IllegalStateException(what);
-    if (!onlyCopy) {
-      leaveNote(what);
+    String reason = "This server's data is damaged: " + what;
+    if (onlyCopy) {
+      platform.halt(reason + ". No other server has a copy", failure);
+    } else if (leaveNote(what)) {
+      platform.restart(reason + ". It will be rebuilt from the others", failure);
+    } else {
+      platform.halt(reason + ". Start it again to rebuild it", failure);
     }
-    String remedy = onlyCopy ? "No other server has a copy." : "Start it again to rebuild it.";
-    platform.halt("This server's data is damaged: " + what + ". " + remedy, failure);
     return failure;
   }
 
@@ -82,13 +85,15 @@ final class Quarantine {
     }
   }
 
-  private void leaveNote(String what) {
+  private boolean leaveNote(String what) {
     try (Disk.File file = disk.open(NOTE)) {
       file.write(0, ByteBuffer.wrap(what.getBytes(UTF_8)));
       file.sync();
       disk.syncNames();
+      return true;
     } catch (IOException e) {
       LOG.warn("No note of the damage could be left ({}). It will be found again.", e.toString());
+      return false;
     }
   }
 }

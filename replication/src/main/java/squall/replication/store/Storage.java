@@ -108,7 +108,7 @@ public final class Storage {
     return taken;
   }
 
-  /** Stops the server, so that its next start rebuilds its data. */
+  /** Restarts the server, which then rebuilds its data. */
   public RuntimeException damaged(String what) {
     return quarantine.stop(what);
   }
