@@ -21,6 +21,8 @@ import squall.api.WorkerStatus;
  * <p>Events only change state. One task then gathers all that they left to say into one message.
  */
 public final class Worker {
+  private static final int BULKY_BYTES = 48 << 10;
+
   /** A change in load rides on another message if one goes within this time. */
   private static final long STATUS_DELAY_MS = 200;
 
@@ -163,8 +165,14 @@ public final class Worker {
       message.setStatus(status);
     }
     timeStatus(status);
-    long unansweredBytes = claims.outbox.fill(message);
-    connection.send(message.build(), unansweredBytes);
+    WorkerMessage.Builder reports = WorkerMessage.newBuilder();
+    long unansweredBytes = claims.outbox.fill(reports);
+    if (message.hasRenewal() && unansweredBytes > BULKY_BYTES && reports.getReportsCount() > 0) {
+      // A server that is short of memory turns large messages away, and must still hear this.
+      connection.send(message.build(), unansweredBytes);
+      message.clear();
+    }
+    connection.send(message.addAllReports(reports.getReportsList()).build(), unansweredBytes);
   }
 
   private WorkerStatus status() {

@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -21,14 +22,23 @@ public final class Calls {
   /**
    * Answers a call. {@code prepare} runs now, on the transport's thread, and is the place for
    * validation and encoding. What it returns runs on the loop. Either may throw a {@link Refusal}.
+   * Nothing runs for a caller that has left by the time that the loop gets to it.
    */
   public static <T> void answer(
       Loop loop, StreamObserver<T> caller, Supplier<Supplier<CompletableFuture<T>>> prepare) {
+    AtomicBoolean left = new AtomicBoolean();
     if (caller instanceof ServerCallStreamObserver<T> call) {
-      call.setOnCancelHandler(() -> {}); // Otherwise answering a caller that has left throws.
+      call.setOnCancelHandler(() -> left.set(true));
     }
     CompletableFuture<T> reply =
-        CompletableFuture.supplyAsync(prepare, Runnable::run).thenComposeAsync(Supplier::get, loop);
+        CompletableFuture.supplyAsync(prepare, Runnable::run)
+            .thenComposeAsync(
+                work ->
+                    left.get()
+                        ? CompletableFuture.failedFuture(
+                            Refusal.Kind.UNAVAILABLE.because("The caller has left."))
+                        : work.get(),
+                loop);
     whenDone(
         reply,
         value -> {

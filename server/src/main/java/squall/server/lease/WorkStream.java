@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import squall.api.Report;
 import squall.api.ServerMessage;
@@ -15,6 +16,14 @@ import squall.server.call.Refusal;
  * thread, which there are many of, and passes the result to its session on the front's loop.
  */
 final class WorkStream implements StreamObserver<WorkerMessage> {
+  /** A report or a lease takes this much memory, however few its bytes on the wire. */
+  private static final int ITEM_BYTES = 256;
+
+  private static final int MANY_ITEMS = 1_000;
+
+  /** The session keeps it. This leaves room for a worker's 64 failed setups. */
+  private static final int STATUS_BYTES = 256 << 10;
+
   private final Sessions sessions;
   private final StreamObserver<ServerMessage> worker;
   private @Nullable Session session;
@@ -74,15 +83,23 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     return created;
   }
 
-  /** When the loop falls behind, the next message is not read until this one is handled. */
+  /**
+   * When the loop falls behind, the next message is not asked for until this one is handled, which
+   * keeps this one charged to the transport's budget.
+   */
   private void pass(WorkerMessage message, Session to) {
+    Reports.requireSize("worker's status", message.getStatus().getSerializedSize(), STATUS_BYTES);
+    if (items(message) > MANY_ITEMS && sessions.inboxBytes.get() >= sessions.inboxLimitBytes) {
+      throw Refusal.overloaded(
+          "This server is behind with its workers.", 500, ThreadLocalRandom.current());
+    }
     Renewer.Renewal renewal =
         message.hasRenewal()
             ? sessions.renewer.prepare(message.getRenewal().getLeasesList())
             : null;
     List<Runnable> reports = new ArrayList<>(message.getReportsCount());
     message.getReportsList().forEach(report -> reports.add(check(report, to)));
-    long weight = weigh(message);
+    long weight = ITEM_BYTES * items(message) + message.getSerializedSize();
     boolean keepingUp = sessions.inboxBytes.addAndGet(weight) < sessions.inboxLimitBytes;
     sessions.loop.execute(
         () -> {
@@ -116,13 +133,11 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     }
   }
 
-  private static long weigh(WorkerMessage message) {
-    long bytes = 256L * (1 + message.getReportsCount() + message.getRenewal().getLeasesCount());
-    for (Report report : message.getReportsList()) {
-      bytes +=
-          report.getCheckpoint().getData().size() + report.getComplete().getOutputBytes().size();
-    }
-    return bytes;
+  private static long items(WorkerMessage message) {
+    return 1L
+        + message.getReportsCount()
+        + message.getRenewal().getLeasesCount()
+        + message.getTailsCount();
   }
 
   private void readOn() {

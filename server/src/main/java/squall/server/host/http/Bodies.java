@@ -7,32 +7,18 @@ import com.linecorp.armeria.common.stream.SubscriptionOption;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
-import squall.api.Limits;
 import squall.server.call.Refusal;
 
 /**
  * Reads request bodies within a budget. Each is charged before it is read, until it is done with.
  */
 final class Bodies {
-  /** Stands for a call's headers and bookkeeping, so that empty bodies are bounded too. */
-  private static final int BYTES_PER_CALL = 1 << 10;
+  private final Budget budget;
 
-  /** Large bodies cannot take the last of the room, so small calls always pass them. */
-  private static final int SMALL_BYTES = 64 << 10;
-
-  private static final int MEAN_WAIT_MS = 500;
-
-  private final long largeLimit;
-  private final long smallLimit;
-  private final AtomicLong used = new AtomicLong();
-
-  Bodies(long bytes) {
-    largeLimit = Math.max(bytes * 3 / 4, Limits.REQUEST_BYTES + (1 << 20));
-    smallLimit = largeLimit * 4 / 3;
+  Bodies(Budget budget) {
+    this.budget = budget;
   }
 
   /** Hands the whole body to the dialect, or fails with a {@link Refusal}. On the event loop. */
@@ -64,19 +50,11 @@ final class Bodies {
     /** Room for {@code needed} bytes, and for {@code wished} within the limit on one request. */
     void makeRoom(long needed, long wished) {
       if (needed > maxBytes) {
-        throw Refusal.Kind.TOO_LARGE.because(
-            "The request is over the limit of %d bytes. Send it in smaller parts."
-                .formatted(Limits.REQUEST_BYTES));
+        throw Budget.tooLarge();
       }
       int capacity = Math.clamp(wished, (int) needed, maxBytes);
-      long more = BYTES_PER_CALL + capacity - charged;
-      if (used.addAndGet(more) > (capacity > SMALL_BYTES ? largeLimit : smallLimit)) {
-        used.addAndGet(-more);
-        throw Refusal.overloaded(
-            "This server's memory for requests is full.",
-            MEAN_WAIT_MS,
-            ThreadLocalRandom.current());
-      }
+      long more = Budget.OVERHEAD_BYTES + capacity - charged;
+      budget.charge(more, capacity);
       charged += more;
       bytes = Arrays.copyOf(bytes, capacity);
     }
@@ -89,7 +67,7 @@ final class Bodies {
     }
 
     void refund() {
-      used.addAndGet(-charged);
+      budget.refund(charged);
       charged = 0;
     }
 

@@ -1,7 +1,6 @@
 package squall.server.host.http;
 
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -33,20 +32,22 @@ import squall.server.host.security.Tokens;
 
 /**
  * What every call passes before its service sees it: the limit on connections, the token, the role,
- * and only then the body. A stream passes once, and its messages pay nothing here.
+ * and only then the body. A stream passes once, and then each of its messages needs only room.
  */
 final class Door implements ServerInterceptor {
   private static final Logger LOG = LoggerFactory.getLogger(Door.class);
   private static final AttributeKey<Token> TOKEN = AttributeKey.valueOf(Door.class, "token");
+  private static final AttributeKey<Messages> MESSAGES =
+      AttributeKey.valueOf(Door.class, "messages");
 
   private final Tokens tokens;
   private final Connections connections;
   private final CallMeters meters;
 
   /** Workers' reports have room of their own, which no flood of submissions can take. */
-  private final Bodies workersBodies;
+  private final Budget workersBudget;
 
-  private final Bodies usersBodies;
+  private final Budget usersBudget;
   private final Map<ServiceRequestContext, Tokens.Pass> open = new ConcurrentHashMap<>();
   private final AtomicInteger streams = new AtomicInteger();
   private volatile boolean shut;
@@ -55,15 +56,14 @@ final class Door implements ServerInterceptor {
     this.tokens = tokens;
     this.connections = connections;
     this.meters = meters;
-    this.workersBodies = new Bodies(bodyBytes / 2);
-    this.usersBodies = new Bodies(bodyBytes / 2);
+    this.workersBudget = new Budget(bodyBytes / 2);
+    this.usersBudget = new Budget(bodyBytes / 2);
   }
 
   /** A service for a method that takes one message. */
   HttpService unary(MethodDescriptor<?, ?> method, Dialect dialect) {
     Rights rights = Rights.of(method);
-    Bodies bodies =
-        LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) ? workersBodies : usersBodies;
+    Bodies bodies = new Bodies(budgetOf(method));
     return (call, _) -> {
       meters.watch(call, rights.action(), true);
       return guard(call, rights, dialect::refuse, () -> bodies.read(call, dialect));
@@ -73,9 +73,10 @@ final class Door implements ServerInterceptor {
   /** A service for a method that takes a stream. */
   HttpService streaming(MethodDescriptor<?, ?> method, GrpcDialect dialect) {
     Rights rights = Rights.of(method);
-    return (call, request) -> {
+    return (call, _) -> {
       meters.watch(call, rights.action(), false);
-      return guard(call, rights, dialect::refuse, () -> openStream(call, request, dialect));
+      return guard(
+          call, rights, dialect::refuse, () -> openStream(call, budgetOf(method), dialect));
     };
   }
 
@@ -108,8 +109,14 @@ final class Door implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Token token = ServiceRequestContext.current().attr(TOKEN);
-    return Contexts.interceptCall(Context.ROOT.withValue(Caller.TOKEN, token), call, headers, next);
+    ServiceRequestContext current = ServiceRequestContext.current();
+    Context context = Context.ROOT.withValue(Caller.TOKEN, current.attr(TOKEN));
+    Messages messages = current.attr(MESSAGES);
+    return Contexts.interceptCall(
+        context,
+        call,
+        headers,
+        messages == null ? next : (served, given) -> messages.start(served, given, next));
   }
 
   /** Ends the streams and waiting calls of tokens that were revoked after they came in. */
@@ -138,11 +145,17 @@ final class Door implements ServerInterceptor {
     return streams.get();
   }
 
+  private Budget budgetOf(MethodDescriptor<?, ?> method) {
+    return LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) ? workersBudget : usersBudget;
+  }
+
   private CompletableFuture<HttpResponse> openStream(
-      ServiceRequestContext call, HttpRequest request, GrpcDialect dialect) {
+      ServiceRequestContext call, Budget budget, GrpcDialect dialect) {
     streams.incrementAndGet();
     var _ = call.log().whenComplete().thenRun(streams::decrementAndGet);
-    return dialect.serve(call, request);
+    Messages messages = new Messages(call, budget, dialect.requestType());
+    call.setAttr(MESSAGES, messages);
+    return dialect.serve(call, messages.open());
   }
 
   private void enter(ServiceRequestContext call, Tokens.Pass pass) {

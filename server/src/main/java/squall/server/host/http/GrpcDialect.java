@@ -23,7 +23,7 @@ import squall.server.call.Refusal;
 
 /** One method's calls as gRPC, which Armeria's own service decodes. */
 record GrpcDialect(HttpService service, Descriptor requestType) implements Dialect {
-  private static final int FRAME_BYTES = 5;
+  static final int FRAME_BYTES = 5;
   private static final Metadata.Key<byte[]> DETAILS =
       Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
 

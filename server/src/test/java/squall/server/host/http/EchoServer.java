@@ -33,6 +33,7 @@ import squall.api.Token;
 import squall.api.WorkerMessage;
 import squall.platform.real.ThreadLoop;
 import squall.server.call.Caller;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
@@ -108,7 +109,10 @@ final class EchoServer implements AutoCloseable {
   }
 
   private final class Jobs extends JobsGrpc.JobsImplBase {
-    /** Answers with the caller's name. The key may ask for a refusal, or to be held. */
+    /**
+     * Answers with the caller's name. The key may ask for a refusal, to be held, or to wait for the
+     * loop.
+     */
     @Override
     public void submit(SubmitRequest request, StreamObserver<SubmitReply> caller) {
       SubmitReply reply = SubmitReply.newBuilder().addIds(Caller.TOKEN.get().getName()).build();
@@ -116,6 +120,16 @@ final class EchoServer implements AutoCloseable {
         case "overload" ->
             caller.onError(Refusal.overloaded("Full.", 3_000, new Random(1)).toStatus());
         case "conflict" -> caller.onError(Refusal.Kind.CONFLICT.because("Übel.").toStatus());
+        case "slow" -> {
+          Calls.answerOnLoop(
+              loop,
+              caller,
+              () -> {
+                events.add("ran");
+                return CompletableFuture.completedFuture(reply);
+              });
+          events.add("queued");
+        }
         case "hold" -> {
           events.add("held");
           var _ = release.thenRun(() -> answer(caller, reply));
@@ -149,12 +163,19 @@ final class EchoServer implements AutoCloseable {
       answer(caller, Done.getDefaultInstance());
     }
 
+    /** Answers each message, and reads on unless it is from a worker named "stuck". */
     @Override
     public StreamObserver<WorkerMessage> work(StreamObserver<ServerMessage> worker) {
+      var call = (ServerCallStreamObserver<ServerMessage>) worker;
+      call.disableAutoRequest();
+      call.request(1);
       return new StreamObserver<>() {
         @Override
         public void onNext(WorkerMessage message) {
           worker.onNext(ServerMessage.getDefaultInstance());
+          if (!message.getHello().getWorker().equals("stuck")) {
+            call.request(1);
+          }
         }
 
         @Override

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static squall.server.host.http.EchoServer.USER;
 import static squall.server.host.http.EchoServer.WORKER;
 
+import com.google.protobuf.ByteString;
 import com.google.rpc.RetryInfo;
 import com.linecorp.armeria.client.grpc.GrpcClients;
 import io.grpc.Status;
@@ -18,13 +19,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import squall.api.CheckpointRequest;
+import squall.api.Hello;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Limits;
+import squall.api.Report;
 import squall.api.ServerMessage;
+import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
 import squall.server.call.Refusal;
@@ -73,31 +79,61 @@ class GrpcApiTest {
   }
 
   @Test
+  void aStreamsMessagesHoldRoomUntilTheyAreHandledAndSmallOnesPassLargeOnes() {
+    Work stuck = new Work();
+    stuck.exchange(bulky(6 << 20).setHello(Hello.newBuilder().setWorker("stuck")));
+    Work late = new Work();
+
+    late.send(WorkerMessage.newBuilder());
+    late.send(bulky(6 << 20));
+
+    assertThat(late.ending().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(late.received).hasSize(1);
+    new Work().exchange(bulky(1 << 10));
+
+    stuck.stream.onError(Status.CANCELLED.asException());
+    await().until(() -> server.api.workers() == 1);
+    Work again = new Work();
+    for (int i = 0; i < 10; i++) {
+      again.exchange(bulky(4 << 20));
+    }
+  }
+
+  @Test
+  void aStreamsMessageOfTooManyBytesOrPartsEndsItAndNamesTheLimit() {
+    Work bytes = new Work();
+    Work parts = new Work();
+
+    bytes.send(bulky(Limits.REQUEST_BYTES));
+    parts.send(
+        WorkerMessage.newBuilder()
+            .addAllReports(Collections.nCopies(1_000_000, Report.getDefaultInstance())));
+
+    assertThat(bytes.ending().toString()).contains("INVALID_ARGUMENT", "limit of 8388608 bytes");
+    assertThat(parts.ending().toString()).contains("INVALID_ARGUMENT", "values");
+  }
+
+  @Test
+  void aCallWhoseCallerLeavesWhileItWaitsForTheLoopIsDropped() {
+    SubmitRequest request = sized("slow", 1).build();
+    server.loop.execute(server.release::join);
+    Future<SubmitReply> call = stub(USER, JobsGrpc.JobsFutureStub.class).submit(request);
+    await().until(() -> server.events.contains("queued"));
+
+    call.cancel(true);
+    // This follows the cancel on the same connection.
+    var _ = jobs(USER).submit(SubmitRequest.getDefaultInstance());
+    server.release.complete(true);
+    var _ = jobs(USER).submit(request);
+
+    assertThat(server.events).containsOnlyOnce("ran");
+  }
+
+  @Test
   void revokingATokenEndsItsStream() {
-    List<ServerMessage> received = new CopyOnWriteArrayList<>();
-    CompletableFuture<Status> end = new CompletableFuture<>();
-    StreamObserver<WorkerMessage> stream =
-        stub(WORKER, LeasesGrpc.LeasesStub.class)
-            .work(
-                new StreamObserver<>() {
-                  @Override
-                  public void onNext(ServerMessage message) {
-                    received.add(message);
-                  }
-
-                  @Override
-                  public void onError(Throwable failure) {
-                    end.complete(Status.fromThrowable(failure));
-                  }
-
-                  @Override
-                  public void onCompleted() {
-                    end.complete(Status.OK);
-                  }
-                });
+    Work work = new Work();
     server.api.expelRevoked();
-    stream.onNext(WorkerMessage.getDefaultInstance());
-    await().until(() -> received.size() == 1);
+    work.exchange(WorkerMessage.newBuilder());
     assertThat(server.api.workers()).isEqualTo(1);
 
     CompletableFuture.completedFuture("worker")
@@ -105,8 +141,7 @@ class GrpcApiTest {
         .join();
     server.api.expelRevoked();
 
-    await().until(end::isDone);
-    assertThat(end.join().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
+    assertThat(work.ending().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
     await().until(() -> server.events.contains("broken") && server.api.workers() == 0);
   }
 
@@ -116,6 +151,11 @@ class GrpcApiTest {
         .extracting(Status::getCode)
         .isEqualTo(Status.Code.CANCELLED);
     assertThat(GrpcDialect.statusOfLostCaller(new IllegalStateException("A bug."))).isNull();
+  }
+
+  private static WorkerMessage.Builder bulky(int bytes) {
+    var checkpoint = CheckpointRequest.newBuilder().setData(ByteString.copyFrom(new byte[bytes]));
+    return WorkerMessage.newBuilder().addReports(Report.newBuilder().setCheckpoint(checkpoint));
   }
 
   private static SubmitRequest.Builder sized(String key, int bytes) {
@@ -139,5 +179,43 @@ class GrpcApiTest {
     return GrpcClients.builder("http://127.0.0.1:" + server.port)
         .addHeader("authorization", "Bearer " + token)
         .build(type);
+  }
+
+  /** A worker's end of one stream. */
+  private final class Work implements StreamObserver<ServerMessage> {
+    final List<ServerMessage> received = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Status> end = new CompletableFuture<>();
+    final StreamObserver<WorkerMessage> stream =
+        stub(WORKER, LeasesGrpc.LeasesStub.class).work(this);
+
+    void send(WorkerMessage.Builder message) {
+      stream.onNext(message.build());
+    }
+
+    void exchange(WorkerMessage.Builder message) {
+      int before = received.size();
+      send(message);
+      await().until(() -> received.size() > before);
+    }
+
+    Status ending() {
+      await().until(end::isDone);
+      return end.join();
+    }
+
+    @Override
+    public void onNext(ServerMessage message) {
+      received.add(message);
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      end.complete(Status.fromThrowable(failure));
+    }
+
+    @Override
+    public void onCompleted() {
+      end.complete(Status.OK);
+    }
   }
 }
