@@ -18,6 +18,7 @@ import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
 import squall.server.lease.Shepherd;
 import squall.server.partition.PartitionMachine;
+import squall.server.route.Partitions;
 
 /**
  * All that a server does for clients and workers, short of the transport. Its services may be
@@ -26,6 +27,7 @@ import squall.server.partition.PartitionMachine;
  */
 public final class Front {
   private final Loop loop;
+  private final Partitions partitions;
   private final Sessions sessions;
   private final JobsService jobs;
   private final LeasesService leases;
@@ -34,6 +36,7 @@ public final class Front {
   private Front(Loop loop, Cluster cluster, FrontConfig config) {
     this.loop = loop;
     FrontParts parts = FrontParts.start(loop, cluster, config);
+    partitions = parts.partitions();
     Courier courier = new Courier(parts);
     var _ = new PermitBroker(parts, courier);
     sessions = new Sessions(parts);
@@ -74,6 +77,11 @@ public final class Front {
   /** Workers with a stream to this server. */
   public int workers() {
     return sessions.count();
+  }
+
+  /** The memory of commands that wait for their partitions. Only its loop may ask. */
+  public long waitingBytes() {
+    return partitions.waitingBytes();
   }
 
   /** Sends workers to other servers, ahead of a stop. */

@@ -21,6 +21,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.Setup;
 
 /**
  * Storms, herds and skew. Tasks take no simulated time, so these show what the protocols cost in
@@ -31,7 +32,8 @@ final class CrowdsTest {
 
   @Test
   void aFleetThatIsCutOffForThreeLeasesAndReturnsAtOnceRecoversUnaided() {
-    Lab lab = new Lab(3);
+    // The check of queues then binds: each server may keep only a megabyte waiting.
+    Lab lab = new Lab(Setup.standard(3).withBufferBytes(1 << 20));
     List<SimWorker> workers = lab.workers(100, 8);
     lab.submit(400, ENDLESS);
     lab.sim.await("the grants", () -> lab.truth.running() == 400);

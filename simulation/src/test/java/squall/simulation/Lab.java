@@ -53,7 +53,11 @@ final class Lab {
   }
 
   Lab(long seed, Setup setup) {
-    sim = new Simulation(seed, setup, null);
+    this(new Simulation(seed, setup, null));
+  }
+
+  Lab(Simulation sim) {
+    this.sim = sim;
     stage = sim.stage();
     truth = sim.truth();
     sim.awaitHealthy();

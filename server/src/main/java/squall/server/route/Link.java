@@ -54,6 +54,9 @@ final class Link {
   /** See {@link Partitions#setCrowded}. */
   boolean crowded;
 
+  /** The last entry found no leader to take it. */
+  private boolean leaderless;
+
   private long lastSentMs;
   private int lastCount;
   private long pausedUntilMs;
@@ -119,11 +122,7 @@ final class Link {
   /** Called a few times a second. */
   void review() {
     long now = loop.nowMs();
-    for (Line line : lines) {
-      while (!line.waiting.isEmpty() && isOverdue(line.waiting.getFirst(), now)) {
-        line.take().giveUp("it has no leader, or is too far behind");
-      }
-    }
+    dropOverdue(now);
     if (stalled()) {
       hints.stalled(partition);
       Line grants = line(Traffic.GRANTS);
@@ -131,6 +130,28 @@ final class Link {
         grants.take().giveUp("it is slow");
       }
     }
+  }
+
+  long waitingBytes() {
+    return lines.stream().mapToLong(line -> line.bytes).sum();
+  }
+
+  private void dropOverdue(long now) {
+    for (Line line : lines) {
+      while (!line.waiting.isEmpty() && isOverdue(line.waiting.getFirst(), now)) {
+        line.take().giveUp("it has no leader, or is too far behind");
+      }
+    }
+  }
+
+  /** An entry that waits for a leader must not carry its commands far past their time. */
+  private long timeoutMs(Shipment shipment) {
+    if (!leaderless) {
+      return ENTRY_TIMEOUT_MS;
+    }
+    long oldestMs = shipment.contents.stream().mapToLong(w -> w.arrivedMs).min().orElseThrow();
+    return Math.clamp(
+        oldestMs + COMMAND_TIMEOUT_MS - shipment.sentMs, STALLED_MS, ENTRY_TIMEOUT_MS);
   }
 
   @SuppressWarnings("EnumOrdinal") // The lines were made from Traffic.values().
@@ -170,6 +191,7 @@ final class Link {
   }
 
   private void ship() {
+    dropOverdue(loop.nowMs());
     sendTimer = null;
     sendAtMs = Long.MAX_VALUE;
     Shipment shipment = new Shipment(loop.nowMs(), loop.random().nextLong());
@@ -193,7 +215,7 @@ final class Link {
     cluster.propose(
         partition,
         shipment.encode(commands),
-        ENTRY_TIMEOUT_MS,
+        timeoutMs(shipment),
         loop,
         answer -> arrived(shipment, answer));
     planAll();
@@ -201,6 +223,7 @@ final class Link {
 
   private void arrived(Shipment shipment, Answer answer) {
     inFlight.remove(shipment);
+    leaderless = answer instanceof Answer.Refused;
     switch (answer) {
       case Answer.Value(var bytes) -> {
         Replies replies = Codecs.parse(Replies.parser(), bytes);

@@ -83,6 +83,11 @@ public final class Partitions {
     return links.get(partition).submitPressure();
   }
 
+  /** Of commands that have yet to be sent, to all partitions. */
+  public long waitingBytes() {
+    return links.stream().mapToLong(Link::waitingBytes).sum();
+  }
+
   public CompletableFuture<QueryReply> query(int partition, Query query) {
     if (queries >= MAX_QUERIES) {
       return CompletableFuture.failedFuture(

@@ -73,7 +73,8 @@ class AdmissionTest {
   /** Two servers count at once: the first is silent, and the third cannot reach the second. */
   @ParameterizedTest
   @CsvSource({"1000, 10, 1030", "20, 5, 25"})
-  void whileTheServerThatCountsIsSilentTheLimitHoldsToAFewPercentOrOneSubmission(int limit, int jobsEach, int most) {
+  void whileTheServerThatCountsIsSilentTheLimitHoldsToAFewPercentOrOneSubmission(
+      int limit, int jobsEach, int most) {
     Desk desk = withLimit(limit, 1);
     IntStream.range(0, 4).forEach(number -> desk.cluster.partition(number).setCommitMs(30));
     desk.cluster.setDeaf(0, true);
@@ -82,7 +83,9 @@ class AdmissionTest {
     // The third waits for two others, so it begins earlier by one wait.
     for (int server : List.of(2, 1)) {
       for (int call = 0; call < 200; call++) {
-        var _ = desk.cluster.start(desk.cluster.front(server).jobs()::submit, jobs(jobsEach, "q").build());
+        var _ =
+            desk.cluster.start(
+                desk.cluster.front(server).jobs()::submit, jobs(jobsEach, "q").build());
       }
       desk.cluster.advance(2_500);
     }

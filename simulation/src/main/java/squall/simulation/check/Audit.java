@@ -18,6 +18,7 @@ public final class Audit {
   private final Truth truth;
   private final StartRules starts;
   private final List<LeaseRules> leases;
+  private boolean watching = true;
 
   /** From {@link #compareAll} on: the servers that have been compared, by partition. */
   private @Nullable SetMultimap<Integer, String> compared;
@@ -40,7 +41,17 @@ public final class Audit {
     return starts;
   }
 
+  /**
+   * Leaves servers that start from now on unwatched. The reference copies never forget an entry.
+   */
+  public void lookAway() {
+    watching = false;
+  }
+
   public Machine.Factory watch(String server, Machine.Factory machines) {
+    if (!watching) {
+      return machines;
+    }
     return (partition, loop, state, log) ->
         new WatchedMachine(this, server, partition, machines.open(partition, loop, state, log));
   }

@@ -26,6 +26,10 @@ public enum Check {
   ONE_LOG,
   /** A replica that saved, restarted or took a snapshot holds what one that never did holds. */
   REPLICAS_EQUAL,
+  /** No job is timed out, as none runs for its limit, whatever the wall clocks do. */
+  TIMEOUTS,
+  /** What waits in a server for its partitions stays within that server's memory for it. */
+  BOUNDED,
   /** No server halts, logs an error or gives an answer that its interface does not list. */
   NO_SERVER_ERROR,
   /** Once the faults stop, the cluster becomes healthy and every job ends. */

@@ -21,6 +21,9 @@ public final class Campaign {
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
 
+  /** Longer than any job or pause, and shorter than most jumps of a wall clock. */
+  private static final int TIMEOUT_MS = 300_000;
+
   private final Stage stage;
   private final Wire wire;
   private final Submitter submitter;
@@ -99,7 +102,8 @@ public final class Campaign {
             .setQueue(stage.any(QUEUES))
             .setSlots(stage.oneIn(10) ? 2 : 1)
             .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
-            .setKeepCheckpoint(stage.oneIn(4));
+            .setKeepCheckpoint(stage.oneIn(4))
+            .setTimeoutMs(TIMEOUT_MS);
     if (stage.oneIn(15) && !submitter.receipts().isEmpty()) {
       Receipt before = stage.any(submitter.receipts());
       spec.setAfter(before.sweep().isEmpty() ? stage.any(before.ids()) : before.sweep());

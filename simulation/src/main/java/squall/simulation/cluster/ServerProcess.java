@@ -14,12 +14,17 @@ import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.server.Front;
 import squall.server.FrontConfig;
+import squall.simulation.check.Check;
 
 /** One life of a server: the real node and the real front, with no transport. */
 public final class ServerProcess {
 
   private static final long RESERVE_BYTES = 4 << 10;
 
+  /** Each line may pass its share by a command, and take back the two entries in flight. */
+  private static final int BUFFERS_AT_MOST = 4;
+
+  private final Stage stage;
   private final SimServer server;
   private final Node node;
   private final CompletableFuture<Front> front;
@@ -28,6 +33,7 @@ public final class ServerProcess {
 
   ServerProcess(Stage stage, SimServer server, Platform platform, NodeConfig config)
       throws IOException {
+    this.stage = stage;
     this.server = server;
     Setup setup = stage.setup();
     Machine.Factory machines = Front.machines(setup.partitions(), this::isDiskShort);
@@ -48,6 +54,10 @@ public final class ServerProcess {
     return isListening() ? front.join().workers() : 0;
   }
 
+  public long waitingBytes() {
+    return isListening() ? front.join().waitingBytes() : 0;
+  }
+
   /** For callbacks. Like all its loops, it stops when the process does. */
   public Loop loop() {
     return transport;
@@ -63,7 +73,19 @@ public final class ServerProcess {
 
   /** Runs a task where a transport would. It must be listening. */
   void withFront(Consumer<Front> task) {
-    transport.execute(() -> task.accept(front.join()));
+    transport.execute(
+        () -> {
+          long waiting = waitingBytes();
+          stage
+              .trace()
+              .require(
+                  waiting <= BUFFERS_AT_MOST * stage.setup().bufferBytes(),
+                  Check.BOUNDED,
+                  "%d bytes wait in %s.",
+                  waiting,
+                  server);
+          task.accept(front.join());
+        });
   }
 
   void opened(ServerEnd<?> call) {

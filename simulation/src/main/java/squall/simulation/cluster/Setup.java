@@ -30,6 +30,14 @@ public record Setup(
     return new Setup(servers, replicas, partitions, ms, backlogLimit, bufferBytes, tuning);
   }
 
+  public Setup withBacklogLimit(long jobs) {
+    return new Setup(servers, replicas, partitions, leaseMs, jobs, bufferBytes, tuning);
+  }
+
+  public Setup withBufferBytes(long bytes) {
+    return new Setup(servers, replicas, partitions, leaseMs, backlogLimit, bytes, tuning);
+  }
+
   public Setup withTuning(Tuning other) {
     return new Setup(servers, replicas, partitions, leaseMs, backlogLimit, bufferBytes, other);
   }
