@@ -6,5 +6,14 @@ package squall.server;
  * @param leaseMs how long a lease lasts from its grant or renewal
  * @param backlogLimit unfinished jobs above which submissions are refused; 0 for no limit
  * @param bufferBytes memory for calls that wait for a partition, all kinds together
+ * @param heavySaveBytesPerSecond the allowance for checkpoints that are large or frequent
  */
-public record FrontConfig(int leaseMs, long backlogLimit, long bufferBytes) {}
+public record FrontConfig(
+    int leaseMs, long backlogLimit, long bufferBytes, long heavySaveBytesPerSecond) {
+  /** With three replicas each disk writes three times this, which a slow one can still do. */
+  public static final long HEAVY_SAVE_BYTES_PER_SECOND = 16 << 20;
+
+  public FrontConfig(int leaseMs, long backlogLimit, long bufferBytes) {
+    this(leaseMs, backlogLimit, bufferBytes, HEAVY_SAVE_BYTES_PER_SECOND);
+  }
+}

@@ -13,7 +13,13 @@ import squall.api.Report;
 
 /** One lease, from its grant until the servers have its last report and its job is gone. */
 final class Claim {
+  /** A save is light if it has at most this many bytes for each second since the last. */
+  private static final int LIGHT_BYTES_PER_S = 256;
+
+  private static final int LARGEST_LIGHT_BYTES = 16 << 10;
+
   final LeaseRef ref;
+  final String queue;
   final int slots;
   final int memoryMib;
   final boolean suspect;
@@ -49,12 +55,16 @@ final class Claim {
 
   private long sequence;
 
+  /** When it last sent a save. */
+  long savedMs = Long.MIN_VALUE / 2;
+
   Claim(Lease lease) {
     ref = LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch()).build();
     slots = Math.max(1, lease.getSpec().getSlots());
     memoryMib = lease.getSpec().getMemoryMib();
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
+    queue = lease.getSpec().getQueue();
     unstarted = lease;
   }
 
@@ -64,6 +74,16 @@ final class Claim {
 
   boolean hasSaved() {
     return sequence > 0;
+  }
+
+  boolean hasHeavySave(long nowMs) {
+    int bytes = checkpoint == null ? 0 : checkpoint.getData().size();
+    return bytes > LARGEST_LIGHT_BYTES || bytes * 1000L / LIGHT_BYTES_PER_S > nowMs - savedMs;
+  }
+
+  /** Whether what it has to report should wait for nothing. */
+  boolean isUrgent() {
+    return last != null || stopping || askedToSave;
   }
 
   void save(ByteString data) {

@@ -9,6 +9,7 @@ import squall.api.CheckpointRequest;
 import squall.api.Outcome;
 import squall.api.Rejection;
 import squall.api.Report;
+import squall.api.Rest;
 import squall.api.WorkerMessage;
 
 /**
@@ -17,14 +18,15 @@ import squall.api.WorkerMessage;
  */
 final class Outbox {
   /**
-   * No report is sent while this many bytes are unanswered. That bounds a message, and what a
-   * renewal can find ahead of it in the socket, to this plus one report.
+   * No report is sent while this many bytes of its kind, heavy saves or the rest, are unanswered.
+   * That bounds a message, and what a renewal can find ahead of it in the socket, to this plus one
+   * report of each kind.
    */
   private static final int WINDOW_BYTES = 256 << 10;
 
   private static final long LEAST_RETRY_MS = 50;
 
-  private record Sent(Claim claim, Report report, long atMs) {}
+  private record Sent(Claim claim, Report report, boolean inLine, long atMs) {}
 
   private final Scheduler scheduler;
   private final Observer observer;
@@ -32,6 +34,7 @@ final class Outbox {
   private final BiConsumer<Claim, Outcome> onClosed;
   private final ArrayDeque<Claim> results = new ArrayDeque<>(2);
   private final ArrayDeque<Claim> checkpoints = new ArrayDeque<>(2);
+  private final HeavySaves heavy;
   private final Map<Long, Sent> inFlight = new LinkedHashMap<>(4);
   private final Alarm gathered;
   private long gatherMs;
@@ -39,7 +42,8 @@ final class Outbox {
   /** What is queued has waited long enough for a message to ride on. */
   private boolean due;
 
-  private long inFlightBytes;
+  private long lightBytes;
+  private long heavyBytes;
   private long nextId = 1;
 
   /**
@@ -58,6 +62,7 @@ final class Outbox {
     this.onReady = onReady;
     this.onClosed = onClosed;
     gathered = new Alarm(scheduler, this::hurry);
+    heavy = new HeavySaves(scheduler, this::hurry);
   }
 
   /** Sets how long a checkpoint may wait for a message that goes anyway. */
@@ -67,7 +72,7 @@ final class Outbox {
 
   /** Whether it has a report that can go now, and is worth a message of its own. */
   boolean isDue() {
-    return due && canSend();
+    return due && next() != null;
   }
 
   void hurry() {
@@ -80,15 +85,11 @@ final class Outbox {
     if (claim.closed || (claim.checkpoint == null && claim.last == null)) {
       return;
     }
-    if (!claim.inOutbox) {
-      claim.inOutbox = true;
-      (claim.last == null ? checkpoints : results).add(claim);
+    if (!claim.inOutbox || (claim.isUrgent() && heavy.remove(claim))) {
+      enqueue(claim);
     }
     claim.unsentSinceMs = Math.min(claim.unsentSinceMs, scheduler.nowMs());
-    if (claim.last != null
-        || claim.stopping
-        || claim.askedToSave
-        || claim.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
+    if (claim.isUrgent() || claim.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
       hurry();
     } else {
       gathered.setBy(claim.unsentSinceMs + gatherMs);
@@ -99,26 +100,31 @@ final class Outbox {
   void onOpen() {
     inFlight.values().forEach(sent -> repost(sent.claim()));
     inFlight.clear();
-    inFlightBytes = 0;
+    lightBytes = 0;
+    heavyBytes = 0;
   }
 
   /** Adds the reports that fit, results first, and returns the bytes that are now unanswered. */
   long fill(WorkerMessage.Builder message) {
-    while (canSend()) {
-      Claim claim = (results.isEmpty() ? checkpoints : results).remove();
+    for (Claim claim; (claim = next()) != null; ) {
+      boolean inLine = heavy.remove(claim);
+      if (!inLine) {
+        (results.isEmpty() ? checkpoints : results).remove();
+      }
       Report report = nextReport(claim);
       claim.unsentSinceMs = Long.MAX_VALUE;
       if (report == null) {
         claim.inOutbox = false;
       } else {
-        inFlight.put(report.getId(), new Sent(claim, report, scheduler.nowMs()));
-        inFlightBytes += report.getSerializedSize();
+        Sent sent = new Sent(claim, report, inLine, scheduler.nowMs());
+        inFlight.put(report.getId(), sent);
+        count(sent, 1);
         message.addReports(report);
       }
     }
-    due = !(results.isEmpty() && checkpoints.isEmpty());
+    due = !(results.isEmpty() && checkpoints.isEmpty() && heavy.first() == null);
     gathered.clear();
-    return inFlightBytes;
+    return lightBytes + heavyBytes;
   }
 
   boolean awaitsAnswer() {
@@ -128,6 +134,10 @@ final class Outbox {
   /** How long the oldest unanswered report has waited. */
   long longestWaitMs() {
     return inFlight.isEmpty() ? 0 : scheduler.nowMs() - inFlight.values().iterator().next().atMs();
+  }
+
+  void onRest(Rest rest) {
+    heavy.rest(rest);
   }
 
   void onAccepted(long id) {
@@ -154,8 +164,29 @@ final class Outbox {
     }
   }
 
-  private boolean canSend() {
-    return inFlightBytes < WINDOW_BYTES && !(results.isEmpty() && checkpoints.isEmpty());
+  private void enqueue(Claim claim) {
+    claim.inOutbox = true;
+    if (!claim.isUrgent() && claim.hasHeavySave(scheduler.nowMs())) {
+      heavy.add(claim);
+    } else {
+      (claim.last == null ? checkpoints : results).add(claim);
+    }
+  }
+
+  /** Whose report can go now, if any. */
+  private @Nullable Claim next() {
+    Claim light =
+        lightBytes < WINDOW_BYTES ? (results.isEmpty() ? checkpoints : results).peek() : null;
+    return light == null && heavyBytes < WINDOW_BYTES ? heavy.first() : light;
+  }
+
+  private void count(Sent sent, long times) {
+    long bytes = times * sent.report().getSerializedSize();
+    if (sent.inLine()) {
+      heavyBytes += bytes;
+    } else {
+      lightBytes += bytes;
+    }
   }
 
   private @Nullable Report nextReport(Claim claim) {
@@ -163,7 +194,12 @@ final class Outbox {
       return null;
     }
     if (claim.checkpoint != null) {
-      return Report.newBuilder().setId(nextId++).setCheckpoint(claim.checkpoint).build();
+      Report.Builder save = Report.newBuilder().setId(nextId++).setCheckpoint(claim.checkpoint);
+      if (claim.hasHeavySave(scheduler.nowMs())) {
+        save.setHeavyInQueue(claim.queue);
+      }
+      claim.savedMs = scheduler.nowMs();
+      return save.build();
     }
     return claim.last == null ? null : claim.last.toBuilder().setId(nextId++).build();
   }
@@ -171,7 +207,7 @@ final class Outbox {
   private @Nullable Sent answered(long id) {
     Sent sent = inFlight.remove(id);
     if (sent != null) {
-      inFlightBytes -= sent.report().getSerializedSize();
+      count(sent, -1);
     }
     return sent;
   }

@@ -259,6 +259,7 @@ public final class Worker {
         claims.outbox.onAccepted(message.getAccepted(i));
       }
       message.getRejectedList().forEach(claims.outbox::onRejected);
+      message.getRestsList().forEach(claims.outbox::onRest);
       // Before the answers to renewals, which say nothing of the age of what came with them.
       message.getLeasesList().forEach(Worker.this::admit);
       for (RenewalAnswer answer : message.getRenewalsList()) {

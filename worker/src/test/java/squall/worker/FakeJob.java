@@ -13,7 +13,7 @@ import squall.api.Outcome;
 final class FakeJob {
   final String id;
   final long runMs;
-  final JobSpec.Builder spec = JobSpec.newBuilder();
+  final JobSpec.Builder spec = JobSpec.newBuilder().setQueue("default");
   final List<Attempt> attempts = new ArrayList<>();
   int exitCode;
   int losses;

@@ -52,7 +52,8 @@ public final class SquallServer {
         new FrontConfig(
             Math.toIntExact(config.cluster().lease().toMillis()),
             config.cluster().backlogLimit(),
-            shareOfHeap(512 << 20));
+            shareOfHeap(512 << 20),
+            config.heavySaveBytesPerSecond());
     node =
         Node.start(
             platform, config.node(), Front.machines(config.cluster().partitions(), () -> diskLow));

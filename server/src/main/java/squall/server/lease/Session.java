@@ -7,9 +7,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Lease;
+import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
 import squall.api.Rejection;
+import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
 import squall.api.Tail;
@@ -86,6 +88,7 @@ public final class Session implements Pull.Taker {
     if (message.hasOffer()) {
       hear(message.getOffer());
     }
+    message.getReportsList().forEach(this::charge);
     message.getTailsList().forEach(sessions.tails::answer);
     if (renewal != null || message.hasStatus() || message.hasOffer()) {
       updatePull();
@@ -112,6 +115,18 @@ public final class Session implements Pull.Taker {
           now.getMemoryMib() - offer.getMemoryMib(),
           now.getSuspects() - offer.getSuspects());
       offer = now;
+    }
+  }
+
+  /** A rest rides on the report's answer. */
+  private void charge(Report report) {
+    String queue = report.getHeavyInQueue();
+    if (!queue.isEmpty() && queue.length() <= Limits.NAME_BYTES) {
+      int restMs =
+          sessions.allowance.charge(queue, report.getCheckpoint().getData().size(), heardMs);
+      if (restMs > 0) {
+        unsent().addRestsBuilder().setQueue(queue).setForMs(restMs);
+      }
     }
   }
 

@@ -40,6 +40,7 @@ public final class Sessions {
   final Reports reports;
   final Renewer renewer;
   final Tails tails;
+  final Allowance allowance;
 
   /** Messages that have been read and wait for the loop. Any thread may change it. */
   final AtomicLong inboxBytes = new AtomicLong();
@@ -68,6 +69,7 @@ public final class Sessions {
     reports = new Reports(parts.partitions());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);
+    allowance = new Allowance(parts.config().heavySaveBytesPerSecond());
     loop.execute(this::sweep);
   }
 
@@ -163,6 +165,7 @@ public final class Sessions {
 
   private void sweep() {
     partitions.setCrowded(open.size() >= MANY_WORKERS);
+    allowance.forgetIdle(loop.nowMs());
     long silentSinceMs = loop.nowMs() - leaseMs;
     List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();
     for (Session session : silent) {

@@ -12,6 +12,7 @@ import squall.platform.real.PeerSettings;
 import squall.replication.NodeConfig;
 import squall.replication.Server;
 import squall.replication.Tuning;
+import squall.server.FrontConfig;
 
 /**
  * All that one server is told, checked for agreement.
@@ -31,6 +32,7 @@ public record ServerConfig(
     int maxConnections,
     boolean openMetrics,
     long diskReserveBytes,
+    long heavySaveBytesPerSecond,
     Tuning tuning,
     String logFormat,
     String logLevel) {
@@ -61,6 +63,9 @@ public record ServerConfig(
                 .optional("open_metrics", Settings.truth())
                 .orElse(Addresses.isLoopback(listen)),
             settings.optional("disk_reserve_mib", mebibytes(0)).orElse(DEFAULT_DISK_RESERVE_BYTES),
+            settings
+                .optional("checkpoint_mib_per_s", mebibytes(1))
+                .orElse(FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND),
             readTuning(settings),
             settings.optional("log_format", Settings.oneOf("text", "json")).orElse("text"),
             settings.optional("log_level", Settings.oneOf("debug", "info", "warn")).orElse("info"));
