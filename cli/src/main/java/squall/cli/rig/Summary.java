@@ -16,6 +16,7 @@ import squall.rig.score.Report;
 /** A run's report in a few lines, with the verdict last. */
 final class Summary {
   private static final int VIOLATIONS_SHOWN = 10;
+  private static final int SOURCES_SHOWN = 5;
 
   private Summary() {}
 
@@ -83,6 +84,7 @@ final class Summary {
                     number(jobs.accepted()),
                     number(jobs.refused()),
                     number(jobs.ended())))
+        .row("Last result, s", lastResults(report))
         .row("Goodput", report.goodput() == null ? "-" : number(100 * report.goodput()) + "%")
         .row(
             "Leases",
@@ -103,6 +105,13 @@ final class Summary {
                     number(rig.cpuSeconds()),
                     number(100 * rig.busiestThread()),
                     number(rig.timerLateMs().p99())));
+  }
+
+  private static String lastResults(Report report) {
+    return report.sources().entrySet().stream()
+        .limit(SOURCES_SHOWN)
+        .map(source -> source.getKey() + " " + number(source.getValue().lastResultS()))
+        .collect(Collectors.joining("; "));
   }
 
   private static String eachServer(Report report, Function<Report.Server, String> figure) {

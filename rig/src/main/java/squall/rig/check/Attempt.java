@@ -21,6 +21,9 @@ final class Attempt {
   /** Its holder is still at work, as far as the holder knows. */
   boolean open;
 
+  /** Its machine was paused or cut off at some time. */
+  boolean disturbed;
+
   long resumedSequence = UNKNOWN;
   int resumedDigest;
   int resumedWriter;
@@ -35,5 +38,15 @@ final class Attempt {
     this.job = job;
     this.epoch = epoch;
     this.next = next;
+  }
+
+  /** Whether {@link #reachedMs} can be trusted. */
+  boolean runsFreely() {
+    return open && !disturbed;
+  }
+
+  /** When its job had done this much work. */
+  long reachedMs(int workMs) {
+    return (long) startedMs + workMs - resumedWorkMs;
   }
 }

@@ -1,7 +1,9 @@
 package squall.rig.check;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import squall.api.Job;
@@ -18,6 +20,8 @@ import squall.rig.history.Event;
  * #readBack}, then call {@link #finish}. An event out of order can only make a check weaker.
  */
 public final class Checker {
+  private static final int FETCHED_AT_ONCE = 64;
+
   private final long skewMs;
   private final Violations violations = new Violations();
   private final JobTable jobs = new JobTable();
@@ -42,6 +46,22 @@ public final class Checker {
     Backlog backlog = new Backlog();
     holders = new Holders(findings, orphans, backlog);
     rules = new JobRules(skewMs, violations, findings, holders, orphans, backlog);
+  }
+
+  /** The same as one at a time, but faster. */
+  public void accept(List<Event> events) {
+    for (List<Event> few : Lists.partition(events, FETCHED_AT_ONCE)) {
+      List<String> ids = new ArrayList<>();
+      for (Event event : few) {
+        if (event.hasBatch()) {
+          ids.addAll(event.getBatch().getJobsList());
+        } else {
+          ids.add(event.getJob());
+        }
+      }
+      jobs.fetch(ids);
+      few.forEach(this::accept);
+    }
   }
 
   public void accept(Event event) {
@@ -86,11 +106,18 @@ public final class Checker {
 
   /** The last look at an accepted job. A job that was not found has only its ID. */
   public void readBack(Job job, long sentMs, long atMs, boolean mustHaveEnded) {
-    accept(Evidence.read(job, sentMs, atMs).build());
-    JobState state = job.getState();
-    if (mustHaveEnded
-        && (state == JobState.JOB_STATE_QUEUED || state == JobState.JOB_STATE_RUNNING)) {
-      violations.add(Promise.SAVED, job.getId(), "It had not ended when the drain ran out.");
+    readBack(List.of(Evidence.read(job, sentMs, atMs).build()), mustHaveEnded);
+  }
+
+  /** The same for many, given the records of their reads. */
+  public void readBack(List<Event> reads, boolean mustHaveEnded) {
+    accept(reads);
+    for (Event read : reads) {
+      JobState state = read.getRead().getState();
+      if (mustHaveEnded
+          && (state == JobState.JOB_STATE_QUEUED || state == JobState.JOB_STATE_RUNNING)) {
+        violations.add(Promise.SAVED, read.getJob(), "It had not ended when the drain ran out.");
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import squall.api.Job;
+import squall.api.Limits;
 import squall.rig.history.Ending;
 import squall.rig.history.Event;
 import squall.rig.history.Read;
@@ -26,6 +27,20 @@ public final class Evidence {
   private static final int HEADER_BYTES = 32;
 
   private static final HexFormat HEX = HexFormat.of();
+
+  /** Larger checkpoints share their random bytes: most of a flood's are made but never sent. */
+  private static final int LARGEST_FRESH_BYTES = 128 << 10;
+
+  /** Made when first needed. */
+  private static final class Filler {
+    static final ByteString BYTES = make();
+
+    private static ByteString make() {
+      byte[] bytes = new byte[Limits.CHECKPOINT_BYTES];
+      new SplittableRandom(1).nextBytes(bytes);
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+  }
 
   private Evidence() {}
 
@@ -47,6 +62,10 @@ public final class Evidence {
   }
 
   public static ByteString checkpoint(String job, int epoch, int workMs, int size) {
+    if (size > LARGEST_FRESH_BYTES) {
+      return checkpoint(job, epoch, workMs, HEADER_BYTES)
+          .concat(Filler.BYTES.substring(HEADER_BYTES, size));
+    }
     byte[] bytes = new byte[HEADER_BYTES + checkpointFiller(size)];
     new SplittableRandom(Seeds.mix(tag(job, epoch), workMs)).nextBytes(bytes);
     byte[] header = (checkpointPrefix(job, epoch) + HEX.toHexDigits(workMs)).getBytes(US_ASCII);

@@ -20,6 +20,12 @@ public interface Findings {
   /** A job did work that was never lost, on a machine that was well. */
   default void worked(int source, long fromMs, long untilMs) {}
 
+  /** A checkpoint was accepted this long after its job made it, on a machine that was well. */
+  default void saved(int source, long atMs, long afterMs) {}
+
+  /** A result was accepted this long after its job's work was done, on a machine that was well. */
+  default void finished(int source, long atMs, long afterMs) {}
+
   /** A job lost its machine, and with it the work since its last accepted checkpoint. */
   default void interrupted(long atMs, long lostWorkMs, boolean handedBack) {}
 

@@ -46,6 +46,7 @@ final class Holders {
     MachineHistory machine = machine(number);
     int before = liveSlots(machine);
     machine.change(atMs, morePauses, moreCuts);
+    machine.held.forEach(attempt -> attempt.disturbed = true);
     findings.fleetChanged(atMs, 0, liveSlots(machine) - before);
   }
 
@@ -70,6 +71,7 @@ final class Holders {
   void start(Attempt attempt) {
     MachineHistory machine = machine(attempt.machine);
     attempt.open = true;
+    attempt.disturbed = !machine.isLive();
     machine.held.add(attempt);
     open++;
     machine.busySlots += attempt.slots;

@@ -91,7 +91,12 @@ final class JobRules {
 
   void saved(JobHistory job, Event event) {
     requireHolder(job, event, "A checkpoint");
-    checkpoints.saved(job.attempt(event.getEpoch()), event.getSaved());
+    Attempt attempt = job.attempt(event.getEpoch());
+    checkpoints.saved(attempt, event.getSaved());
+    if (attempt.runsFreely()) {
+      long madeMs = attempt.reachedMs(event.getSaved().getWorkMs());
+      findings.saved(job.source, event.getAtMs(), event.getAtMs() - madeMs);
+    }
     reached(job, Stage.running(event.getEpoch()), event);
   }
 
@@ -104,7 +109,12 @@ final class JobRules {
     }
     job.signedResult |= result.getSigned();
     end(job, end, event, Promise.ONE_RESULT);
-    holders.stop(job.attempt(event.getEpoch()), Holders.Stop.FINISHED, event.getSentMs());
+    Attempt attempt = job.attempt(event.getEpoch());
+    if (attempt.runsFreely()) {
+      long doneMs = attempt.reachedMs(attempt.runMs);
+      findings.finished(job.source, event.getAtMs(), event.getAtMs() - doneMs);
+    }
+    holders.stop(attempt, Holders.Stop.FINISHED, event.getSentMs());
   }
 
   void sendingUnsigned(Event event) {

@@ -50,7 +50,7 @@ public final class Fleet implements Actor {
     for (int i = 0; i < lives.size(); i++) {
       EventLoop loop = started.all().get(i % options.threads());
       Fate fate = new Fate(lives.get(i), started, loop, history);
-      started.at(lives.get(i).joinMs(), loop, fate::join);
+      started.at(lives.get(i).joinMs(), loop, fate::arrive);
     }
   }
 
@@ -73,7 +73,11 @@ public final class Fleet implements Actor {
       berth = new Machine.Berth(life, loops, loop, history, () -> end(Mark.MARK_EXITED));
     }
 
-    void join() {
+    void arrive() {
+      maker.whenReady(() -> berth.loops().at(0, berth.loop(), this::join));
+    }
+
+    private void join() {
       Life life = berth.life();
       Event.Builder joined = Records.at(script.clock()).setMachine(life.number());
       berth.history().accept(joined.setJoined(life.slots()).build());

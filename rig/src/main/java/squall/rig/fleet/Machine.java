@@ -38,6 +38,11 @@ interface Machine {
 
   /** Starts machines of one kind. */
   interface Maker {
+    /** Runs a task, on any thread, once the host can take another {@link #start}. */
+    default void whenReady(Runnable task) {
+      task.run();
+    }
+
     Machine start(Berth berth);
 
     /** The sockets that its machines have open to the servers. */

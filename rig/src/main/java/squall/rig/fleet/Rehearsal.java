@@ -6,7 +6,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import squall.rig.history.Event;
+import squall.rig.part.Part;
 import squall.rig.part.RunClock;
 import squall.worker.Link;
 import squall.worker.Runner;
@@ -17,15 +19,24 @@ import squall.worker.Scheduler;
  * it, cuts it off when the scenario says so, and turns the rig's jobs into scripts.
  */
 public final class Rehearsal {
+  /** How often the part writes a byte to its workers. */
+  static final long BEAT_MS = 4_000;
+
+  /** So a worker stops within 24 s, well inside {@link Part#STOPPED_AFTER_MS}. */
+  private static final int BEATS_MISSED_TO_STOP = 5;
+
+  private final AtomicInteger beatsMissed = new AtomicInteger();
   private final Harness harness;
   private final int realJobs;
 
   /**
-   * Joins a run. The process ends at once if its part does.
+   * Joins a run. The process ends if its part does, or falls silent: the checker takes the machines
+   * of a silent part for gone.
    *
    * @param role what {@link #role} wrote
    */
-  public Rehearsal(String role, Scheduler scheduler, InputStream fromPart, OutputStream toPart) {
+  public Rehearsal(String role, Scheduler scheduler, InputStream fromPart, OutputStream toPart)
+      throws IOException {
     List<String> words = Splitter.on('/').splitToList(role);
     harness =
         new Harness(
@@ -35,7 +46,10 @@ public final class Rehearsal {
             scheduler,
             event -> write(event, toPart));
     realJobs = Integer.parseInt(words.get(2));
-    Thread.ofPlatform().daemon().name("rig-watch").start(() -> endWith(fromPart));
+    Thread.ofPlatform().daemon().name("rig-watch").start(() -> listen(fromPart));
+    expectBeat();
+    toPart.write(0);
+    toPart.flush();
   }
 
   static String role(RunClock clock, int machine, int realJobs, Spells spells) {
@@ -60,14 +74,28 @@ public final class Rehearsal {
     }
   }
 
-  private static void endWith(InputStream fromPart) {
+  private void listen(InputStream fromPart) {
     try {
-      fromPart.transferTo(OutputStream.nullOutputStream());
+      while (fromPart.read() >= 0) {
+        beatsMissed.set(0);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
-      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
-      Runtime.getRuntime().halt(1);
+      end();
     }
+  }
+
+  /** Counts beats and not time, so that a worker that was itself frozen misses only one. */
+  private void expectBeat() {
+    if (beatsMissed.getAndIncrement() >= BEATS_MISSED_TO_STOP) {
+      end();
+    }
+    harness.scheduler().schedule(BEAT_MS, this::expectBeat);
+  }
+
+  private static void end() {
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    Runtime.getRuntime().halt(1);
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import squall.rig.history.Event;
 import squall.rig.part.Processes;
 import squall.rig.part.Records;
@@ -23,6 +24,7 @@ final class WorkerProcesses implements Machine.Maker {
   /** Keeps a large host well short of the usual limit on processes. */
   private static final int MAX_REAL_JOBS = 5_000;
 
+  private final Turns starts = new Turns(Runtime.getRuntime().availableProcessors());
   private final Script script;
   private final Path dir;
   private final int realJobs;
@@ -42,11 +44,18 @@ final class WorkerProcesses implements Machine.Maker {
     return Math.clamp(spareBytes / JOB_BYTES, 0, MAX_REAL_JOBS) / Math.max(1, workers);
   }
 
+  /** Workers that start all at once on few cores would all be slow, and take that for silence. */
+  @Override
+  public void whenReady(Runnable task) {
+    starts.take(task);
+  }
+
   @Override
   public Machine start(Machine.Berth berth) {
     WorkerProcess worker = new WorkerProcess(berth, Processes.start(command(berth)));
     running.add(worker);
     worker.reader.start();
+    worker.beat();
     return worker;
   }
 
@@ -91,6 +100,7 @@ final class WorkerProcesses implements Machine.Maker {
     private final Berth berth;
     private final Process process;
     private final Thread reader = Thread.ofPlatform().daemon().unstarted(this::passHistoryOn);
+    private final AtomicBoolean starting = new AtomicBoolean(true);
     private volatile boolean toldToEnd;
 
     WorkerProcess(Berth berth, Process process) {
@@ -107,6 +117,7 @@ final class WorkerProcesses implements Machine.Maker {
 
     @Override
     public void pause() {
+      endTurn();
       Processes.freeze(process);
     }
 
@@ -117,7 +128,7 @@ final class WorkerProcesses implements Machine.Maker {
 
     @Override
     public void vanish() {
-      Processes.freeze(process);
+      pause();
       process.descendants().forEach(ProcessHandle::destroyForcibly);
     }
 
@@ -127,8 +138,27 @@ final class WorkerProcesses implements Machine.Maker {
       Processes.kill(process);
     }
 
+    private void endTurn() {
+      if (starting.getAndSet(false)) {
+        starts.end();
+      }
+    }
+
+    private void beat() {
+      try {
+        process.getOutputStream().write(0);
+        process.getOutputStream().flush();
+        berth.loops().at(script.clock().nowMs() + Rehearsal.BEAT_MS, berth.loop(), this::beat);
+      } catch (IOException _) {
+        // It has ended, which its reader reports.
+      }
+    }
+
     private void passHistoryOn() {
       try (InputStream events = process.getInputStream()) {
+        // One byte says that it has started.
+        events.read();
+        endTurn();
         for (Event event; (event = Event.parseDelimitedFrom(events)) != null; ) {
           berth.history().accept(event);
         }
@@ -141,6 +171,7 @@ final class WorkerProcesses implements Machine.Maker {
       if (exitCode != 0 && !toldToEnd) {
         trouble("ended with exit code " + exitCode + ". See " + log() + ".");
       }
+      endTurn();
       running.remove(this);
       berth.loops().at(0, berth.loop(), berth.onExit());
     }

@@ -17,10 +17,11 @@ import squall.client.Channels;
 import squall.client.ClientOptions;
 import squall.client.SquallClient;
 import squall.client.SquallException;
+import squall.rig.check.Evidence;
 import squall.rig.part.RunClock;
 import squall.rig.part.Script;
 
-/** Reads many jobs for the referee, a page at a time through each server. */
+/** Reads many jobs for the referee, two pages at a time through each server. */
 final class BulkReader implements AutoCloseable {
   private final boolean readBack;
   private final RunClock clock;
@@ -44,7 +45,7 @@ final class BulkReader implements AutoCloseable {
     ClientOptions options =
         ClientOptions.defaults().withGiveUpAfter(Duration.ofSeconds(readBack ? 120 : 4));
     clients =
-        IntStream.range(0, script.cluster().servers().size())
+        IntStream.range(0, 2 * script.cluster().servers().size())
             .mapToObj(server -> SquallClient.connect(channels, options.withFirstServer(server)))
             .toList();
   }
@@ -97,6 +98,8 @@ final class BulkReader implements AutoCloseable {
     if (!jobs.stream().map(Job::getId).toList().equals(ids)) {
       return new Delivery.Unreadable(ids, "the answer is not about the jobs that were asked for");
     }
-    return new Delivery.Page(jobs, sentMs, clock.nowMs(), readBack);
+    long atMs = clock.nowMs();
+    return new Delivery.Page(
+        jobs.stream().map(job -> Evidence.read(job, sentMs, atMs).build()).toList(), readBack);
   }
 }

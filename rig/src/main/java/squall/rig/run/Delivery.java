@@ -1,7 +1,6 @@
 package squall.rig.run;
 
 import java.util.List;
-import squall.api.Job;
 import squall.rig.history.Event;
 import squall.rig.part.PartId;
 
@@ -14,7 +13,7 @@ sealed interface Delivery {
   record PartEnded(PartId part, boolean lost, long lastHeardMs) implements Delivery {}
 
   /** Jobs that the referee had read. */
-  record Page(List<Job> jobs, long sentMs, long atMs, boolean readBack) implements Delivery {}
+  record Page(List<Event> reads, boolean readBack) implements Delivery {}
 
   /** Jobs that could not be read back. */
   record Unreadable(List<String> jobs, String cause) implements Delivery {}

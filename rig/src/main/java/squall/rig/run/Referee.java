@@ -8,7 +8,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import squall.rig.check.Checker;
-import squall.rig.check.Evidence;
 import squall.rig.history.Event;
 import squall.rig.history.ServerChange;
 import squall.rig.part.Part;
@@ -102,12 +101,11 @@ final class Referee {
   private void take(Delivery delivery) {
     switch (delivery) {
       case Delivery.Events(var events, _) -> sorter.add(events);
-      case Delivery.Page(var jobs, var sentMs, var atMs, var last) when last -> {
-        jobs.forEach(job -> checker.readBack(job, sentMs, atMs, mustHaveEnded));
-        readBack += jobs.size();
+      case Delivery.Page(var reads, var last) when last -> {
+        checker.readBack(reads, mustHaveEnded);
+        readBack += reads.size();
       }
-      case Delivery.Page(var jobs, var sentMs, var atMs, _) ->
-          jobs.forEach(job -> checker.accept(Evidence.read(job, sentMs, atMs).build()));
+      case Delivery.Page(var reads, _) -> checker.accept(reads);
       case Delivery.Unreadable(var jobs, var cause) -> checker.unreadable(jobs.getFirst(), cause);
       case Delivery.PartEnded(var part, var lost, var lastHeardMs) -> {
         playing.remove(part);
@@ -118,11 +116,13 @@ final class Referee {
     }
   }
 
-  private void judge(Event event) {
-    checker.accept(event);
-    score.accept(event);
-    if (event.hasBatch()) {
-      accepted.add(event.getBatch().getJobsList());
+  private void judge(List<Event> events) {
+    checker.accept(events);
+    for (Event event : events) {
+      score.accept(event);
+      if (event.hasBatch()) {
+        accepted.add(event.getBatch().getJobsList());
+      }
     }
   }
 
@@ -143,7 +143,7 @@ final class Referee {
                 .setKind(ServerChange.Kind.KIND_DOWN)
                 .setName(script.cluster().servers().get(part.number() - 1).toString())
                 .setWhat("lost, with its part of the rig");
-        judge(Event.newBuilder().setAtMs(lastHeardMs).setServer(change).build());
+        judge(List.of(Event.newBuilder().setAtMs(lastHeardMs).setServer(change).build()));
       }
     }
   }

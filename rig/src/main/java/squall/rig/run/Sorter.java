@@ -27,11 +27,11 @@ final class Sorter {
   }
 
   /** Passes on what happened before a time. An event that comes late is passed on late. */
-  void release(long beforeMs, Consumer<Event> sink) {
+  void release(long beforeMs, Consumer<List<Event>> sink) {
     var due = buckets.headMap(beforeMs / BUCKET_MS);
     for (List<Event> bucket : due.values()) {
       bucket.sort(BY_TIME);
-      bucket.forEach(sink);
+      sink.accept(bucket);
     }
     due.clear();
   }

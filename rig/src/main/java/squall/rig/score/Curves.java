@@ -13,6 +13,7 @@ final class Curves {
 
   final Level usefulSlots = new Level();
   final Level running = new Level();
+  final Level accepted = new Level();
 
   /** Jobs that were accepted and have not ended. */
   final Level unfinished = new Level();
@@ -28,6 +29,7 @@ final class Curves {
     private final double[] wanted;
     private final double[] useful;
     private final double[] runningMeans;
+    private final double[] acceptedMeans;
     private final double[] unfinishedMeans;
 
     private Drawn(long untilMs) {
@@ -36,6 +38,7 @@ final class Curves {
       wanted = wantedSlots.means(untilMs);
       useful = usefulSlots.means(untilMs);
       runningMeans = running.means(untilMs);
+      acceptedMeans = accepted.means(untilMs);
       unfinishedMeans = unfinished.means(untilMs);
     }
 
@@ -73,6 +76,10 @@ final class Curves {
 
     long runningAt(long ms) {
       return at(runningMeans, ms);
+    }
+
+    long acceptedAt(long ms) {
+      return at(acceptedMeans, ms);
     }
 
     /** Includes orphans, from the moment that their machine vanished. */

@@ -70,7 +70,13 @@ public record Report(
 
   /** One source's jobs. */
   public record Source(
-      long accepted, long refused, long ended, Spread waitS, @Nullable Double lastResultS) {}
+      long accepted,
+      long refused,
+      long ended,
+      Spread waitS,
+      Spread savedAfterMs,
+      Spread endedAfterMs,
+      @Nullable Double lastResultS) {}
 
   /** What one server used, and the longest that it took to serve again after a fault. */
   public record Server(
@@ -109,10 +115,14 @@ public record Report(
       long liveSlots,
       long running,
       long queued,
+      long accepted,
       @Nullable Double goodput,
       @Nullable Double submitP99Ms,
       @Nullable Double statusP99Ms,
-      List<@Nullable Double> serverCores) {}
+      List<@Nullable Double> serverCores,
+      List<@Nullable Long> serverRssBytes,
+      List<@Nullable Long> serverDiskBytes,
+      List<@Nullable Long> serverLogBytes) {}
 
   public String toJson() {
     try {

@@ -16,6 +16,7 @@ import squall.rig.check.Violation;
 import squall.rig.history.Batch;
 import squall.rig.history.Event;
 import squall.rig.history.Mark;
+import squall.rig.history.Vitals;
 import squall.rig.scenario.Scenario;
 
 /** Works out a run's figures from its history and from what the checker finds in it. */
@@ -95,6 +96,7 @@ public final class Scorekeeper implements Findings {
   private void batch(Batch batch, long atMs) {
     SourceTally tally = sources.get(batch.getSource());
     tally.count(batch);
+    curves.accepted.change(atMs, batch.getJobsCount());
     curves.unfinished.change(atMs, batch.getJobsCount());
     switch (batch.getStep()) {
       case STEP_OFFERED ->
@@ -133,6 +135,16 @@ public final class Scorekeeper implements Findings {
   @Override
   public void worked(int source, long fromMs, long untilMs) {
     curves.usefulSlots.raise(fromMs, untilMs, sources.get(source).source.slots());
+  }
+
+  @Override
+  public void saved(int source, long atMs, long afterMs) {
+    sampleIfWarm(sources.get(source).saves, atMs, afterMs);
+  }
+
+  @Override
+  public void finished(int source, long atMs, long afterMs) {
+    sampleIfWarm(sources.get(source).results, atMs, afterMs);
   }
 
   @Override
@@ -289,10 +301,14 @@ public final class Scorekeeper implements Findings {
               drawn.liveSlotsAt(atMs),
               drawn.runningAt(atMs),
               drawn.queuedAt(atMs),
+              drawn.acceptedAt(atMs),
               drawn.goodput(fromMs, atMs),
               submits.p99From(fromMs),
               reads.p99From(fromMs),
-              servers.cores(fromMs, atMs)));
+              servers.cores(fromMs, atMs),
+              servers.at(atMs, Vitals::getRssBytes),
+              servers.at(atMs, Vitals::getDiskBytes),
+              servers.at(atMs, Vitals::getLogBytes)));
     }
     return points;
   }

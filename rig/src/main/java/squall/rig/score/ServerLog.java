@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import squall.rig.history.ServerChange;
 import squall.rig.history.Vitals;
@@ -12,7 +13,7 @@ import squall.rig.history.Vitals;
 /** What was done to the servers, and what they used. */
 final class ServerLog {
   private static final class Server {
-    final TreeMap<Long, Long> cpuMsByTime = new TreeMap<>();
+    final TreeMap<Long, Vitals> byTime = new TreeMap<>();
     long peakRssBytes;
     long diskBytes;
     long backMs = -1;
@@ -29,7 +30,7 @@ final class ServerLog {
 
   void add(long atMs, Vitals vitals) {
     Server server = server(vitals.getServer());
-    server.cpuMsByTime.put(atMs, vitals.getCpuMs());
+    server.byTime.put(atMs, vitals);
     server.peakRssBytes = Math.max(server.peakRssBytes, vitals.getRssBytes());
     server.diskBytes = vitals.getDiskBytes();
   }
@@ -70,16 +71,26 @@ final class ServerLog {
   List<@Nullable Double> cores(long fromMs, long untilMs) {
     List<@Nullable Double> cores = new ArrayList<>();
     for (Server server : servers.values()) {
-      var first = server.cpuMsByTime.ceilingEntry(fromMs);
-      var last = server.cpuMsByTime.ceilingEntry(untilMs);
+      var first = server.byTime.ceilingEntry(fromMs);
+      var last = server.byTime.ceilingEntry(untilMs);
       if (first == null || last == null || first.equals(last)) {
         cores.add(null);
       } else {
-        long usedMs = last.getValue() - first.getValue();
+        long usedMs = last.getValue().getCpuMs() - first.getValue().getCpuMs();
         cores.add(Math.round(100.0 * usedMs / (last.getKey() - first.getKey())) / 100.0);
       }
     }
     return cores;
+  }
+
+  /** What each server last showed before a time. */
+  List<@Nullable Long> at(long atMs, ToLongFunction<Vitals> figure) {
+    List<@Nullable Long> figures = new ArrayList<>();
+    for (Server server : servers.values()) {
+      var last = server.byTime.floorEntry(atMs);
+      figures.add(last == null ? null : figure.applyAsLong(last.getValue()));
+    }
+    return figures;
   }
 
   /** CPU is counted up to a time, which leaves out the reading back. */
@@ -87,11 +98,11 @@ final class ServerLog {
     List<Report.Server> report = new ArrayList<>();
     servers.forEach(
         (url, server) -> {
-          var cpu = server.cpuMsByTime.floorEntry(untilMs);
+          var cpu = server.byTime.floorEntry(untilMs);
           report.add(
               new Report.Server(
                   url,
-                  cpu == null ? null : cpu.getValue() / 1000.0,
+                  cpu == null ? null : cpu.getValue().getCpuMs() / 1000.0,
                   cpu == null ? null : server.peakRssBytes,
                   cpu == null ? null : server.diskBytes,
                   server.longestCatchUpMs < 0 ? null : server.longestCatchUpMs / 1000.0));

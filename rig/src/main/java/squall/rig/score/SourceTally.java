@@ -13,6 +13,8 @@ final class SourceTally {
 
   final Source source;
   final Samples waits = new Samples();
+  final Samples saves = new Samples();
+  final Samples results = new Samples();
   final long[] slotMsByQueue;
   long offered;
   long accepted;
@@ -63,6 +65,7 @@ final class SourceTally {
 
   Report.Source report() {
     Double lastResultS = lastResultMs < 0 ? null : lastResultMs / 1000.0;
-    return new Report.Source(accepted, refused, ended, waits.inSeconds(), lastResultS);
+    return new Report.Source(
+        accepted, refused, ended, waits.inSeconds(), saves.inMs(), results.inMs(), lastResultS);
   }
 }

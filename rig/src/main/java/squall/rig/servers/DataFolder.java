@@ -18,6 +18,13 @@ record DataFolder(Path path) {
     return entries(path.toFile()).stream().filter(File::isFile).mapToLong(File::length).sum();
   }
 
+  long logBytes() {
+    return entries(path.toFile()).stream()
+        .filter(file -> file.getName().startsWith("log-"))
+        .mapToLong(File::length)
+        .sum();
+  }
+
   void empty() throws IOException {
     Processes.deleteTree(path);
     Files.createDirectories(path);

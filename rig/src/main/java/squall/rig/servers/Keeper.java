@@ -169,7 +169,8 @@ public final class Keeper implements Actor {
                 .setServer(server.url().toString())
                 .setCpuMs(cpuMs)
                 .setRssBytes(Processes.rssBytes(now.toHandle()))
-                .setDiskBytes(data.bytes());
+                .setDiskBytes(data.bytes())
+                .setLogBytes(data.logBytes());
         history.accept(Records.at(clock).setVitals(vitals).build());
       }
       clock.sleepUntil(atMs + REPORT_EVERY_MS);

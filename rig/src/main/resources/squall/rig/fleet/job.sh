@@ -4,6 +4,12 @@
 total=$1 first_save=$2 save_every=$3 header=$4 filler=$5 output=$6 exit_code=$7
 exec 2>/dev/null
 
+# Starts no process, since a small host runs a thousand of these scripts.
+read_clock() {
+  read -r now _ </proc/uptime
+  now=${now%.*}${now#*.}0
+}
+
 save() {
   { printf '%s%08x' "$header" "$worked" && head -c "$filler" /dev/urandom; } \
     >"$SQUALL_CHECKPOINT.new" && mv "$SQUALL_CHECKPOINT.new" "$SQUALL_CHECKPOINT"
@@ -19,11 +25,13 @@ while [ "$worked" -lt "$total" ]; do
     to_save=$((save_every - (worked - first_save + save_every) % save_every))
     step=$((to_save < step ? to_save : step))
   fi
-  began=$(date +%s)
+  read_clock
+  began=$now
   sleep "${step}e-3" &
   if ! wait $!; then
     kill $!
-    slept=$((($(date +%s) - began) * 1000))
+    read_clock
+    slept=$((now - began))
     step=$((slept < step ? slept : step - 1))
   fi
   worked=$((worked + step))

@@ -2,7 +2,8 @@
  * @typedef {number | null} Figure
  * @typedef {{p50: Figure, p99: Figure, max: Figure}} Spread
  * @typedef {{atS: number, liveSlots: number, running: number, queued: number, goodput: Figure,
- *   submitP99Ms: Figure, statusP99Ms: Figure, serverCores: Figure[]}} Point
+ *   submitP99Ms: Figure, statusP99Ms: Figure, serverCores: Figure[], serverRssBytes: Figure[],
+ *   serverDiskBytes: Figure[], serverLogBytes: Figure[]}} Point
  * @typedef {{scale: number, speed: number, tls: boolean, warmupS: number, endedS: number,
  *   machines: number, connections: number, peakRunning: number, goodput: Figure,
  *   healthyLeasesLost: number, staleReportsRejected: number,
@@ -11,7 +12,7 @@
  *   requeueS: Spread, submitMs: Spread & {worstWindowP99: Figure}, statusMs: Spread,
  *   firstJobMs: Spread, filledMs: Spread, lostWorkS: {handedBack: Spread, leaseLost: Spread},
  *   sources: Record<string, {accepted: number, refused: number, ended: number, waitS: Spread,
- *     lastResultS: Figure}>,
+ *     savedAfterMs: Spread, endedAfterMs: Spread, lastResultS: Figure}>,
  *   servers: {url: string, cpuSeconds: Figure, peakRssBytes: Figure, diskBytes: Figure,
  *     catchUpS: Figure}[],
  *   faults: {atS: number, server: string, what: string}[],
@@ -24,6 +25,7 @@
 const report = JSON.parse(document.getElementById("data")?.textContent ?? "");
 const COLOURS = ["#1f6feb", "#d9730d", "#15803d", "#8250df", "#b3261e", "#0e7490"];
 const PARTS_SHOWN = 40;
+const MIB = 2 ** -20;
 
 /** @type {(parent: HTMLElement, tag: string, text?: string, style?: string) => HTMLElement} */
 const add = (parent, tag, text = "", style = "") =>
@@ -92,6 +94,14 @@ function plot(title, lines, log = false) {
   new uPlot(options, [report.timeline.map((point) => point.atS), ...columns], holder);
 }
 
+/** @type {(title: string, of: (point: Point) => Figure[], unit: number) => void} */
+function plotServers(title, of, unit) {
+  plot(
+    title,
+    report.servers.map((_, i) => [`server ${i + 1}`, (point) => times(of(point)[i] ?? null, unit)]),
+  );
+}
+
 function verdict() {
   const held = report.violations.length === 0;
   add(document.body, "h1", held ? "Every promise held" : "Promises broken", held ? "good" : "bad");
@@ -142,10 +152,10 @@ function plots() {
     ],
     true,
   );
-  plot(
-    "Cores used by each server",
-    report.servers.map((_, i) => [`server ${i + 1}`, (point) => point.serverCores[i] ?? null]),
-  );
+  plotServers("Cores used by each server", (point) => point.serverCores, 1);
+  plotServers("Resident memory of each server, MiB", (point) => point.serverRssBytes, MIB);
+  plotServers("Disk of each server, MiB", (point) => point.serverDiskBytes, MIB);
+  plotServers("The log's part of that, MiB", (point) => point.serverLogBytes, MIB);
 }
 
 function tables() {
@@ -167,7 +177,17 @@ function tables() {
   );
   table(
     "Sources",
-    ["Name", "Accepted", "Refused", "Ended", "Wait p50, s", "Wait p99, s", "Last result, s"],
+    [
+      "Name",
+      "Accepted",
+      "Refused",
+      "Ended",
+      "Wait p50, s",
+      "Wait p99, s",
+      "Saved p99, ms",
+      "Result p99, ms",
+      "Last result, s",
+    ],
     Object.entries(report.sources).map(([name, it]) => [
       name,
       it.accepted,
@@ -175,6 +195,8 @@ function tables() {
       it.ended,
       it.waitS.p50,
       it.waitS.p99,
+      it.savedAfterMs.p99,
+      it.endedAfterMs.p99,
       it.lastResultS,
     ]),
   );
@@ -184,8 +206,8 @@ function tables() {
     report.servers.map((it) => [
       it.url,
       it.cpuSeconds,
-      times(it.peakRssBytes, 2 ** -20),
-      times(it.diskBytes, 2 ** -20),
+      times(it.peakRssBytes, MIB),
+      times(it.diskBytes, MIB),
       it.catchUpS,
     ]),
   );
