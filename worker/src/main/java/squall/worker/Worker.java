@@ -196,8 +196,10 @@ public final class Worker {
     }
   }
 
+  /** A new worker soon leaves a server that is slow to answer, and would strand its grants. */
   private boolean takesJobs() {
-    return !draining
+    return connection.everHeard()
+        && !draining
         && !departure.isAnnounced()
         && !connection.isMoving()
         && claims.judge.takesJobs()

@@ -132,6 +132,17 @@ class FailoverTest {
   }
 
   @Test
+  void aNewMachineThatLeavesASlowServerStrandsNoJobThere() {
+    FakeJob job = cluster.submit(1_000);
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    time.advance(1);
+    machine.session().replyDelayMs = 2_000;
+    time.advance(2_500);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
   void givesUpOnlyWhenEveryServerRefusesIt() {
     cluster.health[0] = Health.REFUSING;
     cluster.health[1] = Health.REFUSING;
