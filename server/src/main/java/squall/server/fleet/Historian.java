@@ -89,14 +89,18 @@ final class Historian {
     return wanted;
   }
 
+  /** One census at a time, or an older one could be recorded after a newer. */
   private void sampleLater() {
     parts
         .loop()
         .schedule(
             SAMPLE_MS,
             () -> {
-              sampleLater();
-              var _ = censuses.ask(Done.getDefaultInstance()).thenAccept(this::record);
+              var _ =
+                  censuses
+                      .ask(Done.getDefaultInstance())
+                      .thenAccept(this::record)
+                      .whenComplete((_, _) -> sampleLater());
             });
   }
 
