@@ -1,8 +1,9 @@
 package squall.core;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import squall.api.Checkpoint;
 import squall.core.proto.Save;
 
@@ -33,21 +34,24 @@ final class Checkpoints {
   Checkpoint read(Started job) {
     return job.checkpointEntry == 0
         ? readStored(job.batch.id, job.index, job.checkpointSequence)
-        : Checkpoint.newBuilder().setSequence(job.checkpointSequence).setData(fromLog(job)).build();
+        : checkpoint(job.checkpointSequence, inLog(job).get());
   }
 
   Checkpoint readStored(long batch, int index, long sequence) {
-    byte[] data = Objects.requireNonNull(store.get(Keys.checkpoint(batch, index)));
-    return Checkpoint.newBuilder()
-        .setSequence(sequence)
-        .setData(UnsafeByteOperations.unsafeWrap(data))
-        .build();
+    return checkpoint(sequence, Objects.requireNonNull(store.get(Keys.checkpoint(batch, index))));
   }
 
   /** Copies the job's checkpoint to the store if it is in an entry up to this one. */
   void moveToStore(Started job, long throughEntry) {
-    if (job.checkpointEntry != 0 && job.checkpointEntry <= throughEntry) {
-      store.put(Keys.checkpoint(job.batch.id, job.index), fromLog(job).toByteArray());
+    if (job.checkpointEntry <= throughEntry) {
+      move(job, store::putLater);
+    }
+  }
+
+  /** If the job's checkpoint is in the log, gives it to a store and notes that it is there. */
+  void move(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
+    if (job.checkpointEntry != 0) {
+      put.accept(Keys.checkpoint(job.batch.id, job.index), inLog(job));
       job.checkpointEntry = 0;
       job.checkpointOffset = 0;
       job.checkpointStored = true;
@@ -60,16 +64,17 @@ final class Checkpoints {
     }
   }
 
-  private ByteString fromLog(Started job) {
-    if (job.checkpointEntry == now.index && !now.entry.isEmpty()) {
-      return now.entry.substring(job.checkpointOffset, job.checkpointOffset + job.checkpointSize);
-    }
-    ByteString data =
-        UnsafeByteOperations.unsafeWrap(
-            store.readEntry(job.checkpointEntry, job.checkpointOffset, job.checkpointSize));
-    if (Entry.checksum(data) != job.checkpointCrc) {
-      throw store.damagedEntry(job.checkpointEntry);
-    }
-    return data;
+  private static Checkpoint checkpoint(long sequence, byte[] data) {
+    return Checkpoint.newBuilder()
+        .setSequence(sequence)
+        .setData(UnsafeByteOperations.unsafeWrap(data))
+        .build();
+  }
+
+  private Supplier<byte[]> inLog(Started job) {
+    int offset = job.checkpointOffset;
+    return job.checkpointEntry == now.index && !now.entry.isEmpty()
+        ? now.entry.substring(offset, offset + job.checkpointSize)::toByteArray
+        : store.excerpt(job.checkpointEntry, offset, job.checkpointSize, job.checkpointCrc);
   }
 }

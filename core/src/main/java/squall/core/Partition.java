@@ -1,6 +1,8 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import squall.api.LeaseReply;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
@@ -141,5 +143,13 @@ public final class Partition {
   /** Puts all that it needs into the store, and stops referring to entries up to the one given. */
   public void save(long releaseThrough) {
     state.save(releaseThrough);
+  }
+
+  /**
+   * Right after a save, gives the keys that a copy of the store must add or replace to stand
+   * without the log. Any thread may ask for their values later.
+   */
+  public void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {
+    state.started.supplement(put);
   }
 }

@@ -10,7 +10,7 @@ import squall.core.proto.Phase;
 import squall.core.proto.StoredStarted;
 
 /** A job from its first grant until it ends. Only these take memory of their own. */
-final class Started {
+final class Started implements Cloneable {
   /** An order that is the same on every replica. */
   static final Comparator<Started> BY_ID =
       Comparator.comparingLong((Started job) -> job.batch.id).thenComparingInt(job -> job.index);
@@ -92,6 +92,15 @@ final class Started {
     checkpointEntry = stored.getCheckpointEntry();
     checkpointOffset = stored.getCheckpointOffset();
     checkpointStored = stored.getCheckpointStored();
+  }
+
+  /** Any thread may {@link #encode} a copy. */
+  Started copy() {
+    try {
+      return (Started) clone();
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   StoredStarted encode() {

@@ -1,12 +1,7 @@
 package squall.core;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import squall.core.proto.Filter;
 import squall.core.proto.Image;
-import squall.core.proto.StartedChunk;
-import squall.core.proto.StoredStarted;
 
 /**
  * The parts of one partition, put together from its store and saved back to it. What is in memory
@@ -14,7 +9,6 @@ import squall.core.proto.StoredStarted;
  */
 final class State {
   private static final int FORMAT = 1;
-  private static final int JOBS_IN_CHUNK = 2_048;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
@@ -37,6 +31,7 @@ final class State {
   final Outbox outbox;
   final Policies policies;
   final JobViews views;
+  final StartedImage started;
 
   /** The serial number of the last batch at home here. */
   long lastBatch;
@@ -44,8 +39,7 @@ final class State {
   /** The length of the record of actions. */
   long actions;
 
-  private int chunks;
-  private long imageBytes;
+  private int imageBytes;
 
   State(int partition, int partitions, Store store) {
     this.store = store;
@@ -55,7 +49,6 @@ final class State {
     now.clockMs = image.getClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
-    chunks = image.getChunks();
     batches = new Batches(store);
     queues = new Queues(store, now, image);
     timers = new Timers(batches, now);
@@ -70,7 +63,8 @@ final class State {
     outbox = new Outbox(store, now, queues, image.getOutbox());
     policies = new Policies(now, queues, outbox);
     views = new JobViews(now, queues, rows, records, checkpoints);
-    restoreStarted();
+    started = new StartedImage(store, batches, checkpoints, image.getChunks());
+    started.restore(ledger);
   }
 
   Selection selection(Filter filter) {
@@ -79,14 +73,14 @@ final class State {
 
   boolean wantsSave() {
     long unsaved = records.unsavedBytes() + (long) DIRTY_BATCH_BYTES * batches.dirtyCount();
-    return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * imageBytes);
+    return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * (imageBytes + started.bytes()));
   }
 
   void save(long releaseThrough) {
     records.save();
     journal.save();
     batches.save();
-    saveStarted(releaseThrough);
+    started.save(releaseThrough);
     Image.Builder image =
         Image.newBuilder()
             .setFormat(FORMAT)
@@ -94,52 +88,12 @@ final class State {
             .setClockMs(now.clockMs)
             .setLastBatch(lastBatch)
             .setActions(actions)
-            .setChunks(chunks)
+            .setChunks(started.chunks())
             .setOutbox(outbox.encode());
     queues.save(image);
-    putImagePart(Keys.IMAGE, image.build().toByteArray());
-  }
-
-  private void saveStarted(long releaseThrough) {
-    int chunksBefore = chunks;
-    chunks = 0;
-    imageBytes = 0;
-    StartedChunk.Builder chunk = StartedChunk.newBuilder();
-    batches.forEachStarted(
-        job -> {
-          checkpoints.moveToStore(job, releaseThrough);
-          if (chunk.addJobs(job.encode()).getJobsCount() == JOBS_IN_CHUNK) {
-            putChunk(chunk);
-          }
-        });
-    if (chunk.getJobsCount() > 0) {
-      putChunk(chunk);
-    }
-    for (int unused = chunks; unused < chunksBefore; unused++) {
-      store.delete(Keys.startedChunk(unused));
-    }
-  }
-
-  private void putChunk(StartedChunk.Builder chunk) {
-    putImagePart(Keys.startedChunk(chunks++), chunk.build().toByteArray());
-    chunk.clear();
-  }
-
-  private void putImagePart(byte[] key, byte[] value) {
-    imageBytes += value.length;
-    store.put(key, value);
-  }
-
-  private void restoreStarted() {
-    Map<String, String> workers = new HashMap<>();
-    for (int number = 0; number < chunks; number++) {
-      byte[] chunk = Objects.requireNonNull(store.get(Keys.startedChunk(number)));
-      imageBytes += chunk.length;
-      for (StoredStarted job : Codecs.parse(StartedChunk.parser(), chunk).getJobsList()) {
-        String worker = workers.computeIfAbsent(job.getWorker(), name -> name);
-        ledger.restore(new Started(batches.pin(job.getBatch()), job, worker));
-      }
-    }
+    byte[] bytes = image.build().toByteArray();
+    imageBytes = bytes.length;
+    store.put(Keys.IMAGE, bytes);
   }
 
   private static Image readImage(int partition, Store store) {

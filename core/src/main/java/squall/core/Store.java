@@ -1,6 +1,7 @@
 package squall.core;
 
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,15 @@ public interface Store {
 
   void put(byte[] key, byte[] value);
 
+  /** Puts a value that is made when it is needed: on any thread, and perhaps more than once. */
+  default void putLater(byte[] key, Supplier<byte[]> value) {
+    put(key, value.get());
+  }
+
   void delete(byte[] key);
 
   void deleteRange(byte[] from, byte[] to);
 
-  byte[] readEntry(long index, int offset, int length);
-
-  /** Reports that what was read from an entry failed its checksum. */
-  RuntimeException damagedEntry(long index);
+  /** Part of an entry, which any thread may read later. It must then have this checksum. */
+  Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c);
 }

@@ -1,10 +1,13 @@
 package squall.core;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store and a log in memory. Reading an entry that was released fails the test. */
@@ -42,14 +45,11 @@ final class MemoryStore implements Store {
   }
 
   @Override
-  public byte[] readEntry(long index, int offset, int length) {
+  public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
     ByteString entry = Objects.requireNonNull(log.get(index), "The entry was released");
-    return entry.substring(offset, offset + length).toByteArray();
-  }
-
-  @Override
-  public RuntimeException damagedEntry(long index) {
-    return new IllegalStateException("Entry " + index + " is damaged");
+    ByteString part = entry.substring(offset, offset + length);
+    checkState(Entry.checksum(part) == crc32c, "Entry %s is damaged", index);
+    return part::toByteArray;
   }
 
   long bytes() {

@@ -82,8 +82,16 @@ final class Shard {
       switch (random.nextInt(6)) {
         case 0 -> save(index - random.nextInt(4));
         case 1 -> restart(index - random.nextInt(4));
+        case 2 -> becomeSnapshot();
         default -> {}
       }
+    }
+
+    private void becomeSnapshot() {
+      partition.save(0);
+      partition.supplement(store::putLater);
+      store.log.clear();
+      partition = Partition.open(number, partitions, store);
     }
   }
 

@@ -1,5 +1,6 @@
 package squall.replication;
 
+import java.util.function.Supplier;
 import squall.platform.OrderedReads;
 
 /**
@@ -9,6 +10,11 @@ import squall.platform.OrderedReads;
  */
 public interface Keyspace extends OrderedReads {
   void put(byte[] key, byte[] value);
+
+  /** Puts a value that is made when it is needed: on any thread, and perhaps more than once. */
+  default void putLater(byte[] key, Supplier<byte[]> value) {
+    put(key, value.get());
+  }
 
   void delete(byte[] key);
 

@@ -1,7 +1,9 @@
 package squall.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import squall.platform.Loop;
 
 /**
@@ -31,6 +33,13 @@ public interface Machine {
    */
   void save(long releaseThrough);
 
+  /**
+   * Called right after a {@link #save}. Gives the keys that a copy of the saved ones must add or
+   * replace to stand without any command, and changes nothing here. Their values are asked for
+   * later, on another loop.
+   */
+  default void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {}
+
   /** This replica now leads, and has applied all that earlier leaders committed. */
   void lead(Leadership leadership);
 
@@ -44,11 +53,11 @@ public interface Machine {
 
   /** Commands that were applied and are not yet released, so that their bytes need no copy. */
   interface CommandLog {
-    /** Part of a command. It is read without a checksum, so the caller keeps its own. */
-    byte[] read(long index, int offset, int length);
-
-    /** Reports that what was read is not what was written. Never returns normally. */
-    RuntimeException damaged(long index);
+    /**
+     * Part of a command, which any loop may read later. If it does not have this checksum then, the
+     * server stops.
+     */
+    Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c);
   }
 
   /** One term of leadership. */

@@ -12,7 +12,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param logCapBytes the size past which it is trimmed whatever its age; a quarter of the disk
  *     takes its place if that is less
  * @param saveBytes how much a keyspace buffers before it is saved
- * @param snapshotBytesPerSecond what one server sends in snapshots, all together
+ * @param snapshotBytesPerSecond what one server sends and receives in snapshots, all together
  */
 public record Tuning(
     long voteOutMs,
@@ -29,7 +29,7 @@ public record Tuning(
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   public static final Tuning DEFAULT =
-      new Tuning(30_000, 90_000, 90_000, 64L << 20, 4L << 30, 4 << 20, 100L << 20);
+      new Tuning(30_000, 90_000, 90_000, 64L << 20, 8L << 30, 4 << 20, 50L << 20);
 
   /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
   public static final Tuning TINY =

@@ -1,12 +1,15 @@
 package squall.replication;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A machine that numbers its commands and chains their hashes. Like a partition's, it leaves the
@@ -80,7 +83,7 @@ final class Ledger implements Machine {
           sum[0] = sum[0].after(command);
           return true;
         });
-    inLog.forEach(entry -> sum[0] = sum[0].after(read(entry)));
+    inLog.forEach(entry -> sum[0] = sum[0].after(excerpt(entry).get()));
     return sum[0];
   }
 
@@ -88,7 +91,8 @@ final class Ledger implements Machine {
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     byte[] bytes = command.toByteArray();
     head = head.after(bytes);
-    inLog.add(new InLog(head.count(), index, bytes.length, Arrays.hashCode(bytes)));
+    inLog.add(
+        new InLog(head.count(), index, bytes.length, Hashing.crc32c().hashBytes(bytes).asInt()));
     if (head.count() % DROP_EVERY == 0 && head.count() > kept) {
       state.deleteRange(key(0), key(head.count() - kept));
       inLog.removeIf(entry -> entry.count() < head.count() - kept);
@@ -111,7 +115,7 @@ final class Ledger implements Machine {
   public void save(long releaseThrough) {
     while (!inLog.isEmpty() && inLog.element().index() <= releaseThrough) {
       InLog entry = inLog.remove();
-      state.put(key(entry.count()), read(entry));
+      state.putLater(key(entry.count()), excerpt(entry));
     }
     ByteBuffer out = ByteBuffer.allocate(16 + 24 * inLog.size());
     out.putLong(head.count()).putLong(head.hash());
@@ -122,6 +126,12 @@ final class Ledger implements Machine {
   }
 
   @Override
+  public void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {
+    inLog.forEach(entry -> put.accept(key(entry.count()), excerpt(entry)));
+    put.accept(HEAD, head.bytes()::toByteArray);
+  }
+
+  @Override
   public void lead(Leadership leadership) {
     witness.leads(leadership.term(), head);
   }
@@ -129,12 +139,8 @@ final class Ledger implements Machine {
   @Override
   public void follow() {}
 
-  private byte[] read(InLog entry) {
-    byte[] bytes = log.read(entry.index(), 0, entry.length());
-    if (Arrays.hashCode(bytes) != entry.hash()) {
-      throw log.damaged(entry.index());
-    }
-    return bytes;
+  private Supplier<byte[]> excerpt(InLog entry) {
+    return log.excerpt(entry.index(), 0, entry.length(), entry.hash());
   }
 
   private static byte[] key(long count) {

@@ -1,5 +1,7 @@
 package squall.server;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,7 +9,9 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.core.Entry;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Keyspace;
@@ -80,13 +84,10 @@ public final class FakePartition {
     final List<ByteString> entries = new ArrayList<>();
 
     @Override
-    public byte[] read(long index, int offset, int length) {
-      return entries.get((int) index - 1).substring(offset, offset + length).toByteArray();
-    }
-
-    @Override
-    public RuntimeException damaged(long index) {
-      throw new AssertionError("Entry " + index + " was read wrongly");
+    public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
+      ByteString part = entries.get((int) index - 1).substring(offset, offset + length);
+      checkState(Entry.checksum(part) == crc32c, "Entry %s was read wrongly", index);
+      return part::toByteArray;
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import squall.replication.log.Segment.Place;
 import squall.replication.wire.EntryKind;
@@ -80,11 +79,9 @@ public final class Entry {
     return body != null ? body : requireNonNull(place).readBody();
   }
 
-  byte[] read(int offset, int length) throws IOException {
-    Objects.checkFromIndexSize(offset, length, size);
-    return body != null
-        ? body.substring(offset, offset + length).toByteArray()
-        : requireNonNull(place).readUnchecked(offset, length);
+  /** The body, if it is still on the heap. */
+  @Nullable ByteString cachedBody() {
+    return body;
   }
 
   void evictBody() {

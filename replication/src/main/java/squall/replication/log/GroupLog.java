@@ -1,12 +1,14 @@
 package squall.replication.log;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import squall.platform.Loop;
 import squall.replication.log.Segment.Place;
 import squall.replication.wire.Membership;
@@ -179,12 +181,22 @@ public final class GroupLog {
     }
   }
 
-  public byte[] read(long index, int offset, int length) {
-    try {
-      return entry(index).read(offset, length);
-    } catch (IOException e) {
-      throw unreadable(entry(index), e);
+  /** Part of an entry, which any loop may read for as long as its segment is kept. */
+  public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
+    Entry entry = entry(index);
+    ByteString body = entry.cachedBody();
+    if (body != null) {
+      return body.substring(offset, offset + length)::toByteArray;
     }
+    Place place = requireNonNull(entry.place);
+    return () -> {
+      try {
+        return place.readPart(offset, length, crc32c);
+      } catch (IOException e) {
+        boolean trimmed = place.segment().number() < shared.segments().getFirst().number();
+        throw trimmed ? new TrimmedException(place) : unreadable(entry, e);
+      }
+    };
   }
 
   /** Appends entries, in place of any from the first one's index on. */

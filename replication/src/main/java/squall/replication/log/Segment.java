@@ -87,9 +87,12 @@ public final class Segment {
       return UnsafeByteOperations.unsafeWrap(bytes.array(), LogRecord.HEADER_BYTES, bodyLength);
     }
 
-    byte[] readUnchecked(int from, int length) throws IOException {
+    byte[] readPart(int from, int length, int crc32c) throws IOException {
       byte[] bytes = new byte[length];
       segment.file.read(offset + LogRecord.HEADER_BYTES + from, ByteBuffer.wrap(bytes));
+      if (Checksums.of(ByteBuffer.wrap(bytes)) != crc32c) {
+        throw new DamageException(this + " fails its checksum");
+      }
       return bytes;
     }
 

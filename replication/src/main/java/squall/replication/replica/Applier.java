@@ -2,7 +2,6 @@ package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,21 +102,17 @@ final class Applier implements Machine.CommandLog {
     log.afterSync(() -> store.then(seat.loop, () -> done.accept(!closed)));
   }
 
-  /** Gives a view of the store in which this replica's state stands without the log. */
-  void snapshot(BiConsumer<Saved, KeyValueStore.Snapshot> callback) {
-    Saved whole = describe(applied);
-    save(applied, () -> store.snapshot(seat.loop, view -> callback.accept(whole, view)));
+  /** Saves, and later gives the view of the store that the snapshot is to be read from. */
+  Snapshot snapshot(Consumer<KeyValueStore.Snapshot> callback) {
+    Snapshot snapshot = new Snapshot(seat, describe(applied));
+    save(0, () -> store.snapshot(seat.loop, callback));
+    machine.supplement(snapshot::supplement);
+    return snapshot;
   }
 
   @Override
-  public byte[] read(long index, int offset, int length) {
-    return log.read(index, offset, length);
-  }
-
-  @Override
-  public RuntimeException damaged(long index) {
-    throw seat.site.storage.damaged(
-        "entry %d of group %d fails its checksum".formatted(index, seat.group));
+  public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
+    return log.excerpt(index, offset, length, crc32c);
   }
 
   private void applySlice() {

@@ -77,8 +77,10 @@ final class Feed {
 
   /** A follower that lost the log behind its snapshot would need another, and so on for ever. */
   long pinnedSegment() {
-    long needed = snapshot != null ? snapshot.index() : Math.max(windowFrom, acknowledged);
-    return snapshot != null || afterSnapshot ? log.segmentOf(needed + 1) : Long.MAX_VALUE;
+    if (snapshot != null) {
+      return snapshot.pinnedSegment();
+    }
+    return afterSnapshot ? log.segmentOf(Math.max(windowFrom, acknowledged) + 1) : Long.MAX_VALUE;
   }
 
   void receive(Envelope message) {

@@ -48,12 +48,16 @@ public final class Retention {
 
   public void tick() {
     freeBytes = disk.freeBytes();
-    // A round starts at the full age or near the cap, and goes well below, so that rounds are few.
-    if (!trimming && lastSegmentPast(1, 0.9) > 0) {
+    // A round starts past the age or near the cap, and goes well below, so that rounds are few.
+    if (!trimming && lastSegmentPast(1.4, 0.9) > 0) {
       trimming = true;
-      release(0, lastSegmentPast(0.8, 0.7));
+      release(0, lastSegmentOfRound());
     }
     loop.schedule(CHECK_MS, this::tick);
+  }
+
+  private long lastSegmentOfRound() {
+    return lastSegmentPast(0.8, 0.6);
   }
 
   /** The newest segment beyond a share of the age or of the cap, or 0. */
@@ -103,7 +107,9 @@ public final class Retention {
     }
   }
 
-  private void drop(long through) {
+  private void drop(long released) {
+    // A snapshot may have begun to read some of them during the round.
+    long through = Math.min(released, lastSegmentOfRound());
     try {
       while (site.log.segments().getFirst().number() <= through) {
         site.log.dropOldest();

@@ -26,6 +26,7 @@ public final class Site {
   final AtomicInteger snapshotsBeingSent = new AtomicInteger();
   final String self;
   final Tuning tuning;
+  final Throttle snapshotTraffic;
   final Roster roster;
   final Storage storage;
   final SharedLog log;
@@ -41,6 +42,7 @@ public final class Site {
       Machine.Factory machines) {
     this.self = roster.self();
     this.tuning = tuning;
+    this.snapshotTraffic = new Throttle(tuning.snapshotBytesPerSecond());
     this.roster = roster;
     this.storage = storage;
     this.log = storage.log();

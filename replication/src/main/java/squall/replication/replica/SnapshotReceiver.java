@@ -61,7 +61,9 @@ final class SnapshotReceiver {
       finish(chunk.getSaved(), answer);
     } else {
       ack.setNext(expected);
-      seat.site.store.then(seat.loop, answer);
+      int bytes = next ? chunk.getSerializedSize() : 0;
+      long pauseMs = seat.site.snapshotTraffic.pauseMs(bytes, seat.loop.nowMs());
+      seat.loop.schedule(pauseMs, () -> seat.site.store.then(seat.loop, answer));
     }
   }
 

@@ -44,6 +44,11 @@ public final class BufferedKeyspace implements Keyspace {
   }
 
   @Override
+  public void putLater(byte[] key, Supplier<byte[]> value) {
+    layers.getLast().putLater(key, value);
+  }
+
+  @Override
   public void delete(byte[] key) {
     layers.getLast().delete(key);
   }

@@ -1,11 +1,14 @@
 package squall.replication.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.platform.KeyValueStore.Change;
 import squall.platform.KeyValueStore.DeleteRange;
@@ -14,12 +17,12 @@ import squall.platform.OrderedReads;
 
 /** Writes held in memory, over an older layer or the store. */
 final class Layer implements OrderedReads {
-  /** Stands for a deleted key, and is told from an empty value by identity. */
-  private static final byte[] DELETED = new byte[0];
+  private static final Write DELETED = new Write(() -> null, 0);
+  private static final int HEAP_BYTES_FOR_A_KEY = 112;
 
-  private static final int HEAP_BYTES_FOR_A_KEY = 80;
+  private record Write(Supplier<? extends byte @Nullable []> value, int heapBytes) {}
 
-  private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+  private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
 
   /** Disjoint ranges that hide what is below, from each start to its end. */
   private final TreeMap<byte[], byte[]> cleared = new TreeMap<>(Arrays::compareUnsigned);
@@ -36,12 +39,15 @@ final class Layer implements OrderedReads {
   }
 
   void put(byte[] key, byte[] value) {
-    byte[] old = writes.put(key, value);
-    bytes += value.length + (old == null ? key.length + HEAP_BYTES_FOR_A_KEY : -old.length);
+    write(key, new Write(() -> value, value.length));
+  }
+
+  void putLater(byte[] key, Supplier<byte[]> value) {
+    write(key, new Write(value, 0));
   }
 
   void delete(byte[] key) {
-    put(key, DELETED);
+    write(key, DELETED);
   }
 
   void deleteRange(byte[] from, byte[] to) {
@@ -60,9 +66,9 @@ final class Layer implements OrderedReads {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = writes.get(key);
-    if (value != null) {
-      return orNull(value);
+    Write write = writes.get(key);
+    if (write != null) {
+      return write.value.get();
     }
     return clearedUntil(key) != null ? null : below.get(key);
   }
@@ -86,7 +92,7 @@ final class Layer implements OrderedReads {
   List<Change> changes(StoreKeys keys) {
     List<Change> changes = new ArrayList<>(cleared.size() + writes.size() + 1);
     cleared.forEach((from, to) -> changes.add(new DeleteRange(keys.wrap(from), keys.wrap(to))));
-    writes.forEach((key, value) -> changes.add(new Put(keys.wrap(key), orNull(value))));
+    writes.forEach((key, write) -> changes.add(new Put(keys.wrap(key), write.value.get())));
     return changes;
   }
 
@@ -95,9 +101,9 @@ final class Layer implements OrderedReads {
     return range != null && before(key, range.getValue()) ? range.getValue() : null;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private static byte @Nullable [] orNull(byte @Nullable [] value) {
-    return value == DELETED ? null : value;
+  private void write(byte[] key, Write write) {
+    Write old = writes.put(key, write);
+    bytes += write.heapBytes + (old == null ? key.length + HEAP_BYTES_FOR_A_KEY : -old.heapBytes);
   }
 
   private static boolean before(byte[] a, byte[] b) {
@@ -133,7 +139,7 @@ final class Layer implements OrderedReads {
     }
 
     private void visitOwn(byte[] key) {
-      byte[] value = orNull(writes.get(key));
+      byte[] value = requireNonNull(writes.get(key)).value.get();
       stopped = value != null && !visitor.test(key, value);
       own = writes.higherKey(key);
     }

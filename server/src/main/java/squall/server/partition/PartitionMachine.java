@@ -2,8 +2,10 @@ package squall.server.partition;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.Codecs;
 import squall.core.Partition;
@@ -113,6 +115,11 @@ public final class PartitionMachine implements Machine {
   @Override
   public void save(long releaseThrough) {
     partition.save(releaseThrough);
+  }
+
+  @Override
+  public void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {
+    partition.supplement(put);
   }
 
   @Override

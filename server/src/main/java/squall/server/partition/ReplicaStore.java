@@ -1,6 +1,7 @@
 package squall.server.partition;
 
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.Store;
 import squall.replication.Keyspace;
@@ -24,6 +25,11 @@ record ReplicaStore(Keyspace keys, CommandLog log) implements Store {
   }
 
   @Override
+  public void putLater(byte[] key, Supplier<byte[]> value) {
+    keys.putLater(key, value);
+  }
+
+  @Override
   public void delete(byte[] key) {
     keys.delete(key);
   }
@@ -34,12 +40,7 @@ record ReplicaStore(Keyspace keys, CommandLog log) implements Store {
   }
 
   @Override
-  public byte[] readEntry(long index, int offset, int length) {
-    return log.read(index, offset, length);
-  }
-
-  @Override
-  public RuntimeException damagedEntry(long index) {
-    return log.damaged(index);
+  public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
+    return log.excerpt(index, offset, length, crc32c);
   }
 }

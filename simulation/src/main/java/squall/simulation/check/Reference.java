@@ -1,5 +1,6 @@
 package squall.simulation.check;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,7 +10,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.core.Entry;
 import squall.core.Partition;
 import squall.core.Store;
 import squall.core.proto.Query;
@@ -87,13 +90,10 @@ final class Reference {
     }
 
     @Override
-    public byte[] readEntry(long index, int offset, int length) {
-      return requireNonNull(at(index)).command().substring(offset, offset + length).toByteArray();
-    }
-
-    @Override
-    public RuntimeException damagedEntry(long index) {
-      return new IllegalStateException("entry " + index + " was committed with a bad checksum");
+    public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
+      ByteString part = requireNonNull(at(index)).command().substring(offset, offset + length);
+      checkState(Entry.checksum(part) == crc32c, "entry %s has a bad checksum", index);
+      return part::toByteArray;
     }
   }
 }

@@ -3,7 +3,9 @@ package squall.simulation.check;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import squall.api.Job;
 import squall.core.Codecs;
 import squall.core.proto.HintsQuery;
@@ -72,6 +74,11 @@ final class WatchedMachine implements Machine {
   @Override
   public void save(long releaseThrough) {
     machine.save(releaseThrough);
+  }
+
+  @Override
+  public void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {
+    machine.supplement(put);
   }
 
   @Override
