@@ -56,6 +56,17 @@ afterEach(async () => {
 
 const signIn = () => page.goto(`/#token=${token}`);
 
+/** Shows a made-up history, all of one instant. @param {object[]} history */
+async function signInTo(...history) {
+  const atMs = String(Date.now());
+  let samples = history.map((sample) => ({ ...sample, atMs }));
+  await page.route("**/timeline?*", async (route) => {
+    await route.fulfill({ json: { samples } });
+    samples = [];
+  });
+  await signIn();
+}
+
 /** @param {string} title */
 const card = (title) =>
   page.locator("section", { has: page.getByRole("heading", { name: title, exact: true }) });
@@ -157,13 +168,22 @@ test("names, parameters and output stay text", async () => {
 });
 
 test("two samples of one instant do not spoil the rates", async () => {
-  const sample = { atMs: String(Date.now()), ended: 7 };
-  await page.route("**/timeline?*", (route) =>
-    route.fulfill({ json: { samples: [sample, sample] } }),
-  );
-  await signIn();
+  await signInTo({ ended: 7 }, { ended: 7 });
 
   await sees(card("Jobs, a second").locator(".u-series", { hasText: "ended" }), "7");
+});
+
+test("losing a quarter of the machines raises a banner", async () => {
+  await signInTo({ machines: 2000 }, { machines: 1500, losses: 500 });
+
+  await sees(page.locator(".alert"), "500 machines were lost");
+});
+
+test("ordinary losses raise no banner while a new fleet grows", async () => {
+  await signInTo({ machines: 0 }, { machines: 2000, joins: 2030, losses: 30 });
+
+  await sees(page.locator(".tiles"), "+2,030 −30");
+  assert.equal(await page.getByText("machines were lost").count(), 0);
 });
 
 test("an ID that does not exist is said not to", async () => {

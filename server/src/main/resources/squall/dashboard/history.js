@@ -76,11 +76,11 @@ export class History {
 
   showMassLoss() {
     const lost = this.lastMinute("losses");
-    const before = number(this.latest().machines) + lost - this.lastMinute("joins");
+    const peak = Math.max(...this.recent().map((sample) => number(sample.machines)));
     const text =
       `${count(lost)} machines were lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
       `${count(this.lastMinute("requeues"))} jobs went back in the queue. A lost machine fails no job.`;
-    fill(this.warnings, ...alerts(lost > Math.max(1, MASS_LOSS * before) ? [text] : []));
+    fill(this.warnings, ...alerts(lost > Math.max(1, MASS_LOSS * peak) ? [text] : []));
   }
 
   showTiles() {
@@ -102,8 +102,11 @@ export class History {
 
   /** @param {keyof Sample} field */
   lastMinute(field) {
-    return this.samples
-      .filter((sample) => number(sample.atMs) > number(this.latest().atMs) - 60_000)
-      .reduce((sum, sample) => sum + number(sample[field]), 0);
+    return this.recent().reduce((sum, sample) => sum + number(sample[field]), 0);
+  }
+
+  recent() {
+    const sinceMs = number(this.latest().atMs) - 60_000;
+    return this.samples.filter((sample) => number(sample.atMs) > sinceMs);
   }
 }
