@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.LeaseReply;
 import squall.core.proto.Grant;
 
-/** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
+/** Leases jobs from the head of a lane. A {@link Probe} chooses the lane. */
 final class Grants {
   /** About the most that the leases of one entry may weigh. */
   private static final long ENTRY_BYTES = 8 << 20;
@@ -33,14 +33,25 @@ final class Grants {
 
   /** Only a replica that is to answer describes the leases, which may take reads. */
   void grant(Grant grant, LeaseReply.@Nullable Builder answer) {
-    Lane lane = queues.lane(grant.getLane());
+    if (grant.hasRoom()) {
+      new Probe(queues, grant.getRoom())
+          .fill((lane, count) -> grant(lane, count, grant.getWorker(), answer));
+    } else {
+      var _ = grant(queues.lane(grant.getLane()), grant.getCount(), grant.getWorker(), answer);
+    }
+  }
+
+  /** Returns how many it leased. */
+  private int grant(
+      @Nullable Lane lane, int count, String worker, LeaseReply.@Nullable Builder answer) {
     QueueState queue = lane == null ? null : queues.find(lane.key.getQueue());
     if (lane == null || queue == null || queues.isBraked()) {
-      return;
+      return 0;
     }
     queues.changed(lane);
     Pool.Kind kind = lane.poolKind();
-    int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room));
+    int most = Math.min(count, Math.min(queue.room(), lane.room));
+    int left = most;
     while (left > 0 && lane.waiting > 0 && bytesLeft > 0 && skipsLeft > 0) {
       Batch batch = batches.find(lane.firstBatch());
       Pool pool = batch == null ? null : batch.pool(kind);
@@ -49,12 +60,13 @@ final class Grants {
         skipsLeft--;
         continue;
       }
-      Started job = ledger.start(lane, batch, pool, grant.getWorker());
+      Started job = ledger.start(lane, batch, pool, worker);
       left--;
       bytesLeft -= JobViews.leaseBytesAtMost(job);
       if (answer != null) {
         answer.addLeases(views.lease(job));
       }
     }
+    return most - left;
   }
 }

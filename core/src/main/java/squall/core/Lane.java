@@ -92,14 +92,18 @@ final class Lane {
     }
   }
 
-  LaneHint hint() {
+  long oldestMs() {
     LaneEntry first = near.peekFirst();
+    return first == null ? 0 : first.getSubmittedMs();
+  }
+
+  LaneHint hint() {
     return LaneHint.newBuilder()
         .setId(id)
         .setKey(key)
         .setWaiting(waiting)
         .setStartable(Math.min(waiting, room))
-        .setOldestMs(first == null ? 0 : first.getSubmittedMs())
+        .setOldestMs(oldestMs())
         .build();
   }
 

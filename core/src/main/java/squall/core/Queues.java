@@ -91,6 +91,10 @@ final class Queues {
     }
   }
 
+  Iterable<Lane> lanes() {
+    return lanes.values();
+  }
+
   @Nullable Lane lane(long id) {
     return lanes.get(id);
   }
@@ -106,8 +110,16 @@ final class Queues {
   }
 
   void changed(Lane lane) {
-    changedAt = now.index;
-    laneChanges.touch(lane.id, now.index);
+    if (isTold(lane)) {
+      changedAt = now.index;
+      laneChanges.touch(lane.id, now.index);
+    }
+  }
+
+  /** Pulls need no hints of lanes, but permits must find a capped queue's jobs. */
+  private boolean isTold(Lane lane) {
+    QueueState queue = queues.get(lane.key.getQueue());
+    return queue != null && queue.permits != null;
   }
 
   void dropIfEmpty(Lane lane) {
@@ -128,7 +140,7 @@ final class Queues {
     boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
     if (since == 0 || since > now.index || !known) {
       queues.values().forEach(queue -> hints.addQueues(queue.hint()));
-      lanes.values().forEach(lane -> hints.addLanes(lane.hint()));
+      lanes.values().stream().filter(this::isTold).forEach(lane -> hints.addLanes(lane.hint()));
       return hints.setFull(true).build();
     }
     queueChanges.forEachAfter(
