@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.LeaseReply;
 import squall.core.proto.Grant;
 
-/** Leases jobs from the head of a lane. A {@link Probe} chooses the lane. */
+/** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
 final class Grants {
   /** About the most that the leases of one entry may weigh. */
   private static final long ENTRY_BYTES = 8 << 20;
@@ -33,25 +33,14 @@ final class Grants {
 
   /** Only a replica that is to answer describes the leases, which may take reads. */
   void grant(Grant grant, LeaseReply.@Nullable Builder answer) {
-    if (grant.hasRoom()) {
-      new Probe(queues, grant.getRoom())
-          .fill((lane, count) -> grant(lane, count, grant.getWorker(), answer));
-    } else {
-      var _ = grant(queues.lane(grant.getLane()), grant.getCount(), grant.getWorker(), answer);
-    }
-  }
-
-  /** Returns how many it leased. */
-  private int grant(
-      @Nullable Lane lane, int count, String worker, LeaseReply.@Nullable Builder answer) {
+    Lane lane = queues.lane(grant.getLane());
     QueueState queue = lane == null ? null : queues.find(lane.key.getQueue());
     if (lane == null || queue == null || queues.isBraked()) {
-      return 0;
+      return;
     }
     queues.changed(lane);
     Pool.Kind kind = lane.poolKind();
-    int most = Math.min(count, Math.min(queue.room(), lane.room));
-    int left = most;
+    int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room));
     while (left > 0 && lane.waiting > 0 && bytesLeft > 0 && skipsLeft > 0) {
       Batch batch = batches.find(lane.firstBatch());
       Pool pool = batch == null ? null : batch.pool(kind);
@@ -60,13 +49,12 @@ final class Grants {
         skipsLeft--;
         continue;
       }
-      Started job = ledger.start(lane, batch, pool, worker);
+      Started job = ledger.start(lane, batch, pool, grant.getWorker());
       left--;
       bytesLeft -= JobViews.leaseBytesAtMost(job);
       if (answer != null) {
         answer.addLeases(views.lease(job));
       }
     }
-    return most - left;
   }
 }

@@ -92,18 +92,14 @@ final class Lane {
     }
   }
 
-  long oldestMs() {
-    LaneEntry first = near.peekFirst();
-    return first == null ? 0 : first.getSubmittedMs();
-  }
-
   LaneHint hint() {
+    LaneEntry first = near.peekFirst();
     return LaneHint.newBuilder()
         .setId(id)
         .setKey(key)
         .setWaiting(waiting)
         .setStartable(Math.min(waiting, room))
-        .setOldestMs(oldestMs())
+        .setOldestMs(first == null ? 0 : first.getSubmittedMs())
         .build();
   }
 

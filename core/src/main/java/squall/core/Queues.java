@@ -91,10 +91,6 @@ final class Queues {
     }
   }
 
-  Iterable<Lane> lanes() {
-    return lanes.values();
-  }
-
   @Nullable Lane lane(long id) {
     return lanes.get(id);
   }
@@ -110,16 +106,8 @@ final class Queues {
   }
 
   void changed(Lane lane) {
-    if (isTold(lane)) {
-      changedAt = now.index;
-      laneChanges.touch(lane.id, now.index);
-    }
-  }
-
-  /** Pulls need no hints of lanes, but permits must find a capped queue's jobs. */
-  private boolean isTold(Lane lane) {
-    QueueState queue = queues.get(lane.key.getQueue());
-    return queue != null && queue.permits != null;
+    changedAt = now.index;
+    laneChanges.touch(lane.id, now.index);
   }
 
   void dropIfEmpty(Lane lane) {
@@ -140,7 +128,7 @@ final class Queues {
     boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
     if (since == 0 || since > now.index || !known) {
       queues.values().forEach(queue -> hints.addQueues(queue.hint()));
-      lanes.values().stream().filter(this::isTold).forEach(lane -> hints.addLanes(lane.hint()));
+      lanes.values().forEach(lane -> hints.addLanes(lane.hint()));
       return hints.setFull(true).build();
     }
     queueChanges.forEachAfter(

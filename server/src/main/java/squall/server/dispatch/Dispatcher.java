@@ -3,76 +3,87 @@ package squall.server.dispatch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 import squall.api.Lease;
 import squall.api.LeaseReply;
 import squall.core.proto.Grant;
-import squall.core.proto.Room;
+import squall.core.proto.Shape;
 import squall.platform.Loop;
 import squall.server.FrontParts;
+import squall.server.board.Board;
+import squall.server.board.LaneView;
+import squall.server.board.Line;
+import squall.server.board.ShapeGroup;
 import squall.server.call.Refusal;
 import squall.server.route.Command;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
 
 /**
- * Finds work for pulls by probing partitions. A pull starts at a random one, and parks once it has
- * been round them all. Parked pulls take turns to scout, so an idle fleet costs the same whatever
- * its size, and a scout that is filled wakes others. The front's loop owns it.
+ * Matches the pulls at this server with the work on its board, and asks partitions for the leases.
+ * Each slot is offered to one partition at a time. The front's loop owns it.
  */
 public final class Dispatcher {
+  /** Pulls served before other tasks get a turn. */
   private static final int PULLS_IN_ROUND = 128;
-  private static final int SCOUT_EVERY_MS = 25;
-  private static final int WOKEN_BY_A_FIND = 16;
-  private static final int MAX_SLOTS_IN_FLIGHT = 20_000;
+
+  /**
+   * A large queue is served in larger bites: this fraction of what it runs barely moves its share.
+   */
+  private static final int RUNNING_PER_BITE = 256;
+
+  private static final int MAX_JOBS_IN_GRANT = 10_000;
+
+  /**
+   * While this many jobs are being granted, further pulls wait their turn. That keeps a stampede
+   * from delaying renewals, and bounds the leases that a failure can strand on their way.
+   */
+  private static final int MAX_JOBS_IN_FLIGHT = 20_000;
 
   private final Loop loop;
+  private final Board board;
   private final Partitions partitions;
+  private final Chooser chooser;
+  private final LanePicker picker;
+  private final Parking parking = new Parking();
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
-  private final SequencedSet<Pull> parked = new LinkedHashSet<>();
+  private final SequencedSet<ShapeGroup> newWork = new LinkedHashSet<>();
   private boolean roundQueued;
-  private long slotsInFlight;
-  private int scouted;
+  private long jobsInFlight;
 
-  /** The partition that last filled a probe, which a pull tries after its first miss. */
-  private int lucky = -1;
-
-  public Dispatcher(FrontParts parts) {
+  /** {@code machines} counts those connected to this server. */
+  public Dispatcher(FrontParts parts, IntSupplier machines) {
     loop = parts.loop();
+    board = parts.board();
     partitions = parts.partitions();
-    loop.schedule(SCOUT_EVERY_MS, this::scout);
+    chooser = new Chooser(board, loop, machines, () -> parts.cluster().members().size());
+    picker = new LanePicker(parts.cluster(), loop);
+    board.onNewWork(
+        group -> {
+          newWork.add(group);
+          queueRound();
+        });
   }
 
   /** Serves a pull until the given time, after which its worker may be dead. */
   public void open(Pull pull, long untilMs) {
     pull.openUntilMs = untilMs;
-    // A mere renewal is no reason to search again.
-    if (!parked.contains(pull) || pull.slots > pull.parkedWith) {
-      search(pull, loop.random().nextInt(partitions.count()), partitions.count() + 1);
-    }
+    revisit(pull);
   }
 
   public void close(Pull pull) {
     pull.openUntilMs = 0;
-    parked.remove(pull);
+    parking.remove(pull);
+    chooser.unreserve(pull);
   }
 
-  private void scout() {
-    if (!parked.isEmpty()) {
-      search(parked.getFirst(), scouted++ % partitions.count(), 1);
-    }
-    loop.schedule(SCOUT_EVERY_MS, this::scout);
-  }
-
-  private void search(Pull pull, int partition, int tries) {
-    parked.remove(pull);
-    pull.nextPartition = partition;
-    pull.triesLeft = tries;
+  private void revisit(Pull pull) {
     fresh.add(pull);
     queueRound();
   }
 
   private void queueRound() {
-    if (!roundQueued && hasRoom() && !fresh.isEmpty()) {
+    if (!roundQueued && hasRoom() && !(fresh.isEmpty() && newWork.isEmpty())) {
       roundQueued = true;
       loop.execute(this::round);
     }
@@ -80,6 +91,10 @@ public final class Dispatcher {
 
   private void round() {
     roundQueued = false;
+    int budget = PULLS_IN_ROUND;
+    while (budget > 0 && !newWork.isEmpty() && hasRoom()) {
+      budget -= 1 + wake(newWork.removeFirst());
+    }
     for (int served = 0; served < PULLS_IN_ROUND && !fresh.isEmpty() && hasRoom(); served++) {
       serve(fresh.removeFirst());
     }
@@ -87,44 +102,88 @@ public final class Dispatcher {
   }
 
   private boolean hasRoom() {
-    return slotsInFlight < MAX_SLOTS_IN_FLIGHT;
+    return jobsInFlight < MAX_JOBS_IN_FLIGHT;
+  }
+
+  /** Wakes only as many parked pulls as the work needs, and returns how many. */
+  private int wake(ShapeGroup group) {
+    if (!group.hasWork()) {
+      return 0;
+    }
+    int wanted = (int) Math.min(PULLS_IN_ROUND, group.best().line().available());
+    List<Pull> pulls = parking.find(pull -> couldTake(pull, group), wanted);
+    int woken = 0;
+    while (woken < pulls.size() && group.hasWork()) {
+      serve(pulls.get(woken++));
+    }
+    if (pulls.size() == wanted && group.hasWork()) {
+      newWork.add(group);
+    }
+    return woken;
+  }
+
+  /** A pull that keeps its room for wide jobs looks again at its next renewal or result. */
+  private static boolean couldTake(Pull pull, ShapeGroup group) {
+    boolean kept = pull.reservedFor != null && pull.reservedFor.hasWork();
+    return !kept && pull.roomFor(group.shape()) > 0 && pull.suits(group.shape());
   }
 
   private void serve(Pull pull) {
     if (loop.nowMs() > pull.openUntilMs) {
       close(pull);
-    } else if (pull.slots > 0 && pull.triesLeft > 0) {
-      probe(pull);
-    } else if (pull.slots > 0) {
-      pull.parkedWith = pull.slots;
-      parked.add(pull);
+    } else {
+      long roomAtFirst = pull.slots;
+      Line line;
+      while (pull.slots > 0 && (line = chooser.choose(pull)) != null) {
+        ask(pull, line, roomAtFirst);
+      }
+      if (pull.slots > 0) {
+        parking.park(pull);
+      } else {
+        parking.remove(pull);
+      }
     }
     if (!pull.awaitsGrants()) {
       pull.taker.settled();
     }
   }
 
-  private void probe(Pull pull) {
-    boolean afterFirstMiss = pull.triesLeft == partitions.count() && lucky >= 0;
-    int partition = afterFirstMiss ? lucky : pull.nextPartition++ % partitions.count();
-    Room room = pull.takeRoom();
-    pull.triesLeft--;
+  private void ask(Pull pull, Line line, long roomAtFirst) {
+    LaneView lane = picker.pick(line, pull.oneOff);
+    Shape shape = line.key().getShape();
+    long rivals = line.group().contenders() + board.work().size() - 1L;
+    long biteSlots =
+        rivals == 1
+            ? roomAtFirst
+            : Math.max(roomAtFirst / (4 * rivals), line.queue().runningSlots() / RUNNING_PER_BITE);
+    long wanted = Math.min(Math.max(1, biteSlots / shape.getSlots()), MAX_JOBS_IN_GRANT);
+    int jobs = (int) Math.min(wanted, Math.min(lane.available(), pull.roomFor(shape)));
+    pull.occupy(shape, jobs);
     pull.grantsInFlight++;
-    slotsInFlight += room.getSlots();
-    Grant grant = Grant.newBuilder().setRoom(room).setWorker(pull.machine.getWorker()).build();
-    partitions.send(partition, new Command.GrantJobs(grant, new Asked(pull, partition, room)));
+    jobsInFlight += jobs;
+    board.asked(lane, jobs);
+    Grant grant =
+        Grant.newBuilder()
+            .setLane(lane.hint().getId())
+            .setCount(jobs)
+            .setWorker(pull.machine.getWorker())
+            .build();
+    partitions.send(
+        lane.partition(), new Command.GrantJobs(grant, new Asked(pull, lane, shape, jobs)));
   }
 
-  /** A probe on its way. */
+  /** A grant on its way. */
   private final class Asked implements Reply<LeaseReply> {
     private final Pull pull;
-    private final int partition;
-    private final Room room;
+    private final LaneView lane;
+    private final Shape shape;
+    private final int jobs;
 
-    Asked(Pull pull, int partition, Room room) {
+    Asked(Pull pull, LaneView lane, Shape shape, int jobs) {
       this.pull = pull;
-      this.partition = partition;
-      this.room = room;
+      this.lane = lane;
+      this.shape = shape;
+      this.jobs = jobs;
     }
 
     @Override
@@ -132,28 +191,27 @@ public final class Dispatcher {
       settle(reply.getLeasesList());
     }
 
+    /** May be called from within {@link #ask}, so it leaves the rest to a later task. */
     @Override
     public void failed(Refusal refusal) {
+      board.stalled(lane.partition());
       loop.execute(() -> settle(List.of()));
     }
 
     private void settle(List<Lease> leases) {
+      board.settled(lane, jobs);
       pull.grantsInFlight--;
-      slotsInFlight -= room.getSlots();
-      long slotsBefore = pull.slots;
-      pull.returnRoom(room, leases);
-      if (pull.slots == slotsBefore) {
-        lucky = partition;
-        for (int woken = 0; woken < WOKEN_BY_A_FIND && !parked.isEmpty(); woken++) {
-          search(parked.getFirst(), partition, 1);
-        }
-      }
+      jobsInFlight -= jobs;
+      queueRound();
+      pull.occupy(shape, leases.size() - (long) jobs);
       if (!leases.isEmpty()) {
         pull.taker.take(leases);
       }
-      parked.remove(pull);
-      fresh.add(pull);
-      queueRound();
+      if (leases.size() < jobs) {
+        revisit(pull);
+      } else if (!pull.awaitsGrants() && !fresh.contains(pull)) {
+        pull.taker.settled();
+      }
     }
   }
 }

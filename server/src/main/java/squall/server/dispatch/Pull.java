@@ -6,14 +6,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Lease;
-import squall.api.Limits;
-import squall.core.proto.Room;
 import squall.core.proto.Shape;
+import squall.server.board.ShapeGroup;
 
 /** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
 public final class Pull {
   private static final long UNLIMITED = 1L << 50;
-  private static final int MAX_SLOTS_IN_PROBE = 10_000;
 
   /** Who gets the leases. */
   public interface Taker {
@@ -27,6 +25,9 @@ public final class Pull {
   final Hello machine;
   final Taker taker;
 
+  /** A single call, which knows only its free room and gets jobs strictly by age. */
+  final boolean oneOff;
+
   /** Free room, less what is being granted. An offer that is withdrawn can make it negative. */
   long slots;
 
@@ -37,27 +38,26 @@ public final class Pull {
   int grantsInFlight;
   long openUntilMs;
 
-  /** Probes that may still fall short before it parks, and the partition to try next. */
-  int triesLeft;
+  /** The wide jobs for which it keeps its slots as they come free. */
+  @Nullable ShapeGroup reservedFor;
 
-  int nextPartition;
+  /** Where it is parked, or -1. */
+  int shelf = -1;
 
-  /** Its free slots when it last parked. */
-  long parkedWith;
-
-  private Pull(Hello machine, Taker taker) {
+  private Pull(Hello machine, Taker taker, boolean oneOff) {
     this.machine = machine;
     this.taker = taker;
+    this.oneOff = oneOff;
     memoryMib = machine.getMemoryMib() == 0 ? UNLIMITED : 0;
   }
 
   /** A pull that lasts as long as its worker's stream. It starts with no room. */
   public static Pull standing(Hello machine, Taker taker) {
-    return new Pull(machine, taker);
+    return new Pull(machine, taker, false);
   }
 
   public static Pull oneOff(Hello room, Taker taker) {
-    Pull pull = new Pull(room, taker);
+    Pull pull = new Pull(room, taker, true);
     pull.addRoom(room.getSlots(), room.getMemoryMib(), UNLIMITED);
     return pull;
   }
@@ -84,30 +84,22 @@ public final class Pull {
     return grantsInFlight > 0;
   }
 
-  /** Sets all its free room aside for one probe. */
-  Room takeRoom() {
-    boolean countsMemory = machine.getMemoryMib() != 0;
-    Room room =
-        Room.newBuilder()
-            .setMachine(machine.toBuilder().clearWorker())
-            .setSlots(Math.min(slots, MAX_SLOTS_IN_PROBE))
-            .setMemoryMib(countsMemory ? Math.max(0, memoryMib) : UNLIMITED)
-            .setSuspects(Math.max(0, suspects))
-            .addAllFailedSetups(failedSetups)
-            .build();
-    addRoom(-room.getSlots(), -room.getMemoryMib(), -room.getSuspects());
-    return room;
+  /** Takes room for jobs, or with a negative number gives it back. */
+  void occupy(Shape shape, long jobs) {
+    addRoom(-jobs * shape.getSlots(), -jobs * shape.getMemoryMib(), shape.getSuspect() ? -jobs : 0);
   }
 
-  /** Takes back the room that a probe did not fill. */
-  void returnRoom(Room room, List<Lease> leases) {
-    addRoom(room.getSlots(), room.getMemoryMib(), room.getSuspects());
-    for (Lease lease : leases) {
-      addRoom(
-          -Math.max(1, lease.getSpec().getSlots()),
-          -Integer.toUnsignedLong(lease.getSpec().getMemoryMib()),
-          lease.getLosses() >= Limits.LOSSES_TO_SUSPECT ? -1 : 0);
+  /** How many jobs of a shape that it {@link #suits} would fit now. */
+  long roomFor(Shape shape) {
+    long jobs = Math.min(slots, machine.getSlots()) / shape.getSlots();
+    if (shape.getMemoryMib() > 0) {
+      jobs = Math.min(jobs, memoryMib / shape.getMemoryMib());
     }
+    return Math.max(0, shape.getSuspect() ? Math.min(jobs, suspects) : jobs);
+  }
+
+  boolean suits(Shape shape) {
+    return lack(shape) == null;
   }
 
   /** Why the machine could not run such a job even if it were empty, or null if it could. */

@@ -65,7 +65,7 @@ public final class Sessions {
     partitions = parts.partitions();
     leaseMs = parts.config().leaseMs();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
-    dispatcher = new Dispatcher(parts);
+    dispatcher = new Dispatcher(parts, open::size);
     reports = new Reports(parts.partitions());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);

@@ -1,0 +1,145 @@
+package squall.server.dispatch;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.Shape;
+import squall.platform.Loop;
+import squall.server.board.Board;
+import squall.server.board.Line;
+import squall.server.board.Line.Rank;
+import squall.server.board.ShapeGroup;
+
+/**
+ * Decides which line a pull is served from: the best ranked that fits, with two exceptions for wide
+ * jobs. A large hole goes to the widest job that is not far ahead of its turn, since a hole that is
+ * split costs idle slots to rebuild. And when wide jobs fall behind, a few machines keep their
+ * slots for them as they come free.
+ */
+final class Chooser {
+  /** How long a new line of wide jobs waits for a hole to turn up by itself. */
+  private static final int PATIENCE_MS = 1_000;
+
+  /** Within a queue, a line is far behind if it is older by this, and by a quarter of its age. */
+  private static final int FAR_OLDER_MS = 30_000;
+
+  private static final double FAR_BELOW_SHARE = 1.05;
+
+  /** One machine in this many may be kept for a shape, unless its jobs are more urgent. */
+  private static final int MACHINES_PER_RESERVATION = 50;
+
+  private final Board board;
+  private final Loop loop;
+  private final IntSupplier machines;
+  private final IntSupplier servers;
+  private final Map<ShapeGroup, Integer> reservations = new HashMap<>();
+
+  Chooser(Board board, Loop loop, IntSupplier machines, IntSupplier servers) {
+    this.board = board;
+    this.loop = loop;
+    this.machines = machines;
+    this.servers = servers;
+  }
+
+  /** Null if nothing fits, or if the pull is to keep its room for now. */
+  @Nullable Line choose(Pull pull) {
+    Rank fitting = null;
+    Rank widest = null;
+    Rank tooWide = null;
+    for (ShapeGroup group : board.work()) {
+      Shape shape = group.shape();
+      if (!pull.suits(shape)) {
+        continue;
+      }
+      Rank rank = group.best();
+      if (pull.roomFor(shape) > 0) {
+        fitting = better(fitting, rank);
+        widest = widest == null || isWider(rank, widest) ? rank : widest;
+      } else if (!pull.oneOff && !shape.getSuspect()) {
+        tooWide = better(tooWide, rank);
+      }
+    }
+    ShapeGroup kept = pull.reservedFor;
+    if (kept != null && kept.hasWork() && (fitting == null || !isUrgent(fitting, kept.best()))) {
+      if (pull.roomFor(kept.shape()) == 0) {
+        return null;
+      }
+      unreserve(pull);
+      return kept.best().line();
+    }
+    unreserve(pull);
+    if (fitting == null || widest == null || (tooWide != null && reserve(pull, tooWide, fitting))) {
+      return null;
+    }
+    return (pull.oneOff || isFarBehind(fitting, widest) ? fitting : widest).line();
+  }
+
+  void unreserve(Pull pull) {
+    if (pull.reservedFor != null) {
+      reservations.computeIfPresent(pull.reservedFor, (_, count) -> count > 1 ? count - 1 : null);
+      pull.reservedFor = null;
+    }
+  }
+
+  private boolean reserve(Pull pull, Rank wide, Rank narrow) {
+    Line line = wide.line();
+    boolean overlooked = !line.wasServed() && loop.nowMs() - line.seenMs() > PATIENCE_MS;
+    if (!isFarBehind(wide, narrow) && !(overlooked && !isUrgent(narrow, wide))) {
+      return false;
+    }
+    long wanted = Math.ceilDiv(line.available(), Math.max(1, servers.getAsInt()));
+    long allowed =
+        isUrgent(wide, narrow)
+            ? wanted
+            : Math.min(wanted, Math.ceilDiv(machines.getAsInt(), MACHINES_PER_RESERVATION));
+    if (reservations.getOrDefault(line.group(), 0) >= allowed) {
+      return false;
+    }
+    reservations.merge(line.group(), 1, Integer::sum);
+    pull.reservedFor = line.group();
+    return true;
+  }
+
+  /** Whether the first has so much the better claim that it should not wait for the second. */
+  private boolean isFarBehind(Rank first, Rank second) {
+    if (first.priority() != second.priority()) {
+      return isUrgent(first, second);
+    }
+    Line line = first.line();
+    if (!line.queue().equals(second.line().queue())) {
+      double oneJob = (double) slots(first) / line.queue().weight();
+      return (first.share() + oneJob) * FAR_BELOW_SHARE <= second.share();
+    }
+    long olderByMs = second.oldestMs() - first.oldestMs();
+    boolean farOlder = olderByMs > Math.max(FAR_OLDER_MS, (loop.wallMs() - first.oldestMs()) / 4);
+    boolean apart = line.key().getSweep() != second.line().key().getSweep();
+    return apart ? board.grantsSinceServed(line) > passedOverLimit() : farOlder;
+  }
+
+  /** A sweep with lanes of its own may be passed over about once by each machine. */
+  private long passedOverLimit() {
+    return 8L * machines.getAsInt();
+  }
+
+  private static boolean isUrgent(Rank first, Rank second) {
+    return first.priority() > second.priority();
+  }
+
+  private static boolean isWider(Rank first, Rank second) {
+    if (first.priority() != second.priority()) {
+      return isUrgent(first, second);
+    }
+    return slots(first) != slots(second)
+        ? slots(first) > slots(second)
+        : first.compareTo(second) < 0;
+  }
+
+  private static int slots(Rank rank) {
+    return rank.line().key().getShape().getSlots();
+  }
+
+  private static Rank better(@Nullable Rank first, Rank second) {
+    return first == null || second.compareTo(first) < 0 ? second : first;
+  }
+}

@@ -1,0 +1,73 @@
+package squall.server.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Loop;
+import squall.replication.Cluster;
+import squall.server.board.LaneView;
+import squall.server.board.Line;
+
+/**
+ * Decides which partition a line is served from. A partition led here saves a hop for every later
+ * checkpoint, so it wins unless it has nothing or is much younger than the better of two random
+ * others. Picking among only two keeps all servers from running to the same head.
+ */
+final class LanePicker {
+  /** A line this short is served strictly by age, as someone may be watching its order. */
+  private static final int SHORT_LINE = 64;
+
+  /** Much older means by this, and by an eighth of the age. */
+  private static final int MUCH_OLDER_MS = 1_000;
+
+  private final Cluster cluster;
+  private final Loop loop;
+  private final List<LaneView> elsewhere = new ArrayList<>();
+
+  LanePicker(Cluster cluster, Loop loop) {
+    this.cluster = cluster;
+    this.loop = loop;
+  }
+
+  /** The line must have jobs available. */
+  LaneView pick(Line line, boolean byAge) {
+    boolean strict = byAge || line.available() <= SHORT_LINE;
+    LaneView own = null;
+    elsewhere.clear();
+    for (LaneView lane : line.lanes()) {
+      if (lane.available() == 0) {
+        continue;
+      }
+      if (strict || cluster.leadsHere(lane.partition())) {
+        own = older(own, lane);
+      } else {
+        elsewhere.add(lane);
+      }
+    }
+    if (own != null && elsewhere.isEmpty()) {
+      return own;
+    }
+    LaneView stolen = older(anyElsewhere(), anyElsewhere());
+    return own == null || isMuchOlder(stolen, own) ? stolen : own;
+  }
+
+  private LaneView anyElsewhere() {
+    return elsewhere.get(loop.random().nextInt(elsewhere.size()));
+  }
+
+  private boolean isMuchOlder(LaneView first, LaneView second) {
+    long oldestMs = first.hint().getOldestMs();
+    long olderByMs = second.hint().getOldestMs() - oldestMs;
+    return olderByMs > Math.max(MUCH_OLDER_MS, (loop.wallMs() - oldestMs) / 8);
+  }
+
+  /** The parts of one sweep are equally old; taking from the fullest drains them evenly. */
+  private static LaneView older(@Nullable LaneView first, LaneView second) {
+    if (first == null) {
+      return second;
+    }
+    long difference = first.hint().getOldestMs() - second.hint().getOldestMs();
+    boolean firstWins = difference == 0 ? first.available() >= second.available() : difference < 0;
+    return firstWins ? first : second;
+  }
+}
