@@ -8,8 +8,8 @@ import squall.api.Checkpoint;
 import squall.core.proto.Save;
 
 /**
- * Where checkpoints' bytes live. Each is written through to the store, which keeps values of this
- * size in blob files. Only those that an earlier version left in the log are read from there.
+ * Where checkpoints' bytes live. They stay in the log entry that brought them, and most are
+ * replaced before the log is cut. Only those that outlive their entry are copied to the store.
  */
 final class Checkpoints {
   private final Store store;
@@ -28,7 +28,6 @@ final class Checkpoints {
     job.checkpointWallMs = now.wallMs;
     job.checkpointEntry = now.index;
     job.checkpointOffset = offset;
-    move(job, (key, data) -> store.put(key, data.get()));
   }
 
   /** The job must have one. */
