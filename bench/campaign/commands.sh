@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# Times commands on a new cluster, three times each, JVM start included.
+# Usage: commands.sh PORT JOBS waiting|ended|batches [--tls]
+# shellcheck source=bench/campaign/common.sh
+source "$(dirname "$0")/common.sh" "$1"
+count=$2 part=$3
+shift 3
+job=(-- run-test '{test}' --firmware '{firmware}' --seed '{seed}')
+
+# Runs squall with the arguments after the label. RUN in them is 1, 2 and 3, and SWEEP is what
+# that run of the last `submit` or `rerun` printed.
+timed() {
+  local label=$1 run args seconds kib peak=0 all=
+  shift
+  for run in 1 2 3; do
+    args=("${@//RUN/$run}")
+    args=("${args[@]//SWEEP/${made[run]:-}}")
+    # Exit code 1 says only that some job failed.
+    /usr/bin/time -q -f '%e %M' -o "$scratch/time" "$launcher" "${args[@]}" 2>"$scratch/errors" |
+      tail -c 100 >"$scratch/out" || (($? == 1)) || { cat "$scratch/errors" && exit 1; }
+    [[ $1 == submit || $1 == rerun ]] && made[run]=$(<"$scratch/out")
+    read -r seconds kib <"$scratch/time"
+    all+=" $seconds"
+    peak=$((kib > peak ? kib : peak))
+  done
+  printf '%-32s%s s %6d MiB\n' "$label" "$all" $((peak / 1024))
+}
+
+steer() {
+  local verb
+  for verb in hold release; do
+    timed "$verb $1" $verb "${@:2}"
+  done
+  timed "prioritize $1" prioritize "${@:2}" --priority 5
+  timed "cancel $1" cancel "${@:2}"
+}
+
+write_cases() {
+  awk -v n="$count" 'BEGIN { print "test,firmware,seed"
+    for (i = 0; i < n; i++) printf "suite/case_%d,4.%d,%d\n", i / 120, i % 12 + 1, i * 7919 % 1e6 }' \
+    >"$scratch/cases.csv"
+}
+
+waiting() {
+  write_cases
+  timed 'submit --array' submit --array "1-$count" -- run-test '{index}'
+  steer 'a range' SWEEP --indexes "2-$((count - 1))"
+  timed 'submit --product' submit --product "seed=1..$((count < 1000 ? 1 : count / 1000))" \
+    --product firmware=4.1,4.2 --product "test=1..$((count < 1000 ? count / 2 : 500))" "${job[@]}"
+  steer 'a sweep' SWEEP
+  timed 'submit --each' submit --each "$scratch/cases.csv" --queue qRUN "${job[@]}"
+  timed status status SWEEP
+  timed 'status of a job' status SWEEP:7
+  timed 'status --where' status SWEEP --where firmware=4.2
+  timed explain explain SWEEP:7
+  timed list list
+  timed 'list --where' list SWEEP --where firmware=4.2
+  steer --where SWEEP --where firmware=4.2
+  timed 'rerun --where --set' rerun SWEEP --where firmware=4.2 --state cancelled --set firmware=4.13
+  steer 'a queue' --queue qRUN
+  timed 'fleet brake' fleet brake on
+}
+
+ended() {
+  local sweep format machines
+  write_cases
+  sweep=$(squall submit --each "$scratch/cases.csv" "${job[@]}" 2>/dev/null)
+  program Machines 6 2000 &
+  machines=$!
+  squall wait "$sweep" 2>/dev/null || true
+  timed status status "$sweep"
+  timed wait wait "$sweep"
+  timed 'list --state failed' list "$sweep" --state failed
+  timed logs logs "$sweep:7"
+  timed 'reproduce --prepare' reproduce "$sweep:7" --prepare --dir "$scratch/desk-RUN"
+  timed failures failures "$sweep"
+  for format in jsonl csv junit; do
+    timed "results --format $format" results "$sweep" --format $format
+  done
+  timed rerun rerun "$sweep" --set firmware=4.13
+  squall rerun "$sweep" --where firmware=4.2 --state succeeded,failed --set firmware=4.14 --wait \
+    >/dev/null 2>&1 || true
+  kill $machines
+  timed 'status --with-reruns' status "$sweep" --with-reruns
+  timed 'wait --with-reruns' wait "$sweep" --with-reruns
+  timed 'results --with-reruns' results "$sweep" --with-reruns --format junit
+  timed export export "$sweep" --out "$scratch/record.jsonl.gz"
+}
+
+# Queues of plain jobs, submitted 100 at a time.
+batches() {
+  local run
+  for run in 1 2 3; do
+    (program Batches "q$run" "$count" "${BATCH:-100}")
+  done
+  timed 'status --queue' status --queue qRUN
+  steer 'a queue of batches' --queue qRUN
+  timed 'delete a queue of batches' delete --queue qRUN
+}
+
+made=()
+start_cluster "$@"
+case $part in
+  waiting | ended | batches) $part ;;
+  *) echo "No such part: $part" >&2 && exit 2 ;;
+esac
