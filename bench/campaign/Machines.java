@@ -25,7 +25,8 @@ void main(String[] args) throws InterruptedException {
   Channels channels = new Channels(ConnectionSettings.fromEnvironment(), 2);
   for (int i = 0; i < machines; i++) {
     Scheduler scheduler =
-        new ThreadScheduler(Executors.newSingleThreadScheduledExecutor(), Throwable::printStackTrace);
+        new ThreadScheduler(
+            Executors.newSingleThreadScheduledExecutor(), Throwable::printStackTrace);
     GrpcLink link = new GrpcLink(channels, scheduler);
     String name = "timer-" + ProcessHandle.current().pid() + "-" + i;
     Settings settings = new Settings(name, slots, 0, Map.of(), List.of(), Duration.ZERO);

@@ -49,7 +49,8 @@ final class Match {
 
   Report play(Intake intake, Cast cast, BlockingQueue<Delivery> deliveries)
       throws IOException, InterruptedException {
-    try (BulkReader orphans = new BulkReader(script, false, deliveries)) {
+    try (BulkReader orphans = new BulkReader(script, false, deliveries);
+        var _ = new ForecastReader(script, score.forecasts)) {
       for (long tickMs = 0; !isCutShort() && !isOver(); ) {
         boolean idle = orphans.isIdle();
         referee.step();

@@ -35,6 +35,7 @@ public record Report(
     Tail tail,
     Map<String, Source> sources,
     Map<String, Double> queueShares,
+    Map<String, List<Forecasts.Point>> forecasts,
     List<Server> servers,
     List<Fault> faults,
     Rig rig,

@@ -23,6 +23,8 @@ import squall.rig.scenario.Scenario;
 public final class Scorekeeper implements Findings {
   private static final int MAX_TROUBLES = 20;
 
+  public final Forecasts forecasts = new Forecasts();
+
   private final Scenario scenario;
   private final boolean tls;
   private final Consumer<Report.Fault> onFault;
@@ -260,6 +262,7 @@ public final class Scorekeeper implements Findings {
             : new Report.Tail(lastStartMs / 1000.0, drawn.machineHours(lastStartMs, lastResultMs)),
         bySource,
         SourceTally.queueShares(sources),
+        forecasts.report(sources),
         servers.report(endMs),
         servers.faults(),
         rig.report(records),
