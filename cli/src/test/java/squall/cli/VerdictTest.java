@@ -73,23 +73,12 @@ class VerdictTest {
   }
 
   @Test
-  void newestRerunAtEachIndexDecides() {
-    cluster.addSweep(
-        "s2",
-        "s1",
-        job(2, JOB_STATE_FAILED).putParams("fw", "c"),
-        job(3, JOB_STATE_SUCCEEDED).putParams("fw", "c"));
-    Desk.Run oneLeft = desk.run("wait", "s1", "--with-reruns");
-    assertThat(oneLeft.out()).isEqualTo("s1: 3 jobs: 2 succeeded, 1 failed\n");
-    assertThat(oneLeft.err()).contains("squall results s1 --state failed --with-reruns");
+  void serverThatCannotFoldRerunsGivesNoVerdictOnThem() {
+    Desk.Run wait = desk.run("wait", "s1:1-1", "--with-reruns");
 
-    cluster.addSweep("s3", "s2", job(2, JOB_STATE_SUCCEEDED).putParams("fw", "c"));
-    assertThat(desk.run("wait", "s1", "--with-reruns").exitCode()).isEqualTo(ExitCode.OK);
-    assertThat(desk.run("wait", "s1").exitCode()).isEqualTo(ExitCode.FAILED);
-    assertThat(desk.run("results", "s1", "--with-reruns", "--format", "csv").out().lines().skip(1))
-        .map(line -> line.substring(0, 4))
-        .containsExactly("s1:1", "s3:2", "s2:3");
-    assertThat(desk.run("results", "s1", "--with-reruns", "--state", "failed").out()).isEmpty();
+    assertThat(wait.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(wait.err()).contains("too old");
+    assertThat(desk.run("results", "s1", "--with-reruns").out()).isEmpty();
   }
 
   @Test

@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import squall.api.Axis;
 import squall.api.Columns;
@@ -37,7 +37,10 @@ final class Parameters {
    * row, so it builds no map of values, and reads a row only if the column is staged.
    */
   static IntPredicate has(
-      SweepDefinition sweep, String column, String value, IntFunction<List<String>> rows) {
+      SweepDefinition sweep,
+      String column,
+      String value,
+      BiFunction<Integer, String, IntPredicate> rows) {
     String override = Columns.lookUp(sweep.getOverridesMap(), column);
     if (override != null) {
       boolean all = override.equals(value);
@@ -50,11 +53,7 @@ final class Parameters {
       }
       stride *= axis.getValuesCount();
     }
-    int place = Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase);
-    return index -> {
-      List<String> row = rows.apply(index);
-      return place < row.size() && row.get(place).equals(value);
-    };
+    return rows.apply(Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase), value);
   }
 
   private static IntPredicate onAxis(Axis axis, int stride, String value) {

@@ -47,6 +47,12 @@ final class Rows {
     return id.isEmpty() ? List.of() : row(Keys.rowsPage(id, JobId.sweepPage(index)), index - 1);
   }
 
+  /** One page of a sweep's rows, as it is stored. Empty if there is none. */
+  byte[] page(Batch sweep, int number) {
+    byte[] page = store.get(Keys.rowsPage(sweep.header.getSweep().getRowsId(), number));
+    return page == null ? NOTHING : page;
+  }
+
   private List<String> row(byte[] key, int position) {
     if (!Arrays.equals(key, cachedKey)) {
       byte[] page = store.get(key);

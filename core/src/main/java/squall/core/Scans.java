@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
@@ -42,14 +43,14 @@ public final class Scans {
     Selection selection = state.selection(query.getScope().getFilter());
     Batches.Slice slice = slice(query, reply);
     for (long id : slice.ids().toLongArray()) {
-      Batch batch = state.batches.find(id);
+      Family family = family(id, query.getScope());
       long from =
           id == query.getFrom().getBatch() || query.getScope().getBatch() != 0
               ? query.getFrom().getIndex()
               : 0;
       long before =
           query.getBeforeIndex() == 0 ? 1L << 31 : Math.min(1L << 31, query.getBeforeIndex());
-      long next = batch == null ? -1 : list(batch, from, before, selection, page);
+      long next = family == null ? -1 : list(family, from, before, selection, page);
       if (next >= 0) {
         reply.setNext(JobRef.newBuilder().setBatch(id).setIndex((int) next));
         return;
@@ -58,21 +59,23 @@ public final class Scans {
   }
 
   /** Returns the index to go on from, or -1 if the range is done. */
-  private static long list(Batch batch, long from, long before, Selection selection, JobPage page) {
+  private static long list(
+      Family family, long from, long before, Selection selection, JobPage page) {
+    Batch batch = family.original();
     // A selection takes time by the width of its range, however few jobs are in it.
     long end = batch.all().isEmpty() ? 0 : Math.min(before, batch.all().last() + 1L);
     if (from >= end) {
       return -1;
     }
-    RoaringBitmap range = batch.all().selectRange(from, end);
+    RoaringBitmap range = selection.narrow(batch.all().selectRange(from, end));
     boolean cut = selection.readsRows(batch) && range.cardinalityExceeds(ROWS_IN_SLICE);
-    RoaringBitmap picked = selection.pick(batch, cut ? range.limit(ROWS_IN_SLICE) : range);
-    for (IntIterator indexes = picked.getIntIterator(); indexes.hasNext(); ) {
+    List<Family.Share> picked = family.pick(cut ? range.limit(ROWS_IN_SLICE) : range, selection);
+    for (IntIterator indexes = Family.indexes(picked).getIntIterator(); indexes.hasNext(); ) {
       int index = indexes.next();
       if (page.isFull()) {
         return index;
       }
-      page.add(batch, index);
+      page.add(Family.holder(picked, index), index);
     }
     return cut ? range.select(ROWS_IN_SLICE) : -1;
   }
@@ -80,21 +83,27 @@ public final class Scans {
   void count(ScanQuery query, QueryReply.Builder reply) {
     Selection selection = state.selection(query.getScope().getFilter());
     Counts.Builder counts = Counts.newBuilder();
-    for (long id : slice(query, reply).ids().toLongArray()) {
-      Batch batch = state.batches.find(id);
-      if (batch != null) {
-        add(counts, selection.count(batch));
+    Batches.Slice slice = slice(query, reply);
+    Scope scope = query.getScope();
+    Family family = scope.getRerunsCount() == 0 ? null : family(scope.getBatch(), scope);
+    if (family == null) {
+      state.batches.sum(slice, batch -> add(counts, selection.count(batch)).getTotal());
+    } else {
+      for (Family.Share share : family.pick(family.original().all(), selection)) {
+        add(counts, selection.count(share.batch(), share.jobs()));
       }
     }
     reply.setCounts(counts);
   }
 
   void select(ScanQuery query, QueryReply.Builder reply) {
-    Batch batch = state.batches.find(query.getScope().getBatch());
-    if (batch == null) {
-      reply.setMissing(true);
-    } else {
-      reply.setBitmap(Codecs.encode(state.selection(query.getScope().getFilter()).pick(batch)));
+    Scope scope = query.getScope();
+    Family family = family(scope.getBatch(), scope);
+    reply.setMissing(family == null).setFolded(true);
+    if (family != null) {
+      Selection selection = state.selection(scope.getFilter());
+      reply.setBitmap(
+          Codecs.encode(Family.indexes(family.pick(family.original().all(), selection))));
     }
   }
 
@@ -126,6 +135,10 @@ public final class Scans {
             .toArray());
   }
 
+  private @Nullable Family family(long batch, Scope scope) {
+    return Family.find(state.batches, batch, scope.getRerunsList());
+  }
+
   private JobPage page(ScanQuery query, QueryReply.Builder reply) {
     return new JobPage(
         reply, state.views, query.getLimit(), query.getLimitBytes(), query.getBrief());
@@ -135,7 +148,7 @@ public final class Scans {
   private Batches.Slice slice(ScanQuery query, QueryReply.Builder reply) {
     Scope scope = query.getScope();
     if (scope.getBatch() != 0) {
-      reply.setMissing(state.batches.find(scope.getBatch()) == null);
+      reply.setMissing(family(scope.getBatch(), scope) == null).setFolded(true);
       return new Batches.Slice(LongList.of(scope.getBatch()), 0);
     }
     Batches.Slice slice =

@@ -40,7 +40,7 @@ public final class Selection {
 
   /** Those of some of a batch's jobs that pass. Rows are read last, and only for the rest. */
   RoaringBitmap pick(Batch batch, RoaringBitmap among) {
-    RoaringBitmap picked = indexes == null ? among : RoaringBitmap.and(among, indexes);
+    RoaringBitmap picked = narrow(among);
     Map<String, String> columns = new HashMap<>();
     for (var condition : where.entrySet()) {
       String key = condition.getKey();
@@ -55,11 +55,20 @@ public final class Selection {
     return columns.isEmpty() ? picked : withValues(batch, picked, columns);
   }
 
+  /** Those of some indexes that it names, whatever else it asks of their jobs. */
+  RoaringBitmap narrow(RoaringBitmap among) {
+    return indexes == null ? among : RoaringBitmap.and(among, indexes);
+  }
+
   Counts count(Batch batch) {
     if (indexes == null && where.isEmpty()) {
       return batch.counts(queues.isHeld(batch.spec().getQueue()));
     }
-    RoaringBitmap picked = pick(batch);
+    return count(batch, pick(batch));
+  }
+
+  /** The states of jobs that have been picked. */
+  Counts count(Batch batch, RoaringBitmap picked) {
     return Counts.newBuilder()
         .setTotal(picked.getCardinality())
         .setQueued(inState(batch, picked, "queued").getCardinality())
@@ -121,7 +130,7 @@ public final class Selection {
                   batch.header.getSweep(),
                   column.getKey(),
                   column.getValue(),
-                  i -> rows.of(batch, i)));
+                  (place, value) -> new RowFilter(page -> rows.page(batch, page), place, value)));
     }
     RoaringBitmap found = new RoaringBitmap();
     for (IntIterator indexes = among.getIntIterator(); indexes.hasNext(); ) {

@@ -16,6 +16,7 @@ import squall.cli.JsonOption;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
+import squall.cli.select.RerunsOption;
 import squall.cli.select.Selection;
 import squall.client.SquallClient;
 
@@ -35,6 +36,8 @@ final class FailuresCommand extends ClientCommand {
       description = "At most this many groups. Default: 20.")
   private int limit = 20;
 
+  @Mixin private RerunsOption reruns = new RerunsOption();
+
   @Mixin private JsonOption json = new JsonOption();
 
   FailuresCommand(Terminal terminal) {
@@ -43,7 +46,8 @@ final class FailuresCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) {
-    var request = FailuresRequest.newBuilder().setSelector(selection.one()).setLimit(limit);
+    var request =
+        FailuresRequest.newBuilder().setSelector(reruns.apply(selection.one())).setLimit(limit);
     FailuresReply reply = client.call(JobsGrpc.getFailuresMethod(), request.build());
     json.print(terminal, reply, () -> describe(reply));
     return ExitCode.OK;

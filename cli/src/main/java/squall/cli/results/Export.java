@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import squall.api.Action;
 import squall.api.Ids;
@@ -18,7 +21,6 @@ import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.Main;
 import squall.cli.output.ProtoJson;
-import squall.cli.select.Family;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
 import squall.client.SquallClient;
@@ -48,7 +50,7 @@ final class Export {
   long write(Selector selector) throws IOException {
     line("export", _ -> header(selector));
     if (Ids.isSweep(selector.getId())) {
-      for (Sweep sweep : Family.sweeps(client, selector.getId())) {
+      for (Sweep sweep : family(selector.getId())) {
         line("sweep", sweep);
         writeJobs(selector.toBuilder().setId(sweep.getId()).build());
         writeActions(Selectors.of(sweep.getId()));
@@ -63,6 +65,19 @@ final class Export {
     line("end", _ -> totals());
     json.flush();
     return jobs;
+  }
+
+  /** A sweep and all that descend from it, each after its parent, and otherwise oldest first. */
+  private List<Sweep> family(String id) {
+    List<Sweep> ordered = new ArrayList<>();
+    List<Sweep> frontier = new ArrayList<>(List.of(client.sweep(id)));
+    while (!frontier.isEmpty()) {
+      frontier.sort(Comparator.comparingLong(Sweep::getSubmittedMs));
+      Sweep oldest = frontier.removeFirst();
+      ordered.add(oldest);
+      oldest.getRerunsList().forEach(rerun -> frontier.add(client.sweep(rerun)));
+    }
+    return ordered;
   }
 
   private void header(Selector selector) throws IOException {

@@ -19,7 +19,6 @@ import squall.cli.ExitCode;
 import squall.cli.JsonOption;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
-import squall.cli.select.Family;
 import squall.cli.select.RerunsOption;
 import squall.cli.select.Selection;
 import squall.cli.select.Selectors;
@@ -69,14 +68,17 @@ final class ResultsCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) throws IOException, InterruptedException {
-    checkOptions();
-    Selector selector = selection.one();
+    Selector selector = reruns.apply(selection.one());
+    checkOptions(selector);
+    if (selector.getWithReruns()) {
+      var _ = Selectors.count(client, selector); // Refuses servers that cannot fold.
+    }
     JobWriter writer = writer(client, selector);
     try {
       if (follow) {
         new Following(client, selector, new Outages(terminal), cursorFile).writeTo(writer);
       } else {
-        writeAll(jobs(client, selector), writer);
+        writeAll(client.list(selector).iterator(), writer);
       }
       writer.finish();
     } finally {
@@ -85,11 +87,11 @@ final class ResultsCommand extends ClientCommand {
     return ExitCode.OK;
   }
 
-  private void checkOptions() {
+  private void checkOptions(Selector selector) {
     if (json.wanted() && format != Format.JSONL) {
       throw CliException.usage("--json means --format jsonl. Give only one format.");
     }
-    if (follow && reruns.wanted()) {
+    if (follow && selector.getWithReruns()) {
       throw CliException.usage("--follow cannot fold reruns. Follow each sweep, or wait first.");
     }
     if (!follow && cursorFile != null) {
@@ -119,15 +121,11 @@ final class ResultsCommand extends ClientCommand {
   /** The counts of the selected jobs, if they can no longer change. */
   private Optional<Counts> finalCounts(SquallClient client, Selector selector) {
     Selector anyState = Selectors.inAnyState(selector);
-    Counts counts = reruns.count(client, anyState);
+    Counts counts = Selectors.count(client, anyState);
     if (selector.getId().isEmpty() || cursorFile != null || !JobStates.allEnded(counts)) {
       return Optional.empty();
     }
-    return Optional.of(anyState.equals(selector) ? counts : reruns.count(client, selector));
-  }
-
-  private Iterator<Job> jobs(SquallClient client, Selector selector) {
-    return reruns.wanted() ? new Family(client, selector).jobs() : client.list(selector).iterator();
+    return Optional.of(anyState.equals(selector) ? counts : Selectors.count(client, selector));
   }
 
   private void writeAll(Iterator<Job> jobs, JobWriter writer) throws IOException {

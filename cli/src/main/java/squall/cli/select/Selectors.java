@@ -8,6 +8,7 @@ import squall.api.JobRequest;
 import squall.api.JobsGrpc;
 import squall.api.Selector;
 import squall.cli.CliException;
+import squall.cli.ExitCode;
 import squall.cli.output.Text;
 import squall.client.JobStates;
 import squall.client.SquallClient;
@@ -35,11 +36,15 @@ public final class Selectors {
   }
 
   public static boolean isWholeSweep(Selector selector) {
-    return Ids.isSweep(selector.getId()) && !isNarrowed(selector);
+    return Ids.isSweep(selector.getId()) && isPlain(selector);
   }
 
   public static boolean isOneJob(Selector selector) {
-    return !selector.getId().isEmpty() && !Ids.isSweep(selector.getId()) && !isNarrowed(selector);
+    return !selector.getId().isEmpty() && !Ids.isSweep(selector.getId()) && isPlain(selector);
+  }
+
+  private static boolean isPlain(Selector selector) {
+    return !isNarrowed(selector) && !selector.getWithReruns();
   }
 
   /** Every job that may yet come to match, as only a job's state changes. */
@@ -60,9 +65,15 @@ public final class Selectors {
     if (isOneJob(selector)) {
       return JobStates.counts(client.job(selector.getId()));
     }
-    return isWholeSweep(selector)
-        ? JobStates.counts(client.sweep(selector.getId()))
-        : client.call(JobsGrpc.getCountMethod(), selector);
+    if (isWholeSweep(selector)) {
+      return JobStates.counts(client.sweep(selector.getId()));
+    }
+    Counts counts = client.call(JobsGrpc.getCountMethod(), selector);
+    if (selector.getWithReruns() && !counts.hasReruns()) {
+      throw new CliException(
+          ExitCode.UNAVAILABLE, "The servers are too old to fold reruns in. Upgrade them first.");
+    }
+    return counts;
   }
 
   /** The selector as a user would type it. */

@@ -40,16 +40,16 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) {
-    Selector selector = selection.oneOrAll();
-    if (Selectors.isOneJob(selector) && !reruns.wanted()) {
+    Selector selector = reruns.apply(selection.oneOrAll());
+    if (Selectors.isOneJob(selector)) {
       Job job = client.job(selector.getId());
       json.print(terminal, job, () -> JobView.of(job));
-    } else if (Selectors.isWholeSweep(selector) && !reruns.wanted()) {
+    } else if (Selectors.isWholeSweep(selector)) {
       var request = GetSweepRequest.newBuilder().setId(selector.getId()).setDetail(true);
       Sweep sweep = client.call(JobsGrpc.getGetSweepMethod(), request.build());
       json.print(terminal, sweep, () -> SweepView.of(sweep));
     } else {
-      Counts counts = reruns.count(client, selector);
+      Counts counts = Selectors.count(client, selector);
       terminal.println(json.wanted() ? countsAsJson(selector, counts) : JobText.counts(counts));
     }
     return ExitCode.OK;

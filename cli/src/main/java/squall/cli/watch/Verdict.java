@@ -8,7 +8,6 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
-import squall.cli.select.Family;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
 import squall.client.SquallClient;
@@ -25,30 +24,28 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
     if (terminal.interactive()) {
       terminal.note("Waiting. Ctrl-C leaves the jobs alone; 'squall wait " + id + "' goes on.");
     }
-    Verdict verdict = await(terminal, client, Selectors.of(id), false);
+    Verdict verdict = await(terminal, client, Selectors.of(id));
     terminal.note(verdict.summary());
-    verdict.advise(terminal, false);
+    verdict.advise(terminal);
     return verdict.exitCode();
   }
 
-  static Verdict await(Terminal terminal, SquallClient client, Selector selector, boolean reruns)
+  static Verdict await(Terminal terminal, SquallClient client, Selector selector)
       throws InterruptedException {
     Verdict verdict;
     do { // More jobs may join a queue, or a family, between the last two readings.
-      new Watch(terminal, client, selector, reruns).awaitEnd();
-      verdict = new Outages(terminal).read(() -> read(client, selector, reruns));
+      new Watch(terminal, client, selector).awaitEnd();
+      verdict = new Outages(terminal).read(() -> read(client, selector));
     } while (!JobStates.allEnded(verdict.counts()));
     return verdict;
   }
 
-  private static Verdict read(SquallClient client, Selector selector, boolean reruns) {
+  private static Verdict read(SquallClient client, Selector selector) {
     if (Selectors.isOneJob(selector)) {
       Job job = client.job(selector.getId());
       return new Verdict(selector, JobStates.counts(job), job);
     }
-    Counts counts =
-        reruns ? new Family(client, selector).counts() : Selectors.count(client, selector);
-    return new Verdict(selector, counts, null);
+    return new Verdict(selector, Selectors.count(client, selector), null);
   }
 
   int exitCode() {
@@ -66,14 +63,12 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   }
 
   /** Points at what to look at next. */
-  void advise(Terminal terminal, boolean withReruns) {
+  void advise(Terminal terminal) {
     if (job != null && !job.getCancelReason().isEmpty()) {
       terminal.note("Reason: " + job.getCancelReason());
-    } else if (counts.getFailed() > 0 && job == null && withReruns) {
-      String failed = Selectors.arguments(Selectors.inAnyState(selector)) + " --state failed";
-      terminal.note("See those that still fail: squall results " + failed + " --with-reruns");
     } else if (counts.getFailed() > 0 && job == null) {
-      terminal.note("See why: squall failures " + Selectors.arguments(selector));
+      String reruns = selector.getWithReruns() ? " --with-reruns" : "";
+      terminal.note("See why: squall failures " + Selectors.arguments(selector) + reruns);
     } else if (counts.getFailed() > 0 && job != null && !job.getResult().getOutput().isBlank()) {
       terminal.note(JobView.outputEnd(job));
     }

@@ -50,7 +50,7 @@ final class WaitCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) throws InterruptedException {
-    List<Selector> selectors = selection.each();
+    List<Selector> selectors = selection.each().stream().map(reruns::apply).toList();
     if (timeout == null) {
       return awaitAll(client, selectors);
     }
@@ -72,9 +72,9 @@ final class WaitCommand extends ClientCommand {
   private int awaitAll(SquallClient client, List<Selector> selectors) throws InterruptedException {
     int exitCode = ExitCode.OK;
     for (Selector selector : selectors) {
-      Verdict verdict = Verdict.await(terminal, client, selector, reruns.wanted());
+      Verdict verdict = Verdict.await(terminal, client, selector);
       terminal.println(json.wanted() ? verdict.json() : verdict.summary());
-      verdict.advise(terminal, reruns.wanted());
+      verdict.advise(terminal);
       exitCode = Math.max(exitCode, verdict.exitCode());
     }
     return exitCode;

@@ -2,7 +2,6 @@ package squall.cli.watch;
 
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +15,6 @@ import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.ProgressLine;
 import squall.cli.output.Text;
-import squall.cli.select.Family;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
 import squall.client.SquallClient;
@@ -29,18 +27,16 @@ final class Watch {
   private final Terminal terminal;
   private final SquallClient client;
   private final Selector selector;
-  private final boolean withReruns;
   private final Rate rate = new Rate();
   private final Set<String> notesShown = new HashSet<>();
   private Counts latest = Counts.getDefaultInstance();
   private Sweep detail = Sweep.getDefaultInstance();
   private long detailDueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
 
-  Watch(Terminal terminal, SquallClient client, Selector selector, boolean withReruns) {
+  Watch(Terminal terminal, SquallClient client, Selector selector) {
     this.terminal = terminal;
     this.client = client;
     this.selector = Selectors.inAnyState(selector);
-    this.withReruns = withReruns;
   }
 
   void awaitEnd() throws InterruptedException {
@@ -61,14 +57,7 @@ final class Watch {
     if (Selectors.isWholeSweep(selector) && System.nanoTime() - detailDueNanos > 0) {
       readDetail();
     }
-    if (!withReruns) {
-      return Selectors.count(client, selector);
-    }
-    // Read afresh each time, so that a rerun made meanwhile is awaited too.
-    List<Sweep> family = Family.sweeps(client, selector.getId());
-    return family.stream()
-        .map(sweep -> Selectors.count(client, selector.toBuilder().setId(sweep.getId()).build()))
-        .reduce(Counts.getDefaultInstance(), JobStates::sum);
+    return Selectors.count(client, selector);
   }
 
   private void readDetail() {

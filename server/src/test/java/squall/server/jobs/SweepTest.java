@@ -7,6 +7,7 @@ import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.product;
+import static squall.server.jobs.Desk.queue;
 import static squall.server.jobs.Desk.request;
 
 import java.util.List;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Axis;
+import squall.api.Counts;
+import squall.api.FailureGroup;
+import squall.api.FailuresRequest;
 import squall.api.GetJobsRequest;
 import squall.api.Job;
 import squall.api.Lease;
@@ -27,6 +31,7 @@ import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
+import squall.api.Verb;
 import squall.server.jobs.input.Keys;
 
 class SweepTest {
@@ -167,6 +172,59 @@ class SweepTest {
     assertThat(desk.sweep(rerun.getId()).getRerunOf()).isEqualTo(id);
     assertRefused(400, () -> rerun(request.setKey("").putSet("fw", "x")))
         .contains("seed, firmware");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 500})
+  void withRerunsTheNewestJobAtEachIndexStands(int seeds) {
+    String id = desk.submit(product(seeds, 3));
+    desk.end(desk.lease(3 * seeds), lease -> lease.getIndex() % 3 == 0 ? "broken" : "");
+    String second =
+        rerun(RerunRequest.newBuilder().setSelector(id(id)).putSet("firmware", "new")).getId();
+    desk.end(desk.lease(seeds), lease -> lease.getIndex() <= 9 ? "still broken" : "");
+    String third =
+        rerun(RerunRequest.newBuilder().setSelector(id(second).setIndexes("3-6"))).getId();
+    String fourth = rerun(RerunRequest.newBuilder().setSelector(id(id).setIndexes("6"))).getId();
+    Selector.Builder family = id(id).setWithReruns(true);
+
+    assertThat(desk.call(JobsService::count, family.build()))
+        .extracting(Counts::getQueued, Counts::getFailed, Counts::getSucceeded, Counts::getReruns)
+        .containsExactly(2, 1, 3 * seeds - 3, 3);
+    assertThat(desk.list(family, 7))
+        .hasSize(3 * seeds)
+        .filteredOn(job -> job.getIndex() <= 9 && job.getIndex() % 3 != 2)
+        .map(Job::getId)
+        .containsExactly(
+            id + ":1", third + ":3", id + ":4", fourth + ":6", id + ":7", second + ":9");
+    assertThat(desk.count(family.clone().putWhere("firmware", "new"))).isEqualTo(seeds - 1);
+    assertThat(desk.count(family.clone().putWhere("firmware", "fw2"))).isEqualTo(1);
+    FailuresRequest failures = FailuresRequest.newBuilder().setSelector(family).build();
+    assertThat(desk.call(JobsService::failures, failures).getGroupsList())
+        .map(FailureGroup::getExample)
+        .containsExactly(second + ":9");
+  }
+
+  @Test
+  void anActionNeverFoldsRerunsIn() {
+    Selector.Builder family = id(desk.submit(array("1-5"))).setWithReruns(true);
+
+    assertRefused(400, () -> desk.act(Verb.VERB_CANCEL, family)).contains("only for counting");
+    assertRefused(400, () -> desk.count(queue("q").setWithReruns(true))).contains("Only a sweep");
+  }
+
+  @Test
+  void aColumnIsMatchedWholeInEveryPageOfRows() {
+    SubmitSweepRequest.Builder sweep = ofRows(2_000);
+    stage(sweep, 0, 1_024, "90s");
+    stage(sweep, 1_024, 2_000, "");
+    String id = desk.submit(sweep);
+
+    assertThat(desk.list(id(id).putWhere("test", "t128"), 10))
+        .map(Job::getIndex)
+        .containsExactly(128);
+    assertThat(desk.count(id(id).putWhere("limit", "90s"))).isEqualTo(1_024);
+    assertThat(desk.count(id(id).putWhere("limit", "90"))).isZero();
+    assertThat(desk.act(Verb.VERB_CANCEL, id(id).putWhere("limit", ""))).isEqualTo(976);
   }
 
   @Test

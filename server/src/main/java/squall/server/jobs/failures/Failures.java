@@ -1,23 +1,22 @@
 package squall.server.jobs.failures;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static squall.server.call.Refusal.Kind.INVALID;
 
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
 import squall.api.Job;
-import squall.core.JobId;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Indexes;
-import squall.server.jobs.find.JobFetch;
 import squall.server.jobs.find.Scan;
 import squall.server.jobs.find.SharedReads;
 import squall.server.jobs.find.Target;
@@ -47,7 +46,7 @@ public final class Failures {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<FailuresReply>> group(FailuresRequest request) {
-    Target target = Target.of(request.getSelector(), finder.partitionCount());
+    Target target = Target.foldable(request.getSelector(), finder.partitionCount());
     if (!target.states().isEmpty() && !target.states().contains("failed")) {
       throw INVALID.because("Only failed jobs are grouped. Leave the state out of `where`.");
     }
@@ -56,34 +55,34 @@ public final class Failures {
   }
 
   private CompletableFuture<FailuresReply> read(Question question) {
-    Target target = question.target;
+    return finder.resolve(question.target).thenCompose(target -> read(target, question.limit));
+  }
+
+  private CompletableFuture<FailuresReply> read(Target target, int limit) {
     Groups groups = new Groups();
-    Scan scan =
-        new Scan(
-            page -> Query.newBuilder().setList(page.setLimit(PAGE_JOBS).setLimitBytes(PAGE_BYTES)),
-            reply -> reply.getJobsList().forEach(groups::add));
-    return finder
-        .check(target)
-        .thenCompose(_ -> finder.scan(target.inStates("failed"), scan))
+    Traits all = new Traits(SAMPLE_JOBS);
+    return scan(target.inStates("failed"), groups::add)
         .thenCompose(
             _ ->
                 groups.isEmpty()
-                    ? completedFuture(List.<Job>of())
-                    : sample(target.inStates("succeeded", "failed")))
-        .thenApply(
-            sample -> {
-              Traits all = new Traits(sample.size());
-              sample.forEach(all::add);
-              return groups.largest(question.limit, all);
-            });
+                    ? completedFuture(true)
+                    : sample(target.inStates("succeeded", "failed"), all::add))
+        .thenApply(_ -> groups.largest(limit, all));
+  }
+
+  private CompletableFuture<Boolean> scan(Target target, Consumer<Job> visitor) {
+    Scan scan =
+        new Scan(
+            page -> Query.newBuilder().setList(page.setLimit(PAGE_JOBS).setLimitBytes(PAGE_BYTES)),
+            reply -> reply.getJobsList().forEach(visitor));
+    return finder.scan(target, scan).thenApply(_ -> true);
   }
 
   /** A sweep's sample is drawn from all of it, as its first jobs have only its first parameters. */
-  private CompletableFuture<List<Job>> sample(Target ended) {
+  private CompletableFuture<Boolean> sample(Target ended, Consumer<Job> visitor) {
     if (ended.isSweep()) {
       return Indexes.select(finder, ended)
-          .thenApply(indexes -> draw(ended.batch(), indexes))
-          .thenCompose(ids -> new JobFetch(finder, ids, JobFetch.Detail.TRAITS).run());
+          .thenCompose(all -> scan(ended.at(draw(ended.batch(), all)), visitor));
     }
     ScanQuery.Builder first =
         ScanQuery.newBuilder()
@@ -92,16 +91,20 @@ public final class Failures {
             .setLimitBytes(PAGE_BYTES);
     return finder
         .askAll(ended, Query.newBuilder().setList(first).build())
-        .thenApply(replies -> replies.stream().flatMap(r -> r.getJobsList().stream()).toList());
+        .thenApply(
+            replies -> {
+              replies.forEach(reply -> reply.getJobsList().forEach(visitor));
+              return true;
+            });
   }
 
   /** Seeded by the sweep, so that the same state gives the same answer. */
-  private static List<String> draw(long sweep, RoaringBitmap indexes) {
+  private static String draw(long sweep, RoaringBitmap indexes) {
     int count = indexes.getCardinality();
     IntStream ranks =
         count <= SAMPLE_JOBS
             ? IntStream.range(0, count)
-            : new SplittableRandom(sweep).ints(SAMPLE_JOBS, 0, count).sorted();
-    return ranks.mapToObj(rank -> new JobId(sweep, indexes.select(rank)).toString()).toList();
+            : new SplittableRandom(sweep).ints(SAMPLE_JOBS, 0, count);
+    return ranks.mapToObj(rank -> Integer.toString(indexes.select(rank))).collect(joining(","));
   }
 }

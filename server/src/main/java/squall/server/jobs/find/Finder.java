@@ -105,9 +105,44 @@ public final class Finder {
     return job == null ? checkKeys(target) : checkKeys(target).thenCompose(_ -> job(job, true));
   }
 
+  /** Checks a target, and gives it with the reruns that it is to fold in. */
+  public CompletableFuture<Target> resolve(Target target) {
+    return check(target)
+        .thenCompose(
+            _ ->
+                target.withReruns()
+                    ? descendants(List.of(target.batch())).thenApply(target::folding)
+                    : completedFuture(target));
+  }
+
+  /** The reruns of some sweeps that share a home, and theirs. */
+  private CompletableFuture<List<Long>> descendants(List<Long> sweeps) {
+    if (sweeps.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    PartsQuery.Builder parts = PartsQuery.newBuilder().addAllBatches(sweeps).setHeader(true);
+    return partitions
+        .query(BatchIds.home(sweeps.getFirst()), Query.newBuilder().setParts(parts).build())
+        .thenApply(
+            reply ->
+                reply.getPartsList().stream().flatMap(p -> p.getRerunsList().stream()).toList())
+        .thenCompose(
+            children ->
+                descendants(children)
+                    .thenApply(rest -> Stream.concat(children.stream(), rest.stream()).toList()));
+  }
+
   /** Asks one partition about a target's jobs. */
   public CompletableFuture<QueryReply> ask(Target target, int partition, Query query) {
-    return ask(target.batch(), partition, query, QueryReply::getMissing, target.id());
+    return ask(target.batch(), partition, query, QueryReply::getMissing, target.id())
+        .thenApply(
+            reply -> {
+              if (target.scope().getRerunsCount() > 0 && !reply.getFolded()) {
+                throw Refusal.Kind.UNAVAILABLE.because(
+                    "A server is too old to fold reruns in. Finish upgrading the servers.");
+              }
+              return reply;
+            });
   }
 
   /** Asks a job's partition about it. */

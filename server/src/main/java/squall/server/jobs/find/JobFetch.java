@@ -34,8 +34,6 @@ public final class JobFetch {
   public enum Detail {
     STATE,
     BRIEF,
-    /** All but its result and its settings. */
-    TRAITS,
     FULL
   }
 
@@ -104,7 +102,7 @@ public final class JobFetch {
   private void keep(int place, Job job) {
     jobs[place] =
         switch (detail) {
-          case STATE, TRAITS -> job.toBuilder().clearResult().clearSpec().build();
+          case STATE -> job.toBuilder().clearResult().clearSpec().build();
           case BRIEF, FULL -> job;
         };
     bytes += jobs[place].getSerializedSize() + FRAMING_BYTES;

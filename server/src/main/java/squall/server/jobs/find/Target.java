@@ -27,15 +27,25 @@ import squall.server.jobs.input.Checks;
  * everything. The keys of its filter are in lower case.
  *
  * @param job set if it names one job
+ * @param withReruns whether it folds in a sweep's reruns, which {@link Finder#resolve} then finds
  * @param partitions those that may hold its jobs
  */
-public record Target(Scope scope, @Nullable JobId job, List<Integer> partitions) {
+public record Target(
+    Scope scope, @Nullable JobId job, boolean withReruns, List<Integer> partitions) {
   private static final String STATE = "state";
   private static final String NAME = "name";
   private static final int MAX_CONDITIONS = 64;
 
   /** Any thread may call this. It reads nothing, so what it names may not exist. */
   public static Target of(Selector selector, int partitionCount) {
+    if (selector.getWithReruns()) {
+      throw INVALID.because("`with_reruns` is only for counting, listing and failures.");
+    }
+    return foldable(selector, partitionCount);
+  }
+
+  /** The same, for a call that can fold in a sweep's reruns. */
+  public static Target foldable(Selector selector, int partitionCount) {
     String id = selector.getId();
     if (!id.isEmpty() && !selector.getQueue().isEmpty()) {
       throw INVALID.because("A selector has an `id` or a `queue`, not both.");
@@ -43,14 +53,18 @@ public record Target(Scope scope, @Nullable JobId job, List<Integer> partitions)
     Checks.name("the queue's name", selector.getQueue());
     JobId job = JobId.parse(id, partitionCount);
     long sweep = job != null || id.isEmpty() ? 0 : sweepId(id, partitionCount);
+    if (selector.getWithReruns() && sweep == 0) {
+      throw INVALID.because("Only a sweep has reruns. Give a sweep's ID.");
+    }
     Filter.Builder filter = filter(selector, sweep != 0);
     Scope.Builder scope = Scope.newBuilder().setQueue(selector.getQueue());
     if (job == null) {
       scope.setBatch(sweep).setFilter(filter);
-      return new Target(scope.build(), null, holders(sweep, partitionCount));
+      return new Target(
+          scope.build(), null, selector.getWithReruns(), holders(sweep, partitionCount));
     }
     scope.setBatch(job.batch()).setFilter(filter.setIndexes(Integer.toString(job.index())));
-    return new Target(scope.build(), job, List.of(job.partition(partitionCount)));
+    return new Target(scope.build(), job, false, List.of(job.partition(partitionCount)));
   }
 
   public static Target of(String id, int partitionCount) {
@@ -96,13 +110,29 @@ public record Target(Scope scope, @Nullable JobId job, List<Integer> partitions)
   /** The same, but in these states instead. */
   public Target inStates(String... states) {
     Filter.Builder filter = scope.getFilter().toBuilder().putWhere(STATE, String.join(",", states));
-    return new Target(scope.toBuilder().setFilter(filter).build(), job, partitions);
+    return with(scope.toBuilder().setFilter(filter));
+  }
+
+  /** The same, but at these indexes instead. */
+  public Target at(String indexes) {
+    Filter.Builder filter = scope.getFilter().toBuilder().setIndexes(indexes);
+    return with(scope.toBuilder().setFilter(filter));
   }
 
   /** The same, in only every so many of its partitions. There may be none. */
   public Target stripe(int stripe, int stripes) {
     List<Integer> some = partitions.stream().filter(p -> p % stripes == stripe).toList();
-    return new Target(scope, job, some);
+    return new Target(scope, job, withReruns, some);
+  }
+
+  /** The same, with the sweeps that descend from it. One home numbers them all, in order. */
+  Target folding(List<Long> reruns) {
+    List<Long> newestFirst = reruns.stream().sorted().toList().reversed();
+    return with(scope.toBuilder().addAllReruns(newestFirst));
+  }
+
+  private Target with(Scope.Builder changed) {
+    return new Target(changed.build(), job, withReruns, partitions);
   }
 
   /** Whether it asks about a column or a tag. */

@@ -14,15 +14,16 @@ import squall.server.jobs.find.Target;
 /** Counts selected jobs by state. Callers who watch the same selection share their reads. */
 public final class Counting {
   private final Finder finder;
-  private final SharedReads<Target, Counts> reads = new SharedReads<>(this::read);
+  private final SharedReads<Target, Counts> reads;
 
   public Counting(Finder finder) {
     this.finder = finder;
+    reads = new SharedReads<>(target -> finder.resolve(target).thenCompose(this::read));
   }
 
   /** Checks the selector, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<Counts>> count(Selector selector) {
-    Target target = Target.of(selector, finder.partitionCount());
+    Target target = Target.foldable(selector, finder.partitionCount());
     return () -> reads.get(target);
   }
 
@@ -31,9 +32,9 @@ public final class Counting {
     Scan scan =
         new Scan(
             page -> Query.newBuilder().setCount(page), reply -> Scans.add(sum, reply.getCounts()));
-    return finder
-        .check(target)
-        .thenCompose(_ -> finder.scan(target, scan))
-        .thenApply(_ -> sum.build());
+    if (target.withReruns()) {
+      sum.setReruns(target.scope().getRerunsCount());
+    }
+    return finder.scan(target, scan).thenApply(_ -> sum.build());
   }
 }

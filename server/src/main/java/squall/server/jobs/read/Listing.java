@@ -1,6 +1,7 @@
 package squall.server.jobs.read;
 
 import static java.util.Comparator.comparingLong;
+import static squall.server.call.Refusal.Kind.INVALID;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,32 +26,38 @@ public record Listing(Finder finder) {
     Checks.inRange("stripes", request.getStripes(), BatchIds.MAX_PARTITIONS);
     Checks.inRange("stripe", request.getStripe(), stripes - 1);
     Target target =
-        Target.of(request.getSelector(), finder.partitionCount())
+        Target.foldable(request.getSelector(), finder.partitionCount())
             .stripe(request.getStripe(), stripes);
     JobPage page =
         new JobPage(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
-    ScanQuery query =
-        ScanQuery.newBuilder().setScope(target.scope()).setBrief(request.getBrief()).build();
-    Supplier<CompletableFuture<String>> fill;
-    if (target.partitions().isEmpty()) {
-      fill = () -> CompletableFuture.completedFuture("");
-    } else if (request.getOldestRunning()) {
-      fill = () -> fillOldest(target, query, page);
-    } else if (target.isSweep()) {
-      fill = new IndexWalk(finder, target, query, page, request.getPageToken())::fill;
-    } else {
-      fill = new PartitionWalk(finder, target, query, page, request.getPageToken())::fill;
+    if (request.getOldestRunning() && target.withReruns()) {
+      throw INVALID.because("The oldest running jobs are listed for one sweep at a time.");
     }
     return () ->
         finder
-            .check(target)
-            .thenCompose(_ -> fill.get())
+            .resolve(target)
+            .thenCompose(resolved -> fill(request, resolved, page))
             .thenApply(
                 next ->
                     ListJobsReply.newBuilder()
                         .addAllJobs(page.jobs())
                         .setNextPageToken(next)
                         .build());
+  }
+
+  /** Gives the token of the next page. */
+  private CompletableFuture<String> fill(ListJobsRequest request, Target target, JobPage page) {
+    ScanQuery query =
+        ScanQuery.newBuilder().setScope(target.scope()).setBrief(request.getBrief()).build();
+    if (target.partitions().isEmpty()) {
+      return CompletableFuture.completedFuture("");
+    }
+    if (request.getOldestRunning()) {
+      return fillOldest(target, query, page);
+    }
+    return target.isSweep()
+        ? new IndexWalk(finder, target, query, page, request.getPageToken()).fill()
+        : new PartitionWalk(finder, target, query, page, request.getPageToken()).fill();
   }
 
   /** Jobs are merged by their attempts, so they are read in full. */
