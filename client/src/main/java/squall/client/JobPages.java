@@ -8,26 +8,28 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobsGrpc;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
 
 /**
- * Walks a listing. The next page travels while this one is read, and no more is held.
+ * Walks a listing, page by page. The next few travel while one is read, and no more is held.
  *
  * <p>A job is parsed only when its turn comes. A whole page of parsed jobs is ten times the size,
  * and lives just long enough for the garbage collector to copy it.
  */
-final class JobPages extends AbstractIterator<Job> {
-  private static final int STRIPES = 3;
+final class JobPages extends AbstractIterator<Iterator<Job>> {
+  private static final int STRIPES = 6;
+  private static final int PAGES_AHEAD = 3;
 
   /** Read as an empty message, a reply keeps all its fields as bytes. */
   private static final MethodDescriptor<ListJobsRequest, Empty> LIST_UNPARSED =
@@ -38,54 +40,93 @@ final class JobPages extends AbstractIterator<Job> {
 
   private final SquallClient client;
   private final ListJobsRequest request;
-  private Iterator<ByteString> page = Collections.emptyIterator();
-  private @Nullable CompletableFuture<Empty> next;
 
-  JobPages(SquallClient client, ListJobsRequest request) {
+  /** Each is asked for as soon as the one before it has come. Empty after the last page. */
+  private final Deque<CompletableFuture<Empty>> ahead = new ArrayDeque<>();
+
+  private JobPages(SquallClient client, ListJobsRequest request) {
     this.client = client;
     this.request = request;
-    this.next = client.callAsync(LIST_UNPARSED, request);
+    ahead.add(client.callAsync(LIST_UNPARSED, request));
+    while (ahead.size() < PAGES_AHEAD) {
+      askForMore();
+    }
+  }
+
+  static Iterator<Job> jobs(SquallClient client, ListJobsRequest request) {
+    return Iterators.concat(new JobPages(client, request));
   }
 
   /**
-   * A sweep's jobs in index order, read in stripes. A page can be asked for only when the last has
-   * come, so on their own the partitions, the server and this client would each wait for the
-   * others.
+   * The same jobs read in stripes, and a sweep's still in index order. A page can be asked for only
+   * when the last has come, so with one stripe the partitions, the server and this client would
+   * each wait for the others.
    */
   static Iterator<Job> striped(SquallClient client, ListJobsRequest request) {
-    ListJobsRequest.Builder part =
-        request.toBuilder().setStripes(STRIPES).setPageSize(request.getPageSize() / STRIPES);
-    List<JobPages> stripes = new ArrayList<>();
+    ListJobsRequest.Builder part = request.toBuilder().setStripes(STRIPES);
+    Deque<JobPages> stripes = new ArrayDeque<>();
     for (int stripe = 0; stripe < STRIPES; stripe++) {
       stripes.add(new JobPages(client, part.setStripe(stripe).build()));
     }
-    return Iterators.mergeSorted(stripes, Comparator.comparingInt(Job::getIndex));
+    if (!Ids.isSweep(request.getSelector().getId())) {
+      return Iterators.concat(inTurn(stripes));
+    }
+    List<Iterator<Job>> sorted = stripes.stream().map(Iterators::concat).toList();
+    return Iterators.mergeSorted(sorted, Comparator.comparingInt(Job::getIndex));
+  }
+
+  private static Iterator<Iterator<Job>> inTurn(Deque<JobPages> stripes) {
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable Iterator<Job> computeNext() {
+        stripes.removeIf(stripe -> stripe.ahead.isEmpty());
+        if (stripes.isEmpty()) {
+          return endOfData();
+        }
+        stripes.add(stripes.remove());
+        return stripes.getLast().next();
+      }
+    };
   }
 
   @Override
-  protected @Nullable Job computeNext() {
-    while (!page.hasNext()) {
-      if (next == null) {
-        return endOfData();
-      }
-      Empty reply = SquallClient.await(next);
-      page = field(reply, ListJobsReply.JOBS_FIELD_NUMBER).iterator();
-      ByteString token =
-          ByteString.copyFrom(field(reply, ListJobsReply.NEXT_PAGE_TOKEN_FIELD_NUMBER));
-      next = token.isEmpty() ? null : fetch(token);
+  protected @Nullable Iterator<Job> computeNext() {
+    if (ahead.isEmpty()) {
+      return endOfData();
     }
+    Empty page = SquallClient.await(ahead.remove());
+    if (token(page).isEmpty()) {
+      ahead.clear();
+    } else {
+      askForMore();
+    }
+    return Iterators.transform(
+        field(page, ListJobsReply.JOBS_FIELD_NUMBER).iterator(), JobPages::parse);
+  }
+
+  private void askForMore() {
+    ahead.add(ahead.getLast().thenCompose(page -> fetch(token(page))));
+  }
+
+  private CompletableFuture<Empty> fetch(ByteString token) {
+    return token.isEmpty()
+        ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+        : client.callAsync(LIST_UNPARSED, request.toBuilder().setPageTokenBytes(token).build());
+  }
+
+  private static Job parse(ByteString job) {
     try {
-      return Job.parseFrom(page.next());
+      return Job.parseFrom(job);
     } catch (InvalidProtocolBufferException e) {
       throw new SquallException(Status.Code.DATA_LOSS, "A server sent a damaged job.", null, e);
     }
   }
 
-  private static List<ByteString> field(Empty reply, int number) {
-    return reply.getUnknownFields().getField(number).getLengthDelimitedList();
+  private static ByteString token(Empty page) {
+    return ByteString.copyFrom(field(page, ListJobsReply.NEXT_PAGE_TOKEN_FIELD_NUMBER));
   }
 
-  private CompletableFuture<Empty> fetch(ByteString token) {
-    return client.callAsync(LIST_UNPARSED, request.toBuilder().setPageTokenBytes(token).build());
+  private static List<ByteString> field(Empty page, int number) {
+    return page.getUnknownFields().getField(number).getLengthDelimitedList();
   }
 }

@@ -11,7 +11,6 @@ import java.util.function.IntConsumer;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
-import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
@@ -31,7 +30,7 @@ import squall.api.Sweep;
  * its future with, a {@link SquallException}.
  */
 public final class SquallClient implements AutoCloseable {
-  private static final int PAGE_JOBS = 10_000;
+  private static final int PAGE_JOBS = 2_048;
 
   private final Caller caller;
   private final SubmitBatcher batcher;
@@ -155,11 +154,11 @@ public final class SquallClient implements AutoCloseable {
   public Iterable<Job> list(Selector selector) {
     ListJobsRequest request =
         ListJobsRequest.newBuilder().setSelector(selector).setPageSize(PAGE_JOBS).build();
-    return Ids.isSweep(selector.getId()) ? () -> JobPages.striped(this, request) : list(request);
+    return () -> JobPages.striped(this, request);
   }
 
   public Iterable<Job> list(ListJobsRequest request) {
-    return () -> new JobPages(this, request);
+    return () -> JobPages.jobs(this, request);
   }
 
   /** Follows the selected jobs, from the first that ever ended. */
