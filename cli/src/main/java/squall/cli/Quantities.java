@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
@@ -33,6 +34,11 @@ public final class Quantities {
       throw CliException.usage("%s is more than any machine has.", text);
     }
     return mebibytes.intValue();
+  }
+
+  /** A deadline as a Unix time, which is never the 0 that means no deadline. */
+  public static long deadlineMs(String text) {
+    return Math.max(1, deadline(text, ZonedDateTime.now(ZoneId.systemDefault())).toEpochMilli());
   }
 
   /** A duration from now, the next time that the clock shows HH:MM, or a date with a time. */

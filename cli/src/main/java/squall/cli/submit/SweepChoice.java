@@ -2,14 +2,13 @@ package squall.cli.submit;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import squall.api.Axis;
 import squall.api.Files;
 import squall.api.JobSpec;
 import squall.api.SubmitSweepRequest;
@@ -20,6 +19,7 @@ import squall.cli.Quantities;
 import squall.cli.Terminal;
 import squall.cli.rows.RowFile;
 import squall.cli.rows.RowFileOptions;
+import squall.client.Rows;
 
 /** The options of submit that make a sweep. */
 final class SweepChoice {
@@ -91,19 +91,28 @@ final class SweepChoice {
     }
     if (each != null) {
       RowFile file = new RowFile(terminal, each, rowFile);
-      return new Plan.Table(request.build(), file.read(columns -> RowChecks.of(job, columns)));
+      Rows rows = file.read(columns -> RowChecks.of(job, columns));
+      return new Plan.Table(request.setJob(withExactColumn(job, rows.columns())).build(), rows);
     }
     if (array != null) {
       return new Plan.Array(request.setIndexes(array).build());
     }
-    return new Plan.Product(request.addAllProduct(Axes.parse(product)).build());
+    List<Axis> axes = Axes.parse(product);
+    request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
+    return new Plan.Product(request.addAllProduct(axes).build());
+  }
+
+  /** Letter case does not matter in a placeholder, and does to the servers. */
+  private static JobSpec withExactColumn(JobSpec job, List<String> columns) {
+    String typed = job.getTimeoutColumn();
+    String exact = columns.stream().filter(typed::equalsIgnoreCase).findFirst().orElse(typed);
+    return job.toBuilder().setTimeoutColumn(exact).build();
   }
 
   private SweepOptions options() {
     var options = SweepOptions.newBuilder().setMaxRunning(maxRunning).setMaxFailures(maxFailures);
     if (deadline != null) {
-      ZonedDateTime now = ZonedDateTime.now(ZoneId.systemDefault());
-      options.setDeadlineMs(Math.max(1, Quantities.deadline(deadline, now).toEpochMilli()));
+      options.setDeadlineMs(Quantities.deadlineMs(deadline));
     }
     return options.build();
   }

@@ -16,9 +16,12 @@ import squall.client.JobStates;
 
 /** A sweep, for people. */
 final class SweepView {
+  private static final long NARROW_MS = 5_000;
+  private static final int NARROW_SHARE = 10;
+
   private SweepView() {}
 
-  static String of(Sweep sweep) {
+  static String of(Sweep sweep, long deadlineMs) {
     Counts counts = JobStates.counts(sweep);
     SweepOptions options = sweep.getOptions();
     Facts facts =
@@ -26,8 +29,9 @@ final class SweepView {
             .add("Sweep", sweep.getId())
             .add("Jobs", JobText.counts(counts))
             .add("Ended", ProgressLine.bar(JobStates.ended(counts), counts.getTotal()))
-            .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep))
-            .addIf(options.getDeadlineMs() > 0, "Deadline", Text.time(options.getDeadlineMs()))
+            .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep, deadlineMs))
+            .add("Could end", range(sweep.getForecast()))
+            .addIf(deadlineMs > 0, "Deadline", Text.time(deadlineMs))
             .add(sweep.getJob())
             .add("Columns", String.join(", ", sweep.getColumnsList()))
             .addIf(options.getMaxRunning() > 0, "Max running", Text.count(options.getMaxRunning()))
@@ -45,9 +49,9 @@ final class SweepView {
     return text.toString();
   }
 
-  private static String forecast(Sweep sweep) {
+  private static String forecast(Sweep sweep, long deadlineMs) {
     if (!sweep.hasForecast()) {
-      return "none until more jobs have ended";
+      return sweep.getRunning() == 0 ? "none while no job runs" : "none until more jobs have ended";
     }
     Forecast forecast = sweep.getForecast();
     String finish =
@@ -57,17 +61,32 @@ final class SweepView {
             Text.time(forecast.getFinishMs()),
             Text.duration(forecast.getFinishMs() - System.currentTimeMillis()),
             forecast.getRemainingSlotHours());
-    return sweep.getOptions().getDeadlineMs() == 0 ? finish : standing(forecast) + ": " + finish;
+    return deadlineMs == 0 ? finish : standing(forecast, deadlineMs) + ": " + finish;
+  }
+
+  /** Empty once the range is too narrow to matter. */
+  private static String range(Forecast forecast) {
+    long nowMs = System.currentTimeMillis();
+    long widthMs = forecast.getLatestMs() - forecast.getEarliestMs();
+    if (widthMs <= Math.max(NARROW_MS, (forecast.getFinishMs() - nowMs) / NARROW_SHARE)) {
+      return "";
+    }
+    return "in %s to %s, as its longest jobs have not ended yet"
+        .formatted(
+            Text.duration(forecast.getEarliestMs() - nowMs),
+            Text.duration(forecast.getLatestMs() - nowMs));
   }
 
   /** How a sweep stands against its deadline. */
-  static String standing(Forecast forecast) {
+  static String standing(Forecast forecast, long deadlineMs) {
+    boolean open = forecast.getEarliestMs() <= deadlineMs && deadlineMs < forecast.getLatestMs();
+    String doubt = open ? "probably " : "";
     if (forecast.getOnTrack()) {
-      return "on track";
+      return doubt + "on track";
     }
     return forecast.getSlotsShort() == 0
-        ? "late with any number of slots"
-        : "short by about " + Text.count(forecast.getSlotsShort(), "slot");
+        ? doubt + "late with any number of slots"
+        : doubt + "short by about " + Text.count(forecast.getSlotsShort(), "slot");
   }
 
   private static String spread(Spread spread, LongFunction<String> unit) {

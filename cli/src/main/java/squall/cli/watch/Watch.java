@@ -100,10 +100,10 @@ final class Watch {
     if (!detail.hasForecast()) {
       return perSecond <= 0 ? "" : speed + left(Math.round(1000.0 * unfinished / perSecond));
     }
-    boolean hasDeadline = detail.getOptions().getDeadlineMs() > 0;
+    long deadlineMs = detail.getOptions().getDeadlineMs();
     return speed
         + left(detail.getForecast().getFinishMs() - System.currentTimeMillis())
-        + (hasDeadline ? ", " + SweepView.standing(detail.getForecast()) : "");
+        + (deadlineMs > 0 ? ", " + SweepView.standing(detail.getForecast(), deadlineMs) : "");
   }
 
   private static String left(long millis) {

@@ -1,19 +1,19 @@
 package squall.server.jobs.forecast;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.HistogramIterationValue;
 
 /**
  * How long a sweep's jobs run. The first to end are the short ones, so their mean is too low. This
  * is the Kaplan-Meier estimate, in which a running job counts as "at least this long". Past the
- * oldest job nothing is known, and jobs are taken to end at the rate seen over the later half of
- * that age. Times are in milliseconds.
+ * oldest job nothing is known, and a {@link Tail} takes over. Times are in milliseconds.
  */
 final class RunTimes {
-  /** The chance that a job lasts beyond {@code times[i]} is {@code survival[i]}. Starts at 0. */
+  /** A tail is followed in steps that each add this share to the age. */
+  private static final double STEP = 0.02;
+
+  /** The chance that a job lasts beyond {@code times[i]} is {@code survival[i]}. It ends at 0. */
   private final double[] times;
 
   private final double[] survival;
@@ -21,39 +21,23 @@ final class RunTimes {
   /** The integral of the survival from {@code times[i]} on. */
   private final double[] areas;
 
-  /** What is left, on average, of a job that is older than any seen. */
-  private final double tailMs;
-
-  /** The jobs of one bucket of time. */
-  private static final class Bucket {
-    long ended;
-    long running;
-  }
-
-  RunTimes(Histogram endedMs, Histogram runningMs) {
-    TreeMap<Double, Bucket> buckets = new TreeMap<>();
-    for (HistogramIterationValue value : endedMs.recordedValues()) {
-      bucket(buckets, middle(endedMs, value)).ended += value.getCountAtValueIteratedTo();
+  RunTimes(Survey survey, Tail tail) {
+    DoubleList ages = DoubleArrayList.of(0);
+    DoubleList chances = DoubleArrayList.of(1);
+    estimate(survey, ages, chances);
+    double atOldest = chances.getDouble(chances.size() - 1);
+    for (double age = survey.oldestMs(), chance = atOldest; chance > 0; ) {
+      chance = atOldest * tail.outlasts(age * (1 + STEP));
+      ages.add(age * (1 + STEP / 2));
+      chances.add(chance);
+      age *= 1 + STEP;
     }
-    for (HistogramIterationValue value : runningMs.recordedValues()) {
-      bucket(buckets, middle(runningMs, value)).running += value.getCountAtValueIteratedTo();
-    }
-    times = new double[buckets.size() + 1];
-    survival = new double[times.length];
+    times = ages.toDoubleArray();
+    survival = chances.toDoubleArray();
     areas = new double[times.length];
-    estimate(buckets, endedMs.getTotalCount() + runningMs.getTotalCount());
-    tailMs = tailMs(buckets);
-    int last = times.length - 1;
-    areas[last] = survival[last] * tailMs;
-    for (int i = last - 1; i >= 0; i--) {
+    for (int i = times.length - 2; i >= 0; i--) {
       areas[i] = areas[i + 1] + survival[i] * (times[i + 1] - times[i]);
     }
-  }
-
-  /** A histogram's values are cut down to whole milliseconds, so this is never 0. */
-  static double middle(Histogram histogram, HistogramIterationValue bucket) {
-    long value = bucket.getValueIteratedTo();
-    return (histogram.lowestEquivalentValue(value) + histogram.nextNonEquivalentValue(value)) / 2.0;
   }
 
   double mean() {
@@ -62,33 +46,27 @@ final class RunTimes {
 
   /** The mean of what is left of the jobs that run at a random moment, which favours long ones. */
   double meanLeft() {
-    int last = times.length - 1;
-    double sum = areas[last] * tailMs;
-    for (int i = 0; i < last; i++) {
+    double sum = 0;
+    for (int i = 0; i < times.length - 1; i++) {
       sum += (areas[i] + areas[i + 1]) / 2 * (times[i + 1] - times[i]);
     }
     return sum / mean();
   }
 
-  /** By this age all but a negligible few have ended. */
-  double horizon() {
-    return times[times.length - 1] + 50 * tailMs;
+  /** By this age all have ended. */
+  double longest() {
+    return times[times.length - 1];
   }
 
   /** The chance that a job lasts beyond an age. */
   double outlasts(double age) {
-    int step = step(age);
-    return step < times.length - 1
-        ? survival[step]
-        : survival[step] * Math.exp((times[step] - age) / tailMs);
+    return survival[step(age)];
   }
 
   /** The time that a job spends beyond an age, on average over all jobs. */
   double beyond(double age) {
     int step = step(age);
-    return step < times.length - 1
-        ? areas[step] - survival[step] * (age - times[step])
-        : outlasts(age) * tailMs;
+    return areas[step] - survival[step] * (age - times[step]);
   }
 
   private int step(double age) {
@@ -100,34 +78,17 @@ final class RunTimes {
    * A running job is half way through its bucket, on average. But where more jobs have ended in the
    * last bucket than still run in it, that is a wall such as a timeout, and none gets past it.
    */
-  private void estimate(NavigableMap<Double, Bucket> buckets, long jobs) {
-    survival[0] = 1;
-    long left = jobs;
-    int i = 1;
-    for (var entry : buckets.entrySet()) {
-      Bucket bucket = entry.getValue();
-      boolean wall = i == buckets.size() && bucket.ended >= bucket.running;
-      times[i] = entry.getKey();
-      survival[i] = survival[i - 1] * (wall ? 0 : 1 - bucket.ended / (left - bucket.running / 2.0));
-      left -= bucket.ended + bucket.running;
-      i++;
+  private static void estimate(Survey survey, DoubleList ages, DoubleList chances) {
+    double chance = 1;
+    long left = survey.jobs;
+    for (var entry : survey.byAge.entrySet()) {
+      long ended = entry.getValue().ended();
+      long running = entry.getValue().running();
+      boolean wall = ended + running == left && ended >= running;
+      chance *= wall ? 0 : 1 - ended / (left - running / 2.0);
+      ages.add(entry.getKey().doubleValue());
+      chances.add(chance);
+      left -= ended + running;
     }
-  }
-
-  private static double tailMs(NavigableMap<Double, Bucket> buckets) {
-    double from = buckets.lastKey() / 2;
-    double exposureMs = 0;
-    long ended = 0;
-    for (var entry : buckets.tailMap(from).entrySet()) {
-      Bucket bucket = entry.getValue();
-      exposureMs += (entry.getKey() - from) * (bucket.ended + bucket.running);
-      ended += bucket.ended;
-    }
-    // With no ending seen so late, the best guess is that a job is half way.
-    return ended == 0 ? buckets.lastKey() : exposureMs / ended;
-  }
-
-  private static Bucket bucket(NavigableMap<Double, Bucket> buckets, double time) {
-    return buckets.computeIfAbsent(time, _ -> new Bucket());
   }
 }

@@ -44,7 +44,7 @@ public final class SweepReads {
   private final Obstacles obstacles;
   private final SharedReads<Question, Sweep> reads = new SharedReads<>(this::read);
 
-  private record Question(long sweep, boolean detail) {}
+  private record Question(long sweep, boolean detail, long deadlineMs) {}
 
   public SweepReads(Loop loop, Finder finder, Obstacles obstacles) {
     this.loop = loop;
@@ -58,7 +58,8 @@ public final class SweepReads {
     if (!target.isSweep()) {
       throw NOT_FOUND.because(target.id() + " would be a job, and this call takes a sweep.");
     }
-    return () -> reads.get(new Question(target.batch(), request.getDetail()));
+    return () ->
+        reads.get(new Question(target.batch(), request.getDetail(), request.getDeadlineMs()));
   }
 
   /** Likewise. */
@@ -70,7 +71,7 @@ public final class SweepReads {
   private CompletableFuture<Sweep> read(Question question) {
     return standings(question.detail)
         .read(finder, question.sweep)
-        .thenCompose(standing -> describe(standing, question.detail));
+        .thenCompose(standing -> describe(standing, question.detail, question.deadlineMs));
   }
 
   private CompletableFuture<ListSweepsReply> fill(
@@ -89,7 +90,7 @@ public final class SweepReads {
                     sweeps.stream()
                         .filter(Standing::exists)
                         .filter(sweep -> !request.getUnfinishedOnly() || sweep.unfinished() > 0)
-                        .map(sweep -> describe(sweep, request.getDetail()))
+                        .map(sweep -> describe(sweep, request.getDetail(), 0))
                         .toList()))
         .thenCompose(sweeps -> fill(request, index, page.addAllSweeps(sweeps), roundsLeft - 1));
   }
@@ -99,7 +100,8 @@ public final class SweepReads {
   }
 
   /** Notes may need a question to every server, so they come only with the detail. */
-  private CompletableFuture<Sweep> describe(Standing standing, boolean detail) {
+  private CompletableFuture<Sweep> describe(
+      Standing standing, boolean detail, long otherDeadlineMs) {
     Sweep.Builder sweep = summary(standing);
     if (!detail) {
       return completedFuture(sweep.build());
@@ -108,7 +110,9 @@ public final class SweepReads {
     if (runMs.getTotalCount() > 0) {
       sweep.setUsage(usage(standing, runMs));
     }
-    Forecaster.forecast(sweep, runMs, standing.histogram(Part::getStartedMs), loop.wallMs())
+    long deadlineMs = otherDeadlineMs != 0 ? otherDeadlineMs : sweep.getOptions().getDeadlineMs();
+    Histogram startedMs = standing.histogram(Part::getStartedMs);
+    Forecaster.forecast(sweep, runMs, startedMs, loop.wallMs(), deadlineMs)
         .ifPresent(sweep::setForecast);
     return obstacles
         .of(standing)

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import squall.api.Forecast;
 import squall.api.JobSpec;
 import squall.api.Sweep;
-import squall.api.SweepOptions;
 import squall.core.Codecs;
 
 class ForecasterTest {
@@ -43,6 +42,10 @@ class ForecasterTest {
     }
 
     Forecast forecastAt(long nowMs, long deadlineMs) {
+      return forecastAt(nowMs, deadlineMs, JobSpec.newBuilder());
+    }
+
+    Forecast forecastAt(long nowMs, long deadlineMs, JobSpec.Builder spec) {
       Histogram ended = Codecs.histogram(ByteString.EMPTY);
       Histogram running = Codecs.histogram(ByteString.EMPTY);
       for (int job = 0; job < starts.length && starts[job] <= nowMs; job++) {
@@ -54,9 +57,8 @@ class ForecasterTest {
               .setTotal(starts.length)
               .setRunning((int) running.getTotalCount())
               .setQueued((int) (starts.length - running.getTotalCount() - ended.getTotalCount()))
-              .setJob(JobSpec.newBuilder().setSlots(1))
-              .setOptions(SweepOptions.newBuilder().setDeadlineMs(deadlineMs));
-      return Forecaster.forecast(sweep, ended, running, nowMs)
+              .setJob(spec.setSlots(1));
+      return Forecaster.forecast(sweep, ended, running, nowMs, deadlineMs)
           .orElse(Forecast.getDefaultInstance());
     }
 
@@ -86,6 +88,33 @@ class ForecasterTest {
     assertThat(history.errorAt(0.25)).isBetween(-0.05, 0.05);
     assertThat(history.errorAt(0.5)).isBetween(-0.05, 0.05);
     assertThat(history.errorAt(0.9)).isBetween(-0.05, 0.05);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("sweeps")
+  void theRangeHoldsTheFinishAndClosesOnceTheLongestJobsHaveEnded(String name, History history) {
+    Forecast early = history.forecastAt((long) (0.06 * history.finishMs), 0);
+    Forecast late = history.forecastAt((long) (0.75 * history.finishMs), 0);
+
+    assertThat((double) history.finishMs)
+        .isBetween(0.96 * early.getEarliestMs(), 1.04 * early.getLatestMs());
+    assertThat(late.getLatestMs() - late.getEarliestMs()).isLessThan(history.finishMs / 10);
+  }
+
+  @Test
+  void endingsThatComeEverFasterForetellACeiling() {
+    History history = new History(200_000, 10_000, random -> random.nextDouble(1, 9));
+
+    assertThat(history.errorAt(0.05)).isBetween(-0.05, 0.2);
+  }
+
+  @Test
+  void noJobIsExpectedToOutlastItsTimeout() {
+    History history = new History(200_000, 2_000, ForecasterTest::heavyTailed);
+    JobSpec.Builder limited = JobSpec.newBuilder().setTimeoutMs(40 * MINUTE);
+
+    assertThat((double) history.forecastAt(35 * MINUTE, 0, limited).getLatestMs())
+        .isBetween(0.95 * history.finishMs, 1.05 * history.finishMs);
   }
 
   @Test
