@@ -61,7 +61,9 @@ choose_flags() {
       fi
       ;;
     # These may pass millions of jobs, which repays the optimising compiler.
-    submit | results | export) flags+=(-XX:CICompilerCount=3 -Xms96m -Xmn64m -Xmx1g) ;;
+    submit | results | export)
+      flags+=(-XX:CICompilerCount=3 -Xms128m -Xmn96m -XX:SurvivorRatio=2 -Xmx1g)
+      ;;
     *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;
   esac
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true

@@ -17,6 +17,7 @@ import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Limits;
 import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
 
 class SubmitTest {
   @AutoClose private final FakeCluster cluster = new FakeCluster();
@@ -80,6 +81,24 @@ class SubmitTest {
     Desk.Run run = desk.run("submit", "--array", "1", "--wait", "--", "false");
     assertThat(run.out()).isEqualTo("s1\n");
     assertThat(run.exitCode()).isEqualTo(ExitCode.FAILED);
+  }
+
+  @Test
+  void withJsonTheIdAndADryRunAreObjects() {
+    assertThat(desk.run("submit", "--json", "--", "true").out()).isEqualTo("{\"id\":\"j1-0\"}\n");
+    assertThat(desk.run("submit --json --dry-run --product fw=4.10 -- x {FW}".split(" ")).out())
+        .isEqualTo(
+            """
+            {"total":1,"first":[{"index":1,"command":["x","4.10"],"params":{"fw":"4.10"}}]}
+            """);
+  }
+
+  @Test
+  void timeoutColumnIsSentAsTheTableSpellsIt() {
+    desk.run("submit --product limit=1s --timeout {Limit} -- true".split(" "));
+
+    assertThat(cluster.received(SubmitSweepRequest.class).getLast().getJob().getTimeoutColumn())
+        .isEqualTo("limit");
   }
 
   @Test

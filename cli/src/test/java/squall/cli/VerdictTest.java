@@ -90,6 +90,11 @@ class VerdictTest {
   }
 
   @Test
+  void actionWhoseFilterMatchesNothingSaysSo() {
+    assertThat(desk.run("cancel", "s1", "--where", "fw=typo").err()).contains("No job matches");
+  }
+
+  @Test
   void slipOfTheHandNeverWidensOrRedirectsAnAction() {
     assertThat(desk.run("cancel").exitCode()).isEqualTo(ExitCode.USAGE);
     assertThat(desk.run("cancel", "").exitCode()).isEqualTo(ExitCode.USAGE);

@@ -1,9 +1,11 @@
 package squall.cli.act;
 
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import squall.api.ActReply;
 import squall.api.ActRequest;
+import squall.api.Counts;
 import squall.api.JobsGrpc;
 import squall.api.Selector;
 import squall.cli.ClientCommand;
@@ -43,12 +45,27 @@ abstract class ActCommand extends ClientCommand {
       Selector selector = request.getSelector();
       ActReply reply = client.call(JobsGrpc.getActMethod(), request);
       String changed = Text.count(reply.getChanged(), "job");
-      if (reply.getChanged() == 0 && Selectors.isOneJob(selector)) {
-        terminal.note("Its state is: " + JobText.state(client.job(selector.getId())) + ".");
+      if (reply.getChanged() == 0) {
+        whyNone(client, selector).ifPresent(terminal::note);
       }
       json.print(
           terminal, reply, () -> Selectors.arguments(selector) + ": " + done + " " + changed);
     }
     return ExitCode.OK;
+  }
+
+  /** A slip in a filter must not look like a job well done. */
+  private static Optional<String> whyNone(SquallClient client, Selector selector) {
+    if (Selectors.isOneJob(selector)) {
+      return Optional.of("Its state is: " + JobText.state(client.job(selector.getId())) + ".");
+    }
+    if (!Selectors.isNarrowed(selector)) {
+      return Optional.empty();
+    }
+    Counts counts = Selectors.count(client, selector);
+    return Optional.of(
+        counts.getTotal() == 0
+            ? "No job matches. 'squall list' with the ID shows what jobs have."
+            : "That selects " + JobText.counts(counts) + ".");
   }
 }

@@ -33,7 +33,7 @@ import squall.client.SquallClient;
       "  squall rerun $sweep --where firmware=4.2 --state failed,cancelled --set firmware=4.3"
     })
 final class RerunCommand extends ClientCommand {
-  @Parameters(paramLabel = "SWEEP", description = "A sweep's ID.")
+  @Parameters(paramLabel = "SWEEP", description = "A sweep, or part of one, such as SWEEP:17.")
   private String id = "";
 
   @Option(
@@ -54,9 +54,9 @@ final class RerunCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) throws IOException, InterruptedException {
-    Selector selector = filter.apply(id);
+    Selector selector = filter.apply(id.replaceFirst(":([0-9]+)$", ":$1-$1"));
     if (!Ids.isSweep(selector.getId())) {
-      throw CliException.usage("'%s' is not a sweep. For one job, add --indexes to its sweep.", id);
+      throw CliException.usage("'%s' is not a sweep or part of one. Submit its command again.", id);
     }
     var request = RerunRequest.newBuilder().setSelector(selector);
     request.putAllSet(Pairs.parse("--set", set));

@@ -106,7 +106,7 @@ final class Export {
   private void writeJobs(Selector selector) throws IOException {
     for (Job job : client.list(selector)) {
       writeFilesOnce(job);
-      line("job", job);
+      line("job", _ -> JsonLayout.writeFields(json, job));
       jobs++;
       unfinished += JobStates.hasEnded(job) ? 0 : 1;
     }

@@ -36,9 +36,7 @@ record Following(
         return;
       }
       List<Job> jobs = outages.read(() -> follower.poll(WAIT));
-      for (Job job : jobs) {
-        writer.write(job);
-      }
+      jobs.forEach(writer::write);
       writer.flush();
       save(follower.cursor());
       written += jobs.size();

@@ -1,17 +1,104 @@
 package squall.cli.results;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import squall.api.Job;
 
-/** Streams jobs in one format, holding none of them. */
-interface JobWriter {
-  void write(Job job) throws IOException;
+/**
+ * Streams jobs in the order given. Laying one out costs more than reading it, so other threads do
+ * that, and the writing, in a bounded number of chunks. One thread calls it.
+ */
+final class JobWriter implements Closeable {
+  private static final int THREADS = 3;
+  private static final int CHUNKS_IN_HAND = 2 * THREADS;
+  private static final int CHUNK_JOBS = 256;
+  private static final int CHUNK_OUTPUT_CHARS = 1 << 20;
+
+  private final Layout layout;
+  private final OutputStream out;
+  private final ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+
+  /** Each completes when its chunk is written, and fails if any before it did. */
+  private final Deque<CompletableFuture<Void>> written = new ArrayDeque<>();
+
+  private List<Job> chunk = new ArrayList<>();
+  private int outputChars;
+
+  JobWriter(Layout layout, OutputStream out) throws IOException {
+    this.layout = layout;
+    this.out = out;
+    out.write(layout.head().getBytes(UTF_8));
+    written.add(CompletableFuture.completedFuture(null));
+  }
+
+  void write(Job job) {
+    chunk.add(job);
+    outputChars += job.getResult().getOutput().length();
+    if (chunk.size() == CHUNK_JOBS || outputChars >= CHUNK_OUTPUT_CHARS) {
+      handOver();
+    }
+  }
 
   /** Passes on all that was written so far. */
-  void flush() throws IOException;
+  void flush() throws IOException {
+    handOver();
+    written.getLast().join();
+    out.flush();
+  }
 
   /** Ends the document. It is not called after a failure, so that a cut-off one looks it. */
-  default void finish() throws IOException {
+  void finish() throws IOException {
     flush();
+    out.write(layout.foot().getBytes(UTF_8));
+  }
+
+  /** Even a stream that broke off ends with a whole job. */
+  @Override
+  public void close() throws IOException {
+    try (threads) {
+      flush();
+    }
+  }
+
+  private void handOver() {
+    List<Job> jobs = chunk;
+    chunk = new ArrayList<>(CHUNK_JOBS);
+    outputChars = 0;
+    written.add(
+        CompletableFuture.supplyAsync(() -> layOut(jobs), threads)
+            .thenAcceptBoth(written.getLast(), (bytes, _) -> emit(bytes)));
+    if (written.size() > CHUNKS_IN_HAND) {
+      written.remove().join();
+    }
+  }
+
+  private ByteArrayOutputStream layOut(List<Job> jobs) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1 << 16);
+    try {
+      layout.write(jobs, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+
+  private void emit(ByteArrayOutputStream bytes) {
+    try {
+      bytes.writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

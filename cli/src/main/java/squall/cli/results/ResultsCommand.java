@@ -73,16 +73,13 @@ final class ResultsCommand extends ClientCommand {
     if (selector.getWithReruns()) {
       var _ = Selectors.count(client, selector); // Refuses servers that cannot fold.
     }
-    JobWriter writer = writer(client, selector);
-    try {
+    try (JobWriter writer = new JobWriter(layout(client, selector), terminal.out())) {
       if (follow) {
         new Following(client, selector, new Outages(terminal), cursorFile).writeTo(writer);
       } else {
         writeAll(client.list(selector).iterator(), writer);
       }
       writer.finish();
-    } finally {
-      writer.flush(); // Even a stream that broke off ends with a whole job.
     }
     return ExitCode.OK;
   }
@@ -99,13 +96,11 @@ final class ResultsCommand extends ClientCommand {
     }
   }
 
-  private JobWriter writer(SquallClient client, Selector selector) throws IOException {
+  private Layout layout(SquallClient client, Selector selector) {
     return switch (format) {
-      case JSONL -> new JsonLinesWriter(terminal.out());
-      case CSV -> new CsvWriter(terminal.out(), parameters(client, selector));
-      case JUNIT ->
-          new JunitWriter(
-              terminal.out(), Selectors.arguments(selector), finalCounts(client, selector));
+      case JSONL -> new JsonLayout();
+      case CSV -> new CsvLayout(parameters(client, selector));
+      case JUNIT -> new JunitLayout(Selectors.arguments(selector), finalCounts(client, selector));
     };
   }
 

@@ -38,7 +38,7 @@ final class Advice {
     return Optional.of(
         fit.getMachines() == 0
             ? "no worker is connected, so this waits for one. Start one with 'squall worker'."
-            : "no connected machine fits, so this waits for one that does. " + fit.getLack());
+            : "no connected machine fits, so this waits for one that does. " + fit.getLack() + ".");
   }
 
   private static Optional<String> program(JobSpec job, List<File> shipped) {

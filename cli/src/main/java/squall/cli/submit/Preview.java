@@ -1,5 +1,6 @@
 package squall.cli.submit;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.StringJoiner;
 import squall.api.Columns;
 import squall.api.File;
 import squall.cli.output.Facts;
+import squall.cli.output.ProtoJson;
 import squall.cli.output.Table;
 import squall.cli.output.Text;
 
@@ -28,7 +30,9 @@ final class Preview {
     StringJoiner text = new StringJoiner("\n").add(facts.toString());
     if (!outline.first().isEmpty()) {
       Table table = new Table("INDEX", "COMMAND");
-      outline.first().forEach(sample -> table.row(sample.index(), command(plan, sample)));
+      outline
+          .first()
+          .forEach(sample -> table.row(sample.index(), Text.shell(command(plan, sample))));
       text.add("").add(table.toString());
     }
     if (outline.total() > JOBS_SHOWN) {
@@ -37,14 +41,47 @@ final class Preview {
     return text.toString();
   }
 
-  private static String command(Plan plan, Plan.Sample sample) {
+  static String json(Plan plan) throws IOException {
+    Plan.Outline outline = plan.outline(JOBS_SHOWN);
+    return ProtoJson.toString(
+        json -> {
+          json.writeStartObject();
+          json.writeNumberField("total", outline.total());
+          json.writeArrayFieldStart("first");
+          for (Plan.Sample sample : outline.first()) {
+            write(json, plan, sample);
+          }
+          json.writeEndArray();
+          json.writeEndObject();
+        });
+  }
+
+  private static void write(JsonGenerator json, Plan plan, Plan.Sample sample) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("index", sample.index());
+    json.writeFieldName("command");
+    String[] command = command(plan, sample).toArray(String[]::new);
+    json.writeArray(command, 0, command.length);
+    json.writeObjectFieldStart("params");
+    for (var param : params(plan, sample).entrySet()) {
+      json.writeStringField(param.getKey(), param.getValue());
+    }
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private static List<String> command(Plan plan, Plan.Sample sample) {
+    Map<String, String> params = params(plan, sample);
+    return plan.job().getCommandList().stream()
+        .map(argument -> Columns.fill(argument, sample.index(), params))
+        .toList();
+  }
+
+  private static Map<String, String> params(Plan plan, Plan.Sample sample) {
     Map<String, String> row = new LinkedHashMap<>();
     for (int i = 0; i < sample.values().size(); i++) {
       row.put(plan.columns().get(i), sample.values().get(i));
     }
-    return Text.shell(
-        plan.job().getCommandList().stream()
-            .map(argument -> Columns.fill(argument, sample.index(), row))
-            .toList());
+    return row;
   }
 }

@@ -2,9 +2,12 @@ package squall.cli.submit;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import squall.api.JobRequest;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
+import squall.cli.JsonOption;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.watch.Verdict;
@@ -33,6 +36,12 @@ public final class Submission {
       description = "Wait for the end, and exit with 1 if any job failed or was cancelled.")
   private boolean waits;
 
+  @Mixin private JsonOption json = new JsonOption();
+
+  boolean wantsJson() {
+    return json.wanted();
+  }
+
   /** Sends, and prints the ID. */
   public String send(Terminal terminal, Sender sender) throws IOException {
     if ("".equals(key)) {
@@ -41,7 +50,7 @@ public final class Submission {
     String chosen = key != null ? key : Keys.random();
     try {
       String id = sender.send(chosen);
-      terminal.println(id);
+      json.print(terminal, JobRequest.newBuilder().setId(id).build(), () -> id);
       return id;
     } catch (SquallException e) {
       if (!e.isTemporary()) {

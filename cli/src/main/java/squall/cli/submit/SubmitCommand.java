@@ -90,7 +90,7 @@ final class SubmitCommand implements Callable<Integer> {
     try (Plan plan = sweep.plan(terminal, spec, Files.newBuilder().addAllFiles(shipped).build())) {
       Advice.local(plan, shipped).forEach(terminal::warn);
       if (dryRun) {
-        terminal.println(Preview.of(plan, shipped));
+        terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));
         return ExitCode.OK;
       }
       try (SquallClient client = connection.connect()) {

@@ -77,7 +77,8 @@ public final class Refusal extends RuntimeException {
   }
 
   public static Refusal noSuchJob(String id) {
-    return Kind.NOT_FOUND.because("There is no job or sweep with the ID '" + shorten(id) + "'.");
+    return Kind.NOT_FOUND.because(
+        "There is no job or sweep with the ID '" + shorten(id) + "'. `squall list` shows them.");
   }
 
   /** Enough of a user's text to recognise it in a message. */

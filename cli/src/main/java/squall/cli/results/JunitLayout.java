@@ -6,6 +6,7 @@ import com.google.common.xml.XmlEscapers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Optional;
 import squall.api.Counts;
 import squall.api.Job;
@@ -17,18 +18,14 @@ import squall.cli.output.Text;
  * JUnit's XML, as CI servers read it. A cancelled job is skipped, and one that has not ended is an
  * error, so that a report taken too early is never green.
  */
-final class JunitWriter implements JobWriter {
-  private final OutputStream out;
-  private final StringBuilder xml = new StringBuilder();
+final class JunitLayout implements Layout {
+  private final String suite;
+  private final String totals;
 
   /** {@code counts} are absent if they could change while the jobs stream past. */
-  JunitWriter(OutputStream out, String suite, Optional<Counts> counts) throws IOException {
-    this.out = out;
-    String totals = counts.map(JunitWriter::totals).orElse("");
-    xml.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
-    xml.append("<testsuites").append(totals).append(">\n<testsuite");
-    attribute("name", suite).append(totals).append(">\n");
-    drain();
+  JunitLayout(String suite, Optional<Counts> counts) {
+    this.suite = suite;
+    totals = counts.map(JunitLayout::totals).orElse("");
   }
 
   private static String totals(Counts counts) {
@@ -37,15 +34,33 @@ final class JunitWriter implements JobWriter {
   }
 
   @Override
-  public void write(Job job) throws IOException {
+  public String head() {
+    StringBuilder xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+    xml.append("<testsuites").append(totals).append(">\n<testsuite");
+    return attribute(xml, "name", suite).append(totals).append(">\n").toString();
+  }
+
+  @Override
+  public void write(List<Job> jobs, OutputStream out) throws IOException {
+    StringBuilder xml = new StringBuilder();
+    jobs.forEach(job -> testCase(xml, job));
+    out.write(xml.toString().getBytes(UTF_8));
+  }
+
+  @Override
+  public String foot() {
+    return "</testsuite>\n</testsuites>\n";
+  }
+
+  private static void testCase(StringBuilder xml, Job job) {
     String name = job.getSpec().getName();
     xml.append("<testcase");
-    attribute("classname", name.isEmpty() ? JobText.queue(job.getSpec()) : name);
-    attribute("name", caseName(job));
+    attribute(xml, "classname", name.isEmpty() ? JobText.queue(job.getSpec()) : name);
+    attribute(xml, "name", caseName(job));
     long runMs = JobText.lastAttempt(job).map(JobText::runMs).orElse(0L);
-    attribute("time", BigDecimal.valueOf(runMs, 3).toPlainString()).append(">");
-    properties(job);
-    verdict(job);
+    attribute(xml, "time", BigDecimal.valueOf(runMs, 3).toPlainString()).append(">");
+    properties(xml, job);
+    verdict(xml, job);
     String output = job.getResult().getOutput();
     if (!output.isEmpty()) {
       xml.append("<system-out>");
@@ -53,7 +68,6 @@ final class JunitWriter implements JobWriter {
       xml.append("</system-out>");
     }
     xml.append("</testcase>\n");
-    drain();
   }
 
   /** Free of the sweep's ID, so that a CI server can follow one test from run to run. */
@@ -64,62 +78,46 @@ final class JunitWriter implements JobWriter {
     return ("[" + job.getIndex() + "] " + JobText.pairs(job.getParamsMap())).strip();
   }
 
-  private void properties(Job job) {
+  private static void properties(StringBuilder xml, Job job) {
     xml.append("<properties>");
-    property("id", job.getId());
+    property(xml, "id", job.getId());
     if (job.getFlaky()) {
-      property("flaky", "true");
+      property(xml, "flaky", "true");
     }
     if (job.getResult().hasData()) {
-      property("data", ProtoJson.toString(job.getResult().getData()));
+      property(xml, "data", ProtoJson.toString(job.getResult().getData()));
     }
     xml.append("</properties>");
   }
 
-  private void property(String name, String value) {
+  private static void property(StringBuilder xml, String name, String value) {
     xml.append("<property");
-    attribute("name", name);
-    attribute("value", value).append("/>");
+    attribute(xml, "name", name);
+    attribute(xml, "value", value).append("/>");
   }
 
-  private void verdict(Job job) {
+  private static void verdict(StringBuilder xml, Job job) {
     switch (job.getState()) {
       case JOB_STATE_SUCCEEDED -> {
         if (job.getFlaky()) {
-          mark("flakyFailure", "passed only after a failure");
+          mark(xml, "flakyFailure", "passed only after a failure");
         }
       }
-      case JOB_STATE_FAILED -> mark("failure", JobText.ending(job));
-      case JOB_STATE_CANCELLED -> mark("skipped", ("cancelled " + job.getCancelReason()).strip());
+      case JOB_STATE_FAILED -> mark(xml, "failure", JobText.ending(job));
+      case JOB_STATE_CANCELLED ->
+          mark(xml, "skipped", ("cancelled " + job.getCancelReason()).strip());
       case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->
-          mark("error", "still " + JobText.state(job));
+          mark(xml, "error", "still " + JobText.state(job));
     }
   }
 
-  private void mark(String element, String message) {
+  private static void mark(StringBuilder xml, String element, String message) {
     xml.append('<').append(element);
-    attribute("message", message).append("/>");
+    attribute(xml, "message", message).append("/>");
   }
 
-  private StringBuilder attribute(String name, String value) {
+  private static StringBuilder attribute(StringBuilder xml, String name, String value) {
     String escaped = XmlEscapers.xmlAttributeEscaper().escape(Text.block(value));
     return xml.append(' ').append(name).append("=\"").append(escaped).append('"');
-  }
-
-  private void drain() throws IOException {
-    out.write(xml.toString().getBytes(UTF_8));
-    xml.setLength(0);
-  }
-
-  @Override
-  public void flush() throws IOException {
-    out.flush();
-  }
-
-  @Override
-  public void finish() throws IOException {
-    xml.append("</testsuite>\n</testsuites>\n");
-    drain();
-    flush();
   }
 }

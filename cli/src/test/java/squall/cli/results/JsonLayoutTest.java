@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import squall.api.Job;
 import squall.cli.output.ProtoJson;
 
-class JsonLinesWriterTest {
+class JsonLayoutTest {
   private final Random random = new Random(1);
 
   /** The jobs are made from the protocol's own description, so a new field cannot be missed. */
@@ -25,9 +25,7 @@ class JsonLinesWriterTest {
     for (int i = 0; i < 200; i++) {
       Job job = Job.parseFrom(fill(Job.newBuilder()).toByteString());
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      JobWriter writer = new JsonLinesWriter(out);
-      writer.write(job);
-      writer.flush();
+      new JsonLayout().write(List.of(job), out);
 
       assertThat(out.toString(UTF_8)).isEqualTo(ProtoJson.toString(job) + "\n");
     }

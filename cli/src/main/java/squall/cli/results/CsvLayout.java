@@ -19,9 +19,13 @@ import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
 
 /** A row for each job, which a spreadsheet can open without running anything. */
-final class CsvWriter implements JobWriter {
+final class CsvLayout implements Layout {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
+
+  /** A format holds its own lock while it prints, so threads must not share one. */
+  private static final ThreadLocal<CSVFormat> FORMAT =
+      ThreadLocal.withInitial(() -> CSVFormat.RFC4180.builder().get());
 
   private record Column(String name, Function<Job, Object> value) {}
 
@@ -42,21 +46,17 @@ final class CsvWriter implements JobWriter {
           ofAttempt("run_ms", JobText::runMs),
           ofAttempt("cpu_ms", Attempt::getCpuMs),
           ofAttempt("peak_memory_mib", Attempt::getPeakMemoryMib),
-          new Column("data", CsvWriter::data),
+          new Column("data", CsvLayout::data),
           new Column("output", job -> job.getResult().getOutput()));
 
-  private final OutputStream out;
   private final List<Column> columns = new ArrayList<>(BEFORE);
-  private final StringBuilder row = new StringBuilder();
 
   /** Without a sweep's {@code parameters}, jobs may differ in theirs, and get one column. */
-  CsvWriter(OutputStream out, Optional<List<String>> parameters) throws IOException {
-    this.out = out;
+  CsvLayout(Optional<List<String>> parameters) {
     parameters.ifPresentOrElse(
         names -> names.forEach(name -> columns.add(ofParameter(name))),
         () -> columns.add(new Column("params", job -> JobText.pairs(job.getParamsMap()))));
     columns.addAll(AFTER);
-    writeRow(Column::name);
   }
 
   private static Column ofResult(String name, Function<Job, Object> value) {
@@ -79,17 +79,27 @@ final class CsvWriter implements JobWriter {
   }
 
   @Override
-  public void write(Job job) throws IOException {
-    writeRow(column -> column.value().apply(job));
+  public String head() throws IOException {
+    return addRow(new StringBuilder(), Column::name).toString();
   }
 
-  private void writeRow(Function<Column, Object> cells) throws IOException {
-    row.setLength(0);
+  @Override
+  public void write(List<Job> jobs, OutputStream out) throws IOException {
+    StringBuilder rows = new StringBuilder();
+    for (Job job : jobs) {
+      addRow(rows, column -> column.value().apply(job));
+    }
+    out.write(rows.toString().getBytes(UTF_8));
+  }
+
+  private StringBuilder addRow(StringBuilder rows, Function<Column, Object> cells)
+      throws IOException {
+    CSVFormat format = FORMAT.get();
     for (int i = 0; i < columns.size(); i++) {
       Object cell = cells.apply(columns.get(i));
-      CSVFormat.RFC4180.print(cell instanceof String text ? inert(text) : cell, row, i == 0);
+      format.print(cell instanceof String text ? inert(text) : cell, rows, i == 0);
     }
-    out.write(row.append('\n').toString().getBytes(UTF_8));
+    return rows.append('\n');
   }
 
   /** A spreadsheet runs a cell that starts like a formula, unless an apostrophe comes first. */
@@ -102,10 +112,5 @@ final class CsvWriter implements JobWriter {
                 && "=+-@＝＋－＠".indexOf(start.charAt(0)) >= 0
                 && !NUMBER.matcher(text).matches());
     return live ? "'" + text : text;
-  }
-
-  @Override
-  public void flush() throws IOException {
-    out.flush();
   }
 }

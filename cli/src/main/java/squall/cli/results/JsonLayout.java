@@ -15,32 +15,36 @@ import squall.cli.output.ProtoJson;
  * One job object a line. It is {@link ProtoJson}'s form spelled out, as reflection would take most
  * of the time of a large download. A test keeps the two the same, field for field.
  */
-final class JsonLinesWriter implements JobWriter {
-  private final JsonGenerator json;
-
-  JsonLinesWriter(OutputStream out) throws IOException {
-    this.json = ProtoJson.generator(out);
+final class JsonLayout implements Layout {
+  @Override
+  public void write(List<Job> jobs, OutputStream out) throws IOException {
+    try (JsonGenerator json = ProtoJson.generator(out)) {
+      for (Job job : jobs) {
+        json.writeStartObject();
+        writeFields(json, job);
+        json.writeEndObject();
+        json.writeRaw('\n');
+      }
+    }
   }
 
-  @Override
-  public void write(Job job) throws IOException {
-    json.writeStartObject();
+  static void writeFields(JsonGenerator json, Job job) throws IOException {
     json.writeStringField("id", job.getId());
     json.writeStringField("state", job.getState().name());
-    unsigned("epoch", job.getEpoch());
+    unsigned(json, "epoch", job.getEpoch());
     if (job.hasIndex()) {
-      unsigned("index", job.getIndex());
+      unsigned(json, "index", job.getIndex());
     }
     if (job.hasResult()) {
-      result(job.getResult());
+      result(json, job.getResult());
     }
     if (job.hasSpec()) {
-      spec(job.getSpec());
+      spec(json, job.getSpec());
     }
-    map("params", job.getParamsMap());
+    map(json, "params", job.getParamsMap());
     json.writeArrayFieldStart("attempts");
     for (Attempt attempt : job.getAttemptsList()) {
-      attempt(attempt);
+      attempt(json, attempt);
     }
     json.writeEndArray();
     json.writeBooleanField("held", job.getHeld());
@@ -52,20 +56,13 @@ final class JsonLinesWriter implements JobWriter {
     }
     json.writeStringField("cancelReason", job.getCancelReason());
     json.writeBooleanField("flaky", job.getFlaky());
-    json.writeEndObject();
-    json.writeRaw('\n');
   }
 
-  @Override
-  public void flush() throws IOException {
-    json.flush();
-  }
-
-  private void result(Result result) throws IOException {
+  private static void result(JsonGenerator json, Result result) throws IOException {
     json.writeObjectFieldStart("result");
     json.writeNumberField("exitCode", result.getExitCode());
     json.writeStringField("output", result.getOutput());
-    unsigned("epoch", result.getEpoch());
+    unsigned(json, "epoch", result.getEpoch());
     if (result.hasData()) {
       json.writeFieldName("data");
       ProtoJson.write(json, result.getData());
@@ -74,27 +71,27 @@ final class JsonLinesWriter implements JobWriter {
     json.writeEndObject();
   }
 
-  private void spec(JobSpec spec) throws IOException {
+  private static void spec(JsonGenerator json, JobSpec spec) throws IOException {
     json.writeObjectFieldStart("spec");
-    list("command", spec.getCommandList());
+    list(json, "command", spec.getCommandList());
     json.writeStringField("queue", spec.getQueue());
     json.writeNumberField("priority", spec.getPriority());
-    unsigned("slots", spec.getSlots());
-    unsigned("memoryMib", spec.getMemoryMib());
-    map("require", spec.getRequireMap());
-    map("env", spec.getEnvMap());
-    list("secrets", spec.getSecretsList());
+    unsigned(json, "slots", spec.getSlots());
+    unsigned(json, "memoryMib", spec.getMemoryMib());
+    map(json, "require", spec.getRequireMap());
+    map(json, "env", spec.getEnvMap());
+    list(json, "secrets", spec.getSecretsList());
     json.writeStringField("name", spec.getName());
-    map("tags", spec.getTagsMap());
+    map(json, "tags", spec.getTagsMap());
     json.writeNumberField("timeoutMs", spec.getTimeoutMs());
     json.writeStringField("timeoutColumn", spec.getTimeoutColumn());
-    unsigned("retries", spec.getRetries());
+    unsigned(json, "retries", spec.getRetries());
     json.writeArrayFieldStart("retryOn");
     for (int exitCode : spec.getRetryOnList()) {
       json.writeNumber(exitCode);
     }
     json.writeEndArray();
-    unsigned("retryOnLimit", spec.getRetryOnLimit());
+    unsigned(json, "retryOnLimit", spec.getRetryOnLimit());
     json.writeStringField("checkpointSignal", spec.getCheckpointSignal());
     json.writeBooleanField("keepCheckpoint", spec.getKeepCheckpoint());
     json.writeStringField("cwd", spec.getCwd());
@@ -106,25 +103,26 @@ final class JsonLinesWriter implements JobWriter {
     json.writeEndObject();
   }
 
-  private void attempt(Attempt attempt) throws IOException {
+  private static void attempt(JsonGenerator json, Attempt attempt) throws IOException {
     json.writeStartObject();
-    unsigned("epoch", attempt.getEpoch());
+    unsigned(json, "epoch", attempt.getEpoch());
     json.writeStringField("worker", attempt.getWorker());
     json.writeNumberField("startedMs", attempt.getStartedMs());
     json.writeNumberField("endedMs", attempt.getEndedMs());
     json.writeStringField("outcome", attempt.getOutcome().name());
     json.writeNumberField("exitCode", attempt.getExitCode());
     json.writeNumberField("cpuMs", attempt.getCpuMs());
-    unsigned("peakMemoryMib", attempt.getPeakMemoryMib());
+    unsigned(json, "peakMemoryMib", attempt.getPeakMemoryMib());
     json.writeStringField("detail", attempt.getDetail());
     json.writeEndObject();
   }
 
-  private void unsigned(String name, int value) throws IOException {
+  private static void unsigned(JsonGenerator json, String name, int value) throws IOException {
     json.writeNumberField(name, Integer.toUnsignedLong(value));
   }
 
-  private void list(String name, List<String> values) throws IOException {
+  private static void list(JsonGenerator json, String name, List<String> values)
+      throws IOException {
     json.writeArrayFieldStart(name);
     for (String value : values) {
       json.writeString(value);
@@ -132,7 +130,8 @@ final class JsonLinesWriter implements JobWriter {
     json.writeEndArray();
   }
 
-  private void map(String name, Map<String, String> entries) throws IOException {
+  private static void map(JsonGenerator json, String name, Map<String, String> entries)
+      throws IOException {
     json.writeObjectFieldStart(name);
     for (var entry : entries.entrySet()) {
       json.writeStringField(entry.getKey(), entry.getValue());

@@ -1,0 +1,58 @@
+package squall.cli.results;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import squall.api.Job;
+
+@Timeout(60)
+class JobWriterTest {
+  private static void write(int jobs, Layout layout, OutputStream out) throws IOException {
+    try (JobWriter writer = new JobWriter(layout, out)) {
+      for (int i = 0; i < jobs; i++) {
+        writer.write(Job.newBuilder().setId("j" + i).build());
+      }
+    }
+  }
+
+  @Test
+  void jobsKeepTheirOrderAcrossThreads() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+
+    write(20_000, new CsvLayout(Optional.empty()), out);
+
+    assertThat(out.toString(UTF_8).lines().skip(1).map(row -> row.substring(0, row.indexOf(','))))
+        .containsExactlyElementsOf(IntStream.range(0, 20_000).mapToObj(i -> "j" + i).toList());
+  }
+
+  @Test
+  void documentThatWasNotFinishedHasItsJobsAndNoEnd() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+
+    write(3, new JunitLayout("s1", Optional.empty()), out);
+
+    assertThat(out.toString(UTF_8)).contains("j2").endsWith("</testcase>\n");
+  }
+
+  @Test
+  void failedWriteStopsAnEndlessStream() {
+    OutputStream full =
+        new OutputStream() {
+          @Override
+          public void write(int value) throws IOException {
+            throw new IOException("No space left");
+          }
+        };
+
+    assertThatThrownBy(() -> write(Integer.MAX_VALUE, new JsonLayout(), full))
+        .hasRootCauseMessage("No space left");
+  }
+}
