@@ -144,6 +144,16 @@ test("a failure group leads to a job, its attempts and its output", async () => 
   assert.equal(await card("Attempts").getByText("failed", { exact: true }).count(), 2);
 });
 
+test("failures beyond the groups listed are counted", async () => {
+  const sweep = submit("exit {index}", "--array=1-23", "--name=various");
+  assert.throws(() => cluster.squall("wait", sweep), { status: 1 });
+  await signIn();
+
+  await card("Campaigns").getByRole("link", { name: "various" }).click();
+
+  await sees(card("Failures, by cause"), "3 more failed in other ways");
+});
+
 test("names, parameters and output stay text", async () => {
   const markup = "<img src=x onerror=alert(1)><script>alert(2)</script>";
   const script = 'printf "\\033[31m%s\\033[0m\\n" "$SQUALL_PARAM_CASE"; exit 1';

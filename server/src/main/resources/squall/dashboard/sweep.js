@@ -44,7 +44,7 @@ export function sweepPage(id) {
             /** @type {{ groups?: FailureGroup[], failed?: number }} */
             const reply = await call("query/failures", { selector });
             grouped = number(reply.failed);
-            fill(failures, failureTable(reply.groups));
+            fill(failures, failureTable(reply.groups), otherFailures(reply.groups, grouped));
           }
         },
       ],
@@ -130,6 +130,12 @@ const failureTable = (groups) =>
         .join(", "),
     Example: (group) => link(group.example),
   });
+
+/** Only the largest groups are listed. @param {FailureGroup[] | undefined} groups @param {number} failed */
+function otherFailures(groups, failed) {
+  const others = (groups ?? []).reduce((left, group) => left - number(group.count), failed);
+  return others > 0 ? muted(`${count(others)} more failed in other ways.`) : "";
+}
 
 /** @param {{ jobs?: Job[] }} reply */
 const oldestTable = ({ jobs }) =>
