@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 /** The rig's commands. */
 @Command(
     description = "Rehearse a campaign under churn, and check every promise.",
-    subcommands = {RunCommand.class, BenchCommand.class, PartCommand.class})
+    subcommands = {RunCommand.class, BenchCommand.class, FillCommand.class, PartCommand.class})
 public final class RigCommand {}

@@ -58,6 +58,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns, with an admin's settings, once every server serves. */
   public ConnectionSettings start() throws IOException, InterruptedException {
     init();
+    return resume();
+  }
+
+  /** The same for a cluster that was made before, in this folder and on these ports. */
+  public ConnectionSettings resume() throws IOException, InterruptedException {
     for (int i = 0; i < urls.size(); i++) {
       Path home = dir.resolve("cluster").resolve(name(i));
       var launch =
@@ -73,6 +78,18 @@ public final class LocalCluster implements AutoCloseable {
     ConnectionSettings admin = settings("admin.token");
     awaitHealthy(admin);
     return admin;
+  }
+
+  /** The same options with the ports that were found, so that the cluster can be resumed. */
+  public Options options() {
+    return new Options(
+        options.servers(),
+        options.lease(),
+        urls.getFirst().port(),
+        options.tls(),
+        options.partitions(),
+        options.cpus(),
+        options.javaOptions());
   }
 
   public List<ServerProcess> servers() {

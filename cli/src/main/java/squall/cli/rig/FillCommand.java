@@ -1,0 +1,133 @@
+package squall.cli.rig;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import squall.cli.CliException;
+import squall.cli.ExitCode;
+import squall.cli.Terminal;
+import squall.rig.fill.Fill;
+import squall.rig.fill.WrongAnswer;
+import squall.rig.part.Processes;
+import squall.rig.servers.LocalCluster;
+
+/** `squall rig fill`. */
+@Command(
+    name = "fill",
+    description = {
+      "Fill three new servers with records, and measure memory, disk, speed and restarts.",
+      "Each million records takes about 200 MB of disk in all, and the logs take up to 12 GiB."
+    },
+    footer = "  squall rig fill --records 147000000 --server-cpus 0-7 --driver-cpus 8-11")
+final class FillCommand implements Callable<Integer> {
+  private static final int SERVERS = 3;
+  private static final Duration LEASE = Duration.ofSeconds(30);
+  private static final int ENDED_PERCENT = 15;
+
+  private final Terminal terminal;
+
+  @Option(names = "--records", paramLabel = "N", description = "Default: 10 million.")
+  private long records = 10_000_000;
+
+  @Option(names = "--ended", paramLabel = "N", description = "How many are run. Default: 15%%.")
+  private @Nullable Long ended;
+
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description = "Comparisons with a new cluster. Default: 3.")
+  private int rounds = 3;
+
+  @Option(
+      names = "--measure",
+      paramLabel = "TIME",
+      description = "For each kind of call, in each round. Default: 6s.")
+  private Duration measure = Duration.ofSeconds(6);
+
+  @Option(names = "--no-rebuild", description = "Do not empty a server and time its rebuilding.")
+  private boolean noRebuild;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "D",
+      description = "Leave the cluster in here, or carry on with the one left. Needs --port.")
+  private @Nullable Path keep;
+
+  @Option(names = "--port", paramLabel = "P", description = "The first of 12. Default: free ones.")
+  private int port;
+
+  @Option(
+      names = "--server-cpus",
+      paramLabel = "LIST",
+      split = "/",
+      description = "Cores that the servers share, as 0-7, or take in turn, as 0-3/4-7/8-11.")
+  private List<String> serverCpus = List.of();
+
+  @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the load.")
+  private @Nullable String driverCpus;
+
+  @Option(
+      names = "--server-java-opts",
+      paramLabel = "FLAGS",
+      description = "JVM flags for the servers alone.")
+  private String serverJavaOptions = "";
+
+  FillCommand(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Fill.Plan plan = plan();
+    if (driverCpus != null) {
+      Processes.pinSelf(driverCpus);
+    }
+    try {
+      if (keep != null) {
+        fill(plan, keep.toAbsolutePath());
+      } else {
+        try (RunFolder folder = new RunFolder(terminal, null)) {
+          fill(plan, folder.path());
+          folder.discardLogs();
+        }
+      }
+      return ExitCode.OK;
+    } catch (WrongAnswer e) {
+      terminal.warn(String.valueOf(e.getMessage()));
+      return ExitCode.FAILED;
+    }
+  }
+
+  private void fill(Fill.Plan plan, Path folder) throws IOException, InterruptedException {
+    var options =
+        new LocalCluster.Options(SERVERS, LEASE, port, false, 0, serverCpus, serverJavaOptions);
+    terminal.println(new Fill(plan, options, folder, terminal::note).run().toJson());
+  }
+
+  private Fill.Plan plan() {
+    ScenarioOptions.atLeast("--rounds", rounds, 0);
+    ScenarioOptions.atLeast("--port", port, 0);
+    long ending = ended == null ? records * ENDED_PERCENT / 100 : ended;
+    if (records < 1 || records > Fill.MAX_RECORDS) {
+      throw CliException.usage("--records must be from 1 to %d.", Fill.MAX_RECORDS);
+    }
+    if (ending < 0 || ending > records) {
+      throw CliException.usage("--ended must be from 0 to the %d records.", records);
+    }
+    if (measure.toMillis() < 100) {
+      throw CliException.usage("--measure must be at least 100ms.");
+    }
+    if (keep != null && port == 0) {
+      throw CliException.usage("With --keep give --port, the same each time.");
+    }
+    if (driverCpus != null && serverCpus.isEmpty()) {
+      throw CliException.usage("With --driver-cpus give --server-cpus, or both share those cores.");
+    }
+    return new Fill.Plan(records, ending, rounds, measure, !noRebuild);
+  }
+}
