@@ -52,6 +52,9 @@ final class Batch {
   /** Its progress has changed since the last save. */
   boolean dirty;
 
+  /** What its stored progress adds to the {@link Tallies}. */
+  Counts tallied = Counts.getDefaultInstance();
+
   // These follow from the rest, and are worked out when first wanted.
   private @Nullable RoaringBitmap all;
   private @Nullable Shape shape;
@@ -218,6 +221,14 @@ final class Batch {
         .setHeld(queueHeld ? queued : heldCount(queued))
         .setFlaky(flaky.getCardinality())
         .build();
+  }
+
+  /** Its counts as its progress alone shows them, in which a started job is simply queued. */
+  Counts storedCounts() {
+    Counts counts = counts(false);
+    return started.isEmpty()
+        ? counts
+        : counts.toBuilder().setQueued(total - ended).setRunning(0).setHeld(heldCount(0)).build();
   }
 
   private int heldCount(int queued) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import squall.api.Counts;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
 
@@ -30,12 +31,14 @@ final class Batches {
   private static final int KEYS_DELETED_ONE_BY_ONE = 256;
 
   private final Store store;
+  private final Tallies tallies;
   private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Batch> dirty = new ArrayList<>();
 
-  Batches(Store store) {
+  Batches(Store store, Tallies tallies) {
     this.store = store;
+    this.tallies = tallies;
   }
 
   @Nullable Started started(long batch, int index) {
@@ -97,6 +100,7 @@ final class Batches {
   }
 
   void delete(Batch batch) {
+    tallies.update(batch, Counts.getDefaultInstance());
     batch.dirty = false;
     active.remove(batch.id);
     recent.remove(batch.id);
@@ -166,12 +170,14 @@ final class Batches {
       if (batch.dirty) {
         batch.dirty = false;
         store.put(Keys.progress(batch.id), batch.progress().toByteArray());
+        tallies.update(batch, batch.storedCounts());
         if (batch.started.isEmpty()) {
           active.remove(batch.id);
         }
       }
     }
     dirty.clear();
+    tallies.save();
   }
 
   private void pin(Batch batch) {
@@ -194,6 +200,7 @@ final class Batches {
             id,
             Codecs.parse(BatchHeader.parser(), header),
             Codecs.parse(BatchProgress.parser(), progress));
+    batch.tallied = batch.storedCounts();
     recent.put(id, batch);
     if (recent.size() > RECENT) {
       recent.removeFirst();

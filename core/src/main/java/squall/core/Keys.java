@@ -60,6 +60,11 @@ final class Keys {
         .array();
   }
 
+  /** The counts of a queue's batches, or with an empty name of all. */
+  static byte[] tally(ByteString queue) {
+    return named('N', queue);
+  }
+
   /** Lists a sweep in its home, newest first. */
   static byte[] sweep(long batch) {
     return numbered('S', ~batch);

@@ -10,6 +10,7 @@ import squall.api.Action;
 import squall.api.Checkpoint;
 import squall.api.Job;
 import squall.core.proto.Ended;
+import squall.core.proto.Filter;
 import squall.core.proto.JobRef;
 import squall.core.proto.JobsQuery;
 import squall.core.proto.OrderReply;
@@ -19,6 +20,8 @@ import squall.core.proto.Phase;
 import squall.core.proto.Place;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.Scope;
 import squall.core.proto.SweepsQuery;
 
 /** Answers reads. Nothing here changes what the partition would do next. */
@@ -41,7 +44,7 @@ final class Queries {
       case HINTS -> reply.setHints(state.queues.hints(query.getHints().getSince()));
       case JOBS -> jobs(query.getJobs(), reply);
       case LIST -> scans.list(query.getList(), reply);
-      case COUNT -> scans.count(query.getCount(), reply);
+      case COUNT -> count(query.getCount(), reply);
       case SELECT -> scans.select(query.getSelect(), reply);
       case OLDEST -> scans.oldest(query.getOldest(), reply);
       case FOLLOW -> Follower.answer(state, query.getFollow(), reply);
@@ -74,6 +77,19 @@ final class Queries {
   private @Nullable Batch batchOf(JobRef job) {
     Batch batch = state.batches.find(job.getBatch());
     return batch != null && batch.all().contains(job.getIndex()) ? batch : null;
+  }
+
+  /** A count of whole queues needs no scan, unless it is the rest of one. */
+  private void count(ScanQuery query, QueryReply.Builder reply) {
+    Scope scope = query.getScope();
+    if (state.tallies.areComplete()
+        && scope.getBatch() == 0
+        && query.getFrom().getBatch() == 0
+        && scope.getFilter().equals(Filter.getDefaultInstance())) {
+      reply.setCounts(state.tallies.count(scope.getQueue(), state.batches.active(), state.queues));
+    } else {
+      scans.count(query, reply);
+    }
   }
 
   private void jobs(JobsQuery query, QueryReply.Builder reply) {

@@ -2,7 +2,6 @@ package squall.core;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,12 +23,12 @@ final class Rows {
 
   private final Store store;
   private final Now now;
-  private byte[] cachedKey = NOTHING;
-  private Page cachedPage = Page.getDefaultInstance();
+  private final PageCache cache;
 
   Rows(Store store, Now now) {
     this.store = store;
     this.now = now;
+    cache = new PageCache(store);
   }
 
   void putCommands(long batch, List<ByteString> pages) {
@@ -54,17 +53,10 @@ final class Rows {
   }
 
   private List<String> row(byte[] key, int position) {
-    if (!Arrays.equals(key, cachedKey)) {
-      byte[] page = store.get(key);
-      if (page == null) {
-        return List.of();
-      }
-      cachedKey = key;
-      cachedPage = Codecs.parse(Page.parser(), page);
-    }
+    Page page = cache.get(key);
     int place = Math.floorMod(position, Limits.ROWS_IN_PAGE);
-    return place < cachedPage.getRowsCount()
-        ? Codecs.parse(Row.parser(), cachedPage.getRows(place)).getValuesList()
+    return place < page.getRowsCount()
+        ? Codecs.parse(Row.parser(), page.getRows(place)).getValuesList()
         : List.of();
   }
 
@@ -143,7 +135,7 @@ final class Rows {
       store.put(Keys.rows(id), record.build().toByteArray());
     } else {
       store.deleteRange(Keys.rows(id), Keys.after(Keys.rows(id)));
-      cachedKey = NOTHING;
+      cache.clear();
     }
   }
 }

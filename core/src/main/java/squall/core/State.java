@@ -17,6 +17,7 @@ final class State {
 
   final Store store;
   final Now now;
+  final Tallies tallies;
   final Batches batches;
   final Queues queues;
   final Timers timers;
@@ -49,7 +50,8 @@ final class State {
     now.clockMs = image.getClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
-    batches = new Batches(store);
+    tallies = new Tallies(store, image.getTallied() || image.getTotals().getSubmitted() == 0);
+    batches = new Batches(store, tallies);
     queues = new Queues(store, now, image);
     timers = new Timers(batches, now);
     records = new Records(store);
@@ -89,6 +91,7 @@ final class State {
             .setLastBatch(lastBatch)
             .setActions(actions)
             .setChunks(started.chunks())
+            .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);
     byte[] bytes = image.build().toByteArray();

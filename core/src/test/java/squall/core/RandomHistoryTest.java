@@ -100,6 +100,7 @@ class RandomHistoryTest {
     }
     Counts counts =
         shard.query(Query.newBuilder().setCount(ScanQuery.getDefaultInstance())).getCounts();
+    assertThat(counts).isEqualTo(shard.countByScan(""));
     List<QueueHint> queues = shard.hints().getQueuesList();
     assertThat(queues.stream().mapToInt(QueueHint::getRunning).sum())
         .isEqualTo(counts.getRunning());

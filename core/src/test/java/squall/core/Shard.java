@@ -19,6 +19,7 @@ import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
+import squall.core.proto.Filter;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
 import squall.core.proto.Hints;
@@ -36,6 +37,8 @@ import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.Scope;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
@@ -70,6 +73,10 @@ final class Shard {
 
     void restart(long releaseThrough) {
       save(releaseThrough);
+      reopen();
+    }
+
+    void reopen() {
       partition = Partition.open(number, partitions, store);
     }
 
@@ -262,6 +269,16 @@ final class Shard {
 
   Job job(JobId id) {
     return query(Query.newBuilder().setJobs(JobsQuery.newBuilder().addJobs(id.toRef()))).getJobs(0);
+  }
+
+  Counts count(Scope.Builder scope) {
+    return query(Query.newBuilder().setCount(ScanQuery.newBuilder().setScope(scope))).getCounts();
+  }
+
+  /** A filter, though it passes every job, makes the partition read each batch. */
+  Counts countByScan(String queue) {
+    Filter.Builder all = Filter.newBuilder().putWhere("state", String.join(",", Selection.STATES));
+    return count(Scope.newBuilder().setQueue(queue).setFilter(all));
   }
 
   Counts counts(long batch) {

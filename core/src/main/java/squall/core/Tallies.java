@@ -1,0 +1,102 @@
+package squall.core;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import squall.api.Counts;
+
+/**
+ * The counts of each queue's stored batches, and of all together, so that counting takes time by
+ * the batches in memory and not by the millions in the store. They change only in a save and when a
+ * batch is deleted, so a job's moves cost nothing here.
+ */
+final class Tallies {
+  /** No queue has this name. */
+  private static final String ALL = "";
+
+  private final Store store;
+  private final boolean complete;
+  private final Map<String, Counts.Builder> unsaved = new HashMap<>();
+
+  /** They are not complete if Squall 0.1.0 has stored batches here, and are then not kept. */
+  Tallies(Store store, boolean complete) {
+    this.store = store;
+    this.complete = complete;
+  }
+
+  boolean areComplete() {
+    return complete;
+  }
+
+  /** The batch's stored progress is about to have these counts. */
+  void update(Batch batch, Counts now) {
+    if (complete) {
+      for (String name : new String[] {ALL, batch.spec().getQueue()}) {
+        replace(unsaved.computeIfAbsent(name, this::stored), batch.tallied, now);
+      }
+      batch.tallied = now;
+    }
+  }
+
+  void save() {
+    unsaved.forEach(
+        (name, counts) -> {
+          if (counts.getTotal() == 0) {
+            store.delete(key(name));
+          } else {
+            store.put(key(name), counts.build().toByteArray());
+          }
+        });
+    unsaved.clear();
+  }
+
+  /** Of one queue, or with an empty name of all. {@code active} may differ from the store. */
+  Counts count(String queue, Collection<Batch> active, Queues queues) {
+    Counts.Builder sum = current(queue);
+    Predicate<String> counted = name -> queue.isEmpty() || queue.equals(name);
+    for (QueueState each : queues.all()) {
+      if (each.isHeld() && counted.test(each.name)) {
+        Counts own = current(each.name).build();
+        replace(sum, own, allHeld(own));
+      }
+    }
+    for (Batch batch : active) {
+      if (counted.test(batch.spec().getQueue())) {
+        boolean held = queues.isHeld(batch.spec().getQueue());
+        replace(sum, held ? allHeld(batch.tallied) : batch.tallied, batch.counts(held));
+      }
+    }
+    return sum.build();
+  }
+
+  private static Counts allHeld(Counts counts) {
+    return counts.toBuilder().setHeld(counts.getQueued()).build();
+  }
+
+  private Counts.Builder current(String queue) {
+    Counts.Builder changed = unsaved.get(queue);
+    return changed == null ? stored(queue) : changed.clone();
+  }
+
+  private Counts.Builder stored(String queue) {
+    byte[] bytes = store.get(key(queue));
+    return bytes == null ? Counts.newBuilder() : Codecs.parse(Counts.parser(), bytes).toBuilder();
+  }
+
+  private static byte[] key(String queue) {
+    return Keys.tally(ByteString.copyFromUtf8(queue));
+  }
+
+  private static void replace(Counts.Builder sum, Counts before, Counts now) {
+    sum.setTotal(sum.getTotal() - before.getTotal() + now.getTotal())
+        .setQueued(sum.getQueued() - before.getQueued() + now.getQueued())
+        .setRunning(sum.getRunning() - before.getRunning() + now.getRunning())
+        .setSucceeded(sum.getSucceeded() - before.getSucceeded() + now.getSucceeded())
+        .setFailed(sum.getFailed() - before.getFailed() + now.getFailed())
+        .setCancelled(sum.getCancelled() - before.getCancelled() + now.getCancelled())
+        .setHeld(sum.getHeld() - before.getHeld() + now.getHeld())
+        .setFlaky(sum.getFlaky() - before.getFlaky() + now.getFlaky());
+  }
+}
