@@ -21,7 +21,7 @@ import squall.rig.servers.LocalCluster;
     name = "fill",
     description = {
       "Fill three new servers with records, and measure memory, disk, speed and restarts.",
-      "Each million records takes about 200 MB of disk in all, and the logs take up to 12 GiB."
+      "Each million records takes about 150 MB of disk in all, besides the three logs."
     },
     footer = "  squall rig fill --records 147000000 --server-cpus 0-7 --driver-cpus 8-11")
 final class FillCommand implements Callable<Integer> {
