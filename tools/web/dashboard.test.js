@@ -126,6 +126,16 @@ test("a campaign that cannot meet its deadline says so", async () => {
   cluster.squall("cancel", sweep);
 });
 
+test("a verdict that the forecast's range leaves open is only probable", async () => {
+  const at = (/** @type {number} */ hours) => String(Date.now() + hours * 3_600_000);
+  const forecast = { onTrack: true, earliestMs: at(1), finishMs: at(2), latestMs: at(4) };
+  const sweep = { id: "s1", total: 9, running: 9, options: { deadlineMs: at(3) }, forecast };
+  await page.route("**/sweeps?*", (route) => route.fulfill({ json: { sweeps: [sweep] } }));
+  await signIn();
+
+  await sees(row("Campaigns", "s1"), "probably on track");
+});
+
 test("a failure group leads to a job, its attempts and its output", async () => {
   const script = '[ {firmware} = 4.1 ] || { echo "watchdog fired at {seed}"; exit 3; }';
   const axes = ["--product=firmware=4.1,4.2", "--product=seed=1..6"];

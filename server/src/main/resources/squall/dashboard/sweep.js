@@ -84,10 +84,14 @@ export function outlook(sweep) {
   if (!number(deadlineMs)) {
     return finish;
   }
-  const short = forecast.slotsShort
-    ? `short by about ${count(forecast.slotsShort)} slots`
-    : "will be late";
-  const verdict = forecast.onTrack ? badge("on track", "good") : badge(short, "bad");
+  const short = forecast.slotsShort ? `short by about ${count(forecast.slotsShort)} slots` : "late";
+  const open =
+    number(forecast.earliestMs) <= number(deadlineMs) &&
+    number(deadlineMs) < number(forecast.latestMs);
+  const doubt = open ? "probably " : "";
+  const verdict = forecast.onTrack
+    ? badge(`${doubt}on track`, "good")
+    : badge(doubt + short, "bad");
   return element("span.row", verdict, finish, muted(`due ${time(deadlineMs, "short")}`));
 }
 

@@ -45,7 +45,7 @@ export interface Sweep
   job?: JobSpec;
   submittedBy?: string;
   options?: Numbers<"deadlineMs">;
-  forecast?: Numbers<"finishMs" | "slotsShort"> & { onTrack?: boolean };
+  forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & { onTrack?: boolean };
   usage?: { runMs?: Spread; cpuMs?: Spread; peakMemoryMib?: Spread };
   notes?: string[];
   rerunOf?: string;
