@@ -229,7 +229,10 @@ public final class Worker {
     switch (order) {
       case ORDER_DRAIN -> draining = true;
       case ORDER_RESUME -> draining = false;
-      case ORDER_LEAVE -> leave(Duration.ZERO);
+      case ORDER_LEAVE -> {
+        observer.onNote("The cluster is draining or consolidating this machine: leaving.");
+        leave(Duration.ZERO);
+      }
       case ORDER_MOVE -> connection.move(quiet ? 0 : connection.patienceMs());
       case ORDER_UNSPECIFIED, UNRECOGNIZED -> {}
     }

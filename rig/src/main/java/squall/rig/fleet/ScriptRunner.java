@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Base64;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import squall.api.Lease;
 import squall.rig.check.Evidence;
@@ -17,6 +19,9 @@ import squall.worker.Runner;
 
 /** Has a worker's own runner run the rig's jobs as shell scripts. Beyond a limit they sleep. */
 final class ScriptRunner implements Runner {
+  /** A script that needs more than this starts a process for it, at each save. */
+  private static final int FILLER_IN_COMMAND = 4096;
+
   private final String script;
   private final Runner processes;
   private final Runner sleepers;
@@ -58,6 +63,8 @@ final class ScriptRunner implements Runner {
   }
 
   private Lease asScript(Lease lease, Behaviour job) {
+    int filler = Evidence.checkpointFiller(job.recipe().checkpointBytes());
+    int passed = Math.min(filler, FILLER_IN_COMMAND);
     Lease.Builder real = lease.toBuilder().clearCommand();
     Stream.of(
             "sh",
@@ -68,7 +75,8 @@ final class ScriptRunner implements Runner {
             job.firstCheckpointMs(),
             job.recipe().checkpointMs(),
             Evidence.checkpointPrefix(lease.getJobId(), lease.getEpoch()),
-            Evidence.checkpointFiller(job.recipe().checkpointBytes()),
+            randomText(job.token(), passed),
+            filler - passed,
             Evidence.output(lease.getJobId(), lease.getEpoch(), job.exitCode()),
             job.exitCode())
         .forEach(word -> real.addCommand(word.toString()));
@@ -76,5 +84,11 @@ final class ScriptRunner implements Runner {
       real.getSpecBuilder().setCheckpointSignal("USR1");
     }
     return real.build();
+  }
+
+  private static String randomText(long seed, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes).substring(0, length);
   }
 }

@@ -16,10 +16,10 @@ import squall.rig.part.Script;
 
 /** Starts each machine as a `squall worker` process, and passes its history on. */
 final class WorkerProcesses implements Machine.Maker {
-  private static final long WORKER_BYTES = 70 << 20;
+  private static final long WORKER_BYTES = 50 << 20;
 
-  /** A shell, its sleep, and the worker's threads for them. */
-  private static final long JOB_BYTES = 2 << 20;
+  /** A shell and its sleep, with what the kernel keeps for them. */
+  private static final long JOB_BYTES = 600 << 10;
 
   /** Keeps a large host well short of the usual limit on processes. */
   private static final int MAX_REAL_JOBS = 5_000;

@@ -1,18 +1,21 @@
 # One of the rig's jobs as a real process. It sleeps in place of work, saves its progress as it
 # goes or when it gets USR1, and resumes from its checkpoint. Times are in milliseconds.
 # shellcheck shell=sh
-total=$1 first_save=$2 save_every=$3 header=$4 filler=$5 output=$6 exit_code=$7
+total=$1 first_save=$2 save_every=$3 header=$4 filler=$5 more_filler=$6 output=$7 exit_code=$8
 exec 2>/dev/null
+# A small host runs a thousand of these scripts, so they start few processes, and load no locale.
+export LC_ALL=C
 
-# Starts no process, since a small host runs a thousand of these scripts.
 read_clock() {
   read -r now _ </proc/uptime
   now=${now%.*}${now#*.}0
 }
 
 save() {
-  { printf '%s%08x' "$header" "$worked" && head -c "$filler" /dev/urandom; } \
-    >"$SQUALL_CHECKPOINT.new" && mv "$SQUALL_CHECKPOINT.new" "$SQUALL_CHECKPOINT"
+  {
+    printf '%s%08x%s' "$header" "$worked" "$filler"
+    [ "$more_filler" = 0 ] || head -c "$more_filler" /dev/urandom
+  } >"$SQUALL_CHECKPOINT.new" && mv "$SQUALL_CHECKPOINT.new" "$SQUALL_CHECKPOINT"
 }
 
 worked=0
