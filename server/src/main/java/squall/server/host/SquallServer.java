@@ -147,6 +147,8 @@ public final class SquallServer {
         Math.clamp(cores / 2, 1, 8),
         config.maxConnections() == 0 ? room : config.maxConnections(),
         shareOfHeap(1 << 30),
+        // These wait outside the heap, where the JVM allows as much again.
+        Runtime.getRuntime().maxMemory() / 3,
         config.openMetrics());
   }
 

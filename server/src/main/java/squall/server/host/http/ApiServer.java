@@ -59,6 +59,7 @@ public final class ApiServer implements AutoCloseable {
    * Where to listen, and how much to take on.
    *
    * @param bodyBytes memory for requests that have not been answered
+   * @param unsentBytes memory for messages that workers have not taken
    * @param openMetrics whether /metrics needs no token
    */
   public record Options(
@@ -67,6 +68,7 @@ public final class ApiServer implements AutoCloseable {
       int threads,
       int maxConnections,
       long bodyBytes,
+      long unsentBytes,
       boolean openMetrics) {}
 
   private final Options options;
@@ -83,7 +85,13 @@ public final class ApiServer implements AutoCloseable {
     this.metrics = metrics;
     this.loops = EventLoopGroups.newEventLoopGroup(options.threads(), "clients", true);
     this.connections = new Connections(options.maxConnections());
-    this.door = new Door(tokens, connections, new CallMeters(metrics), options.bodyBytes());
+    this.door =
+        new Door(
+            tokens,
+            connections,
+            new CallMeters(metrics),
+            options.bodyBytes(),
+            options.unsentBytes());
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
         "squall.connections.limit", "Connections past which more are refused.", connections::limit);

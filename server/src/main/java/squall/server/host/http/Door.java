@@ -48,11 +48,14 @@ final class Door implements ServerInterceptor {
   private final Budget workersBudget;
 
   private final Budget usersBudget;
+  private final Unsent unsent;
   private final Map<ServiceRequestContext, Tokens.Pass> open = new ConcurrentHashMap<>();
   private final AtomicInteger streams = new AtomicInteger();
   private volatile boolean shut;
 
-  Door(Tokens tokens, Connections connections, CallMeters meters, long bodyBytes) {
+  Door(
+      Tokens tokens, Connections connections, CallMeters meters, long bodyBytes, long unsentBytes) {
+    this.unsent = new Unsent(unsentBytes);
     this.tokens = tokens;
     this.connections = connections;
     this.meters = meters;
@@ -153,7 +156,7 @@ final class Door implements ServerInterceptor {
       ServiceRequestContext call, Budget budget, GrpcDialect dialect) {
     streams.incrementAndGet();
     var _ = call.log().whenComplete().thenRun(streams::decrementAndGet);
-    Messages messages = new Messages(call, budget, dialect.requestType());
+    Messages messages = new Messages(call, budget, unsent, dialect.requestType());
     call.setAttr(MESSAGES, messages);
     return dialect.serve(call, messages.open());
   }

@@ -1,9 +1,11 @@
 package squall.server.host.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static squall.server.host.http.GrpcDialect.FRAME_BYTES;
 
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.MessageLite;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
@@ -16,6 +18,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -39,7 +42,12 @@ final class Messages implements Subscriber<HttpObject> {
   /** Lets what came before a refused message be answered. It may be a renewal. */
   private static final long LAST_ANSWERS_MS = 250;
 
+  /** Smaller answers are bounded by the charges for what they answer, and by the worker's slots. */
+  private static final int LARGE_ANSWER_BYTES = 16 << 10;
+
   private final ServiceRequestContext call;
+  private final Channel connection;
+  private final Unsent unsent;
   private final EventLoop loop;
   private final Budget budget;
   private final Descriptor type;
@@ -54,9 +62,12 @@ final class Messages implements Subscriber<HttpObject> {
   private long asked;
   private long refunded;
   private long oldestAtCheck = -1;
+  private boolean owesLargeAnswers;
   private boolean ended;
 
-  Messages(ServiceRequestContext call, Budget budget, Descriptor type) {
+  Messages(ServiceRequestContext call, Budget budget, Unsent unsent, Descriptor type) {
+    this.unsent = unsent;
+    connection = requireNonNull(call.log().partial().channel());
     this.call = call;
     this.budget = budget;
     this.type = type;
@@ -79,6 +90,7 @@ final class Messages implements Subscriber<HttpObject> {
                   whole.abort();
                   charges.forEach(budget::refund);
                   charges.clear();
+                  forgetAnswers();
                 },
                 loop);
     return whole;
@@ -100,10 +112,22 @@ final class Messages implements Subscriber<HttpObject> {
               loop.execute(() -> request(count));
             }
           }
+
+          @Override
+          public void sendMessage(R answer) {
+            // Here it is weighed off the service's loop, and in order with onReady.
+            if (loop.inEventLoop()) {
+              weigh(((MessageLite) answer).getSerializedSize());
+              super.sendMessage(answer);
+            } else {
+              loop.execute(() -> sendMessage(answer));
+            }
+          }
         };
     return new SimpleForwardingServerCallListener<>(service.startCall(watched, headers)) {
       @Override
       public void onReady() {
+        forgetAnswers();
         settle();
         super.onReady();
       }
@@ -171,6 +195,20 @@ final class Messages implements Subscriber<HttpObject> {
     while (refunded < asked - 1 && !charges.isEmpty() && answersTaken.getAsBoolean()) {
       budget.refund(charges.removeFirst());
       refunded++;
+    }
+  }
+
+  private void weigh(int answerBytes) {
+    if (answerBytes > LARGE_ANSWER_BYTES && !call.log().isComplete()) {
+      owesLargeAnswers = true;
+      unsent.add(connection, answerBytes);
+    }
+  }
+
+  private void forgetAnswers() {
+    if (owesLargeAnswers) {
+      owesLargeAnswers = false;
+      unsent.clear(connection);
     }
   }
 

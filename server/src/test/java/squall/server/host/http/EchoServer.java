@@ -22,6 +22,7 @@ import squall.api.Done;
 import squall.api.Job;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
+import squall.api.Lease;
 import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
 import squall.api.LeasesGrpc;
@@ -51,6 +52,11 @@ final class EchoServer implements AutoCloseable {
           .with(token("reader", Role.ROLE_READ_ONLY, READER))
           .with(token("worker", Role.ROLE_WORKER, WORKER));
 
+  private static final ServerMessage BULKY_LEASE =
+      ServerMessage.newBuilder()
+          .addLeases(Lease.newBuilder().addCommand("x".repeat(1 << 20)))
+          .build();
+
   final SettingsOnlyCluster cluster =
       new SettingsOnlyCluster(Map.of(TokenTable.SETTING, FOUNDING.stored()));
   final ThreadLoop loop = new ThreadLoop("host", Throwable::printStackTrace);
@@ -70,7 +76,7 @@ final class EchoServer implements AutoCloseable {
     }
     var options =
         new ApiServer.Options(
-            HostAndPort.fromParts("127.0.0.1", port), null, 1, maxConnections, 0, false);
+            HostAndPort.fromParts("127.0.0.1", port), null, 1, maxConnections, 0, 32 << 20, false);
     api = new ApiServer(options, tokens, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     api.start(List.of(new Jobs().bindService(), new Leases().bindService()), () -> healthy);
   }
@@ -163,7 +169,10 @@ final class EchoServer implements AutoCloseable {
       answer(caller, Done.getDefaultInstance());
     }
 
-    /** Answers each message, and reads on unless it is from a worker named "stuck". */
+    /**
+     * Answers each message, after a lease for each slot on offer, and reads on unless it is from a
+     * worker named "stuck".
+     */
     @Override
     public StreamObserver<WorkerMessage> work(StreamObserver<ServerMessage> worker) {
       var call = (ServerCallStreamObserver<ServerMessage>) worker;
@@ -172,6 +181,9 @@ final class EchoServer implements AutoCloseable {
       return new StreamObserver<>() {
         @Override
         public void onNext(WorkerMessage message) {
+          for (int slot = 0; slot < message.getOffer().getSlots(); slot++) {
+            worker.onNext(BULKY_LEASE);
+          }
           worker.onNext(ServerMessage.getDefaultInstance());
           if (!message.getHello().getWorker().equals("stuck")) {
             call.request(1);

@@ -12,6 +12,8 @@ import com.linecorp.armeria.client.grpc.GrpcClients;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Collections;
@@ -28,6 +30,7 @@ import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Limits;
+import squall.api.Offer;
 import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.SubmitReply;
@@ -97,6 +100,31 @@ class GrpcApiTest {
     for (int i = 0; i < 10; i++) {
       again.exchange(bulky(4 << 20));
     }
+  }
+
+  @Test
+  void aWorkerThatTakesNoAnswersIsDroppedAtTheLimitAndOneThatTakesThemIsNot() {
+    WorkerMessage.Builder offer =
+        WorkerMessage.newBuilder().setOffer(Offer.newBuilder().setSlots(9));
+    Work prompt = new Work();
+    for (int round = 1; round <= 8; round++) {
+      int answers = 10 * round;
+      prompt.send(offer);
+      await().until(() -> prompt.received.size() == answers);
+    }
+
+    Work deaf =
+        new Work() {
+          @Override
+          public void beforeStart(ClientCallStreamObserver<WorkerMessage> call) {
+            call.disableAutoRequestWithInitial(0);
+          }
+        };
+    for (int round = 1; round <= 8; round++) {
+      deaf.send(offer);
+    }
+
+    await().until(() -> server.events.contains("broken"));
   }
 
   @Test
@@ -178,11 +206,13 @@ class GrpcApiTest {
   private <T> T stub(String token, Class<T> type) {
     return GrpcClients.builder("http://127.0.0.1:" + server.port)
         .addHeader("authorization", "Bearer " + token)
+        .maxResponseLength(0)
+        .responseTimeoutMillis(0)
         .build(type);
   }
 
   /** A worker's end of one stream. */
-  private final class Work implements StreamObserver<ServerMessage> {
+  private class Work implements ClientResponseObserver<WorkerMessage, ServerMessage> {
     final List<ServerMessage> received = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Status> end = new CompletableFuture<>();
     final StreamObserver<WorkerMessage> stream =
@@ -202,6 +232,9 @@ class GrpcApiTest {
       await().until(end::isDone);
       return end.join();
     }
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<WorkerMessage> call) {}
 
     @Override
     public void onNext(ServerMessage message) {
