@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What one server knows of the cluster. It needs no majority.
  *
- * @param healthy every partition has a leader and all its replicas, caught up
+ * @param healthy every partition has a leader and all its replicas, caught up, and no disk is full
  * @param balanced replicas and leaders are spread evenly, and none is moving
  * @param problems what is wrong, whom the cluster waits for, and the command that mends it
  */

@@ -59,6 +59,27 @@ class DiskTest {
   }
 
   @Test
+  void aDamagedReplicaStaysOutOfElectionsWhileTheOnlyWholeCopyIsAway() {
+    Box c = cluster.box("c");
+    cluster.world.network().isolate(c.host);
+    cluster.world.runFor(2000);
+    cluster.write(a, 30);
+    a.losePower();
+    b.kill();
+    String segment = segments(b).getFirst();
+    disk.flipBit(segment, disk.size(segment) / 2);
+
+    b.start();
+    cluster.world.network().heal();
+    cluster.world.runFor(30_000);
+
+    assertThat(List.of(b, c)).allMatch(box -> box.node().counters().leaders() == 0);
+    assertThat(cluster.query(b, 0)).isNotInstanceOf(Answer.Value.class);
+    a.start();
+    cluster.settle();
+  }
+
+  @Test
   void aZeroedTailIsTrimmedAndFetchedAgainFromTheLog() {
     cluster.write(a, 1);
     cluster.world.runFor(50);
@@ -144,6 +165,7 @@ class DiskTest {
     cluster.propose(a, 0);
     cluster.world.runFor(1000);
     assertThat(b.node().diskFull()).isTrue();
+    assertThat(a.view().healthy()).isFalse();
     cluster.write(b, 10);
 
     cluster.boxes().forEach(box -> box.host.disk().setCapacity(0));

@@ -56,7 +56,10 @@ public final class Health {
 
   public ClusterView view() {
     List<String> problems = problems();
-    boolean healthy = roster.directory().getVersion() > 0 && whole();
+    boolean healthy =
+        roster.directory().getVersion() > 0
+            && whole()
+            && roster.names().stream().noneMatch(name -> roster.pulse(name).getDiskFull());
     return new ClusterView(
         clusterId,
         roster.directory().getServersList().stream().map(this::server).toList(),

@@ -78,6 +78,15 @@ class RunningTest extends Bench {
   }
 
   @Test
+  void twoAttemptsOfOneJobWriteToDifferentPlaces() throws Exception {
+    Lease.Builder lease = script("pwd; echo $SQUALL_CHECKPOINT; echo $SQUALL_RESULT");
+    List<String> first = run(lease.setEpoch(1)).output().lines().toList();
+    assertThat(run(lease.setEpoch(2)).output().lines())
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(first);
+  }
+
+  @Test
   void runsInAnExistingFolderIfAsked() throws Exception {
     assertThat(run(command("pwd").setSpec(JobSpec.newBuilder().setCwd(dir.toString()))).output())
         .isEqualTo(dir + "\n");
