@@ -29,4 +29,7 @@ could then also refuse it, with "this call saved nothing", while the slow server
 that in about 1 seed of 150 that had a limit. After an unknown outcome an overload is now reported as "unavailable". The same mistake was
 waiting wherever a busy server had work left after a commit, such as delivering a sweep to the other partitions.
 
-While the counting server is silent and still thought reachable, each server counts alone, and can overshoot.
+While the counting server was silent, each other server counted alone, and each could fill all the room that was left. Electing the counter would
+not be enough, since orders that an old one has sent can land after its successor has filled the backlog. So every server that counts now keeps
+at most 3% of the limit in flight, or one submission, and all fall back on the same next server. The price is that filling an empty backlog
+takes about 33 rounds, and that an order stuck in a failing partition can hold up the others for a few seconds.

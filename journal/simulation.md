@@ -28,16 +28,15 @@ only after a phase was added in which one server stays broken. Healing everythin
 | A leader with a stalled disk kept office for good if one follower needed a snapshot: it could neither commit nor hand over | About 1 in 3,000 seeds | It resigns |
 | A leader that had just lost its majority voted a member out, and the two healthy servers could no longer elect anyone | Once | It votes a member out only while in touch with a majority of the rest |
 | A sole survivor applied its whole log before the entry that commits it was synced. A crash then put other entries at those indexes. No caller had been answered from them | Once in 45,000 seeds, and only the reference copy saw it | It commits after the sync |
-| A new refusal for full disks skipped the look-up of the key, so a repeat did not get its IDs | Seed 1, minutes after the change | The key is looked up first. The refusal stands only if no leader answers, which is the one case that the check of keys excuses |
+| A new refusal for full disks skipped the look-up of the key, so a repeat did not get its IDs | Seed 1, minutes after the change | The key is looked up first. If no leader answers, the call gets 503 with the cause and a hint |
+| When all disks filled at once, a leader handed over to a server that had not noticed, and could not store its term. Nobody led, even for reads | The full-disk test, once its waits were removed | A server counts as full by its free space too, and a full leader waits half a second for that news |
 | A leader below its reserve of disk kept office until a write failed, so its partitions refused submissions though the other replicas had room | Seed 57188 | After 2 s it hands over to a voter with room. Our first try did so at once, and disks that filled together were left with no leader |
 | Listing cost 19 µs for each batch, however small, in selecting a range of 2^31 indexes. It was 9% of the simulation's own profile | | The range ends at the last index: under 0.5 µs |
 
-Two weaknesses are left as they are.
+One weakness is left as it is.
 
-- If all disks fill at the same instant, a leader may hand over to a server that has not yet noticed, and which then cannot store its
-  term. The partition has no leader, even for reads, until there is room.
-- A status can be 200 ms old. Twice it said "healthy" just after a member had been voted out, so the simulation asks twice before it
-  breaks a server for good.
+A status can be 200 ms old. Twice it said "healthy" just after a member had been voted out, so the simulation asks twice before it
+breaks a server for good.
 
 ## Checks that were changed after they failed
 
@@ -46,11 +45,11 @@ A model that wrote none of these changes reviewed them against the promises. No 
 | Change | Was the old check wrong? | Now |
 |---|---|---|
 | A returning fleet had a lease longer to be whole | No: the first limit holds on 10 of 10 seeds | Restored: all in 10 s, as well as 90% in 5 s |
-| The full-disk test waits for logs and hints to settle | Only in part. Without the wait for logs, the first call gets 503 and no hint on 10 of 10 seeds; in the one traced, later calls got 429. With 1 s for hints in place of 2, 1 of 10 does | Kept, and weaker than "refusals carry a hint". **Open:** a front that has not yet noticed the full disks answers 503 |
+| The full-disk test waits for logs and hints to settle | Only in part. Without the wait for logs, the first call gets 503 and no hint on 10 of 10 seeds; in the one traced, later calls got 429. With 1 s for hints in place of 2, 1 of 10 does | The waits are gone, and it runs on 10 seeds. A call that comes before anyone has noticed is in the logs already, so it gets 503, now with a hint |
 | The cancel race has 3 workers, not 8 | Yes: with 8, no cancel beat a grant on 2 of 3 seeds | Kept. It demands the same three fates |
 | A queue's cap is checked once every partition has it | Yes: until then it is not acknowledged | Tightened: between two consecutive generations of a cap, the higher binds |
 | Health is confirmed twice before a lasting fault | Yes: it sets the scene, and no promise says that a status is current | Kept. A script that waits for health has the same 200 ms gap |
-| The check of keys excuses a 429 for full disks with no leader | No: a key should be looked up before any refusal | Kept. **Open:** such a repeat gets 429, which says only that this call saved nothing. A 503 would keep that rule, but full disks would then give no hint |
+| The check of keys excuses a 429 for full disks with no leader | No: a key should be looked up before any refusal | The excuse is gone. Such a repeat gets 503, with a hint |
 | `LeaseRules` knows of recalled grants | Yes: it predates them | Kept. Recalling a renewed lease, or one that a healthy worker runs, still fails a run |
 | The audit's `calm-workers` counts only started leases | Yes: a grant may be lost on its way | Kept. The others are reported, with no limit |
 | The early forecast may be 40% late, not 15% | For the heavy tail alone (33%), and no bound is promised | Restored to 15% for the other three |
