@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 from ssl import create_default_context
@@ -28,8 +29,14 @@ class MonitoringTest(unittest.TestCase):
             client.submit(JobSpec(["true"]))
             token = {"Authorization": f"Bearer {server.token}"}
             trust = create_default_context(cafile=server.folder / "ca.pem")
-            with urlopen(Request(f"{server.urls[0]}/metrics", headers=token), context=trust) as got:
-                cls.metrics = got.read().decode()
+            scrape = Request(f"{server.urls[0]}/metrics", headers=token)
+            # A call is timed only once its reply has gone, so a scrape can overtake it.
+            for _ in range(100):
+                with urlopen(scrape, context=trust) as got:
+                    cls.metrics = got.read().decode()
+                if "squall_call_duration" in cls.metrics:
+                    break
+                time.sleep(0.1)
 
     def promtool(self, *arguments: str, given: str = "") -> None:
         done = subprocess.run(
