@@ -32,4 +32,5 @@ waiting wherever a busy server had work left after a commit, such as delivering 
 While the counting server was silent, each other server counted alone, and each could fill all the room that was left. Electing the counter would
 not be enough, since orders that an old one has sent can land after its successor has filled the backlog. So every server that counts now keeps
 at most 3% of the limit in flight, or one submission, and all fall back on the same next server. The price is that filling an empty backlog
-takes about 33 rounds, and that an order stuck in a failing partition can hold up the others for a few seconds.
+takes about 33 rounds, and that an order stuck in a failing partition can hold up the others for a few seconds. A call that fits
+waits up to 4 s for its turn: with 2 s, cold servers on a starved machine refused some of 50 callers while the backlog was nearly empty.

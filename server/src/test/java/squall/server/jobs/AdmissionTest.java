@@ -63,6 +63,14 @@ class AdmissionTest {
   }
 
   @Test
+  void slowCommitsMakeCallsWaitTheirTurnAndRefuseNoneThatFits() {
+    Desk desk = withLimit(200, 1);
+    IntStream.range(0, 4).forEach(number -> desk.cluster.partition(number).setCommitMs(350));
+
+    assertThat(submitAtOnce(desk, 50, 1)).isEqualTo(50);
+  }
+
+  @Test
   void submissionsGoOnWhileTheServerThatCountsIsSilent() {
     Desk desk = withLimit(20, 1);
     desk.cluster.setDeaf(0, true);

@@ -75,11 +75,11 @@ final class Admission {
   <T> CompletableFuture<T> blamingDisks(int partition, CompletableFuture<T> call) {
     return call.exceptionallyCompose(
         failure -> {
-          String shortage = UNAVAILABLE.explains(failure) ? diskShortage(partition) : null;
-          return failedFuture(
-              shortage == null
-                  ? failure
-                  : Refusal.unavailable(shortage, DISK_WAIT_MS, parts.loop().random()));
+          String shortage = diskShortage(partition);
+          if (shortage == null || !UNAVAILABLE.explains(failure)) {
+            return failedFuture(failure);
+          }
+          return failedFuture(Refusal.unavailable(shortage, DISK_WAIT_MS, parts.loop().random()));
         });
   }
 

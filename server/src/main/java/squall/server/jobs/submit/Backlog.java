@@ -86,16 +86,11 @@ final class Backlog {
       return turnstile.pass(submission);
     }
     List<String> others = keepers.subList(1, keepers.size());
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
-    parts
-        .cluster()
-        .call(
-            keepers.getFirst(),
-            SERVICE,
-            submission.toByteString(),
-            HAND_OVER_MS,
-            parts.loop(),
-            answer::complete);
+    String keeper = keepers.getFirst();
+    ByteString request = submission.toByteString();
+    Cluster cluster = parts.cluster();
+    CompletableFuture<Answer> answer =
+        Calls.ask(done -> cluster.call(keeper, SERVICE, request, HAND_OVER_MS, parts.loop(), done));
     return answer.thenCompose(
         heard ->
             switch (heard) {

@@ -22,6 +22,9 @@ import squall.server.proto.HandOver;
 final class Turnstile {
   static final int PATIENCE_MS = 2_000;
 
+  /** One that fits and only waits its turn is given as long as any command, for slow servers. */
+  private static final int TURN_PATIENCE_MS = 4_000;
+
   private static final int PAUSE_MS = 2;
   private static final double SHARE_IN_FLIGHT = 0.03;
 
@@ -81,21 +84,20 @@ final class Turnstile {
 
   private void judge(List<Waiter> judged, long onBoard) {
     List<Waiter> undecided = new ArrayList<>();
-    boolean open = true;
+    boolean shareUsed = false;
     for (Waiter waiter : judged) {
       long inFlight = admitted - onBoard;
       // An order for a stalled partition would stay in flight for long, and hold up the others.
       boolean stalled = parts.board().isStalled(waiter.submission.getPartition());
       boolean fits = !stalled && limit.fits(waiter.load, inFlight);
-      // Once one must wait for its share so must those behind it, or a large one might starve.
-      open &=
-          !fits || inFlight == 0 || inFlight + waiter.load.jobs() <= limit.jobs() * SHARE_IN_FLIGHT;
-      if (fits && open) {
+      // Once one must wait for the share so must those behind it, or a large one might starve.
+      shareUsed |= fits && !withinShare(waiter.load, inFlight);
+      if (fits && !shareUsed) {
         admitted += waiter.load.jobs();
         leave(waiter).complete(true);
       } else if (!limit.fits(waiter.load, 0)) {
         leave(waiter).completeExceptionally(limit.full());
-      } else if (parts.loop().nowMs() - waiter.sinceMs < PATIENCE_MS) {
+      } else if (parts.loop().nowMs() - waiter.sinceMs < (fits ? TURN_PATIENCE_MS : PATIENCE_MS)) {
         undecided.add(waiter);
       } else {
         leave(waiter).completeExceptionally(stalled ? silent() : limit.full());
@@ -103,6 +105,10 @@ final class Turnstile {
     }
     waiting.addAll(0, undecided);
     parts.loop().schedule(undecided.isEmpty() ? 0 : PAUSE_MS, this::round);
+  }
+
+  private boolean withinShare(Load load, long inFlight) {
+    return inFlight == 0 || inFlight + load.jobs() <= limit.jobs() * SHARE_IN_FLIGHT;
   }
 
   private CompletableFuture<Boolean> leave(Waiter waiter) {
