@@ -26,7 +26,16 @@ final class Outbox {
 
   private static final long LEAST_RETRY_MS = 50;
 
-  private record Sent(Claim claim, Report report, boolean inLine, long atMs) {}
+  private record Sent(Claim claim, Report report, Window window, long atMs) {}
+
+  /** The bytes of one kind that are unanswered. */
+  private static final class Window {
+    long bytes;
+
+    boolean isOpen() {
+      return bytes < WINDOW_BYTES;
+    }
+  }
 
   private final Scheduler scheduler;
   private final Observer observer;
@@ -35,6 +44,8 @@ final class Outbox {
   private final ArrayDeque<Claim> results = new ArrayDeque<>(2);
   private final ArrayDeque<Claim> checkpoints = new ArrayDeque<>(2);
   private final HeavySaves heavy;
+  private final Window lightWindow = new Window();
+  private final Window heavyWindow = new Window();
   private final Map<Long, Sent> inFlight = new LinkedHashMap<>(4);
   private final Alarm gathered;
   private long gatherMs;
@@ -42,8 +53,6 @@ final class Outbox {
   /** What is queued has waited long enough for a message to ride on. */
   private boolean due;
 
-  private long lightBytes;
-  private long heavyBytes;
   private long nextId = 1;
 
   /**
@@ -100,31 +109,27 @@ final class Outbox {
   void onOpen() {
     inFlight.values().forEach(sent -> repost(sent.claim()));
     inFlight.clear();
-    lightBytes = 0;
-    heavyBytes = 0;
+    lightWindow.bytes = 0;
+    heavyWindow.bytes = 0;
   }
 
   /** Adds the reports that fit, results first, and returns the bytes that are now unanswered. */
   long fill(WorkerMessage.Builder message) {
     for (Claim claim; (claim = next()) != null; ) {
-      boolean inLine = heavy.remove(claim);
-      if (!inLine) {
-        (results.isEmpty() ? checkpoints : results).remove();
-      }
+      Window window = take(claim);
       Report report = nextReport(claim);
       claim.unsentSinceMs = Long.MAX_VALUE;
       if (report == null) {
         claim.inOutbox = false;
       } else {
-        Sent sent = new Sent(claim, report, inLine, scheduler.nowMs());
-        inFlight.put(report.getId(), sent);
-        count(sent, 1);
+        inFlight.put(report.getId(), new Sent(claim, report, window, scheduler.nowMs()));
+        window.bytes += report.getSerializedSize();
         message.addReports(report);
       }
     }
     due = !(results.isEmpty() && checkpoints.isEmpty() && heavy.first() == null);
     gathered.clear();
-    return lightBytes + heavyBytes;
+    return lightWindow.bytes + heavyWindow.bytes;
   }
 
   boolean awaitsAnswer() {
@@ -175,18 +180,21 @@ final class Outbox {
 
   /** Whose report can go now, if any. */
   private @Nullable Claim next() {
-    Claim light =
-        lightBytes < WINDOW_BYTES ? (results.isEmpty() ? checkpoints : results).peek() : null;
-    return light == null && heavyBytes < WINDOW_BYTES ? heavy.first() : light;
+    Claim light = lightWindow.isOpen() ? firstLightLine().peek() : null;
+    return light == null && heavyWindow.isOpen() ? heavy.first() : light;
   }
 
-  private void count(Sent sent, long times) {
-    long bytes = times * sent.report().getSerializedSize();
-    if (sent.inLine()) {
-      heavyBytes += bytes;
-    } else {
-      lightBytes += bytes;
+  /** Takes the next out of its line, and returns the window that it counts against. */
+  private Window take(Claim next) {
+    if (heavy.remove(next)) {
+      return heavyWindow;
     }
+    firstLightLine().remove();
+    return lightWindow;
+  }
+
+  private ArrayDeque<Claim> firstLightLine() {
+    return results.isEmpty() ? checkpoints : results;
   }
 
   private @Nullable Report nextReport(Claim claim) {
@@ -207,7 +215,7 @@ final class Outbox {
   private @Nullable Sent answered(long id) {
     Sent sent = inFlight.remove(id);
     if (sent != null) {
-      count(sent, -1);
+      sent.window().bytes -= sent.report().getSerializedSize();
     }
     return sent;
   }

@@ -3,10 +3,10 @@ package squall.cli.rig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Limits;
 import squall.cli.CliException;
@@ -16,7 +16,6 @@ import squall.client.ConnectionSettings;
 import squall.rig.bench.Bench;
 import squall.rig.bench.Figures;
 import squall.rig.bench.Load;
-import squall.rig.part.Processes;
 import squall.rig.scenario.Scenario;
 import squall.rig.servers.LocalCluster;
 
@@ -37,18 +36,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--checkpoints", paramLabel = "K", description = "Of 1 KiB, a job. Default: 0.")
   private int checkpoints;
 
-  @Option(
-      names = "--server-cpus",
-      paramLabel = "LIST",
-      split = "/",
-      description = "Cores that the servers share, as 0-7, or take in turn, as 0-3/4-7/8-11.")
-  private List<String> serverCpus = List.of();
-
-  @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the load.")
-  private @Nullable String driverCpus;
-
-  @Option(names = "--port", paramLabel = "P", description = "The first of 12. Default: free ones.")
-  private int port;
+  @Mixin private final ServerOptions servers = new ServerOptions();
 
   @Option(names = "--dir", paramLabel = "D", description = "Keep the run's data and logs in here.")
   private @Nullable Path dir;
@@ -83,12 +71,6 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--partitions", paramLabel = "N", description = "Default: as in 'cluster init'.")
   private int partitions;
 
-  @Option(
-      names = "--server-java-opts",
-      paramLabel = "FLAGS",
-      description = "JVM flags for the servers alone.")
-  private String serverJavaOptions = "";
-
   BenchCommand(Terminal terminal) {
     this.terminal = terminal;
   }
@@ -96,12 +78,11 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
-    if (driverCpus != null) {
-      Processes.pinSelf(driverCpus);
-    }
+    LocalCluster.Options options = servers.cluster(SERVERS, LEASE, tls, partitions);
+    servers.pinRig();
     Figures figures;
     try (RunFolder folder = new RunFolder(terminal, dir)) {
-      figures = run(folder.path());
+      figures = run(options, folder.path());
       figures.firstErrors().forEach(terminal::warn);
       if (dir == null && figures.verified()) {
         folder.discardLogs();
@@ -111,10 +92,9 @@ final class BenchCommand implements Callable<Integer> {
     return figures.verified() ? ExitCode.OK : ExitCode.FAILED;
   }
 
-  private Figures run(Path folder) throws IOException, InterruptedException {
-    var options =
-        new LocalCluster.Options(
-            SERVERS, LEASE, port, tls, partitions, serverCpus, serverJavaOptions);
+  private Figures run(LocalCluster.Options options, Path folder)
+      throws IOException, InterruptedException {
+
     try (LocalCluster cluster = new LocalCluster(options, Scenario.uneventful(), folder)) {
       ConnectionSettings admin = cluster.start();
       Load load = new Load(checkpoints, queues, window, batch, workers, warmup, measure);
@@ -124,8 +104,6 @@ final class BenchCommand implements Callable<Integer> {
 
   private void checkOptions() {
     ScenarioOptions.atLeast("--checkpoints", checkpoints, 0);
-    ScenarioOptions.atLeast("--port", port, 0);
-    ScenarioOptions.atLeast("--partitions", partitions, 0);
     ScenarioOptions.atLeast("--queues", queues, 1);
     ScenarioOptions.atLeast("--workers", workers, 1);
     ScenarioOptions.atLeast("--batch", batch, 1);
@@ -135,9 +113,6 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (measure.toSeconds() < 1) {
       throw CliException.usage("--measure must be at least 1s.");
-    }
-    if (driverCpus != null && serverCpus.isEmpty()) {
-      throw CliException.usage("With --driver-cpus give --server-cpus, or both share those cores.");
     }
   }
 }

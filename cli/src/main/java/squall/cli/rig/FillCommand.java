@@ -3,17 +3,16 @@ package squall.cli.rig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.rig.fill.Fill;
 import squall.rig.fill.WrongAnswer;
-import squall.rig.part.Processes;
 import squall.rig.servers.LocalCluster;
 
 /** `squall rig fill`. */
@@ -58,24 +57,7 @@ final class FillCommand implements Callable<Integer> {
       description = "Leave the cluster in here, or carry on with the one left. Needs --port.")
   private @Nullable Path keep;
 
-  @Option(names = "--port", paramLabel = "P", description = "The first of 12. Default: free ones.")
-  private int port;
-
-  @Option(
-      names = "--server-cpus",
-      paramLabel = "LIST",
-      split = "/",
-      description = "Cores that the servers share, as 0-7, or take in turn, as 0-3/4-7/8-11.")
-  private List<String> serverCpus = List.of();
-
-  @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the load.")
-  private @Nullable String driverCpus;
-
-  @Option(
-      names = "--server-java-opts",
-      paramLabel = "FLAGS",
-      description = "JVM flags for the servers alone.")
-  private String serverJavaOptions = "";
+  @Mixin private final ServerOptions servers = new ServerOptions();
 
   FillCommand(Terminal terminal) {
     this.terminal = terminal;
@@ -84,15 +66,14 @@ final class FillCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Fill.Plan plan = plan();
-    if (driverCpus != null) {
-      Processes.pinSelf(driverCpus);
-    }
+    LocalCluster.Options options = servers.cluster(SERVERS, LEASE, false, 0);
+    servers.pinRig();
     try {
       if (keep != null) {
-        fill(plan, keep.toAbsolutePath());
+        fill(plan, options, keep.toAbsolutePath());
       } else {
         try (RunFolder folder = new RunFolder(terminal, null)) {
-          fill(plan, folder.path());
+          fill(plan, options, folder.path());
           folder.discardLogs();
         }
       }
@@ -103,15 +84,14 @@ final class FillCommand implements Callable<Integer> {
     }
   }
 
-  private void fill(Fill.Plan plan, Path folder) throws IOException, InterruptedException {
-    var options =
-        new LocalCluster.Options(SERVERS, LEASE, port, false, 0, serverCpus, serverJavaOptions);
+  private void fill(Fill.Plan plan, LocalCluster.Options options, Path folder)
+      throws IOException, InterruptedException {
+
     terminal.println(new Fill(plan, options, folder, terminal::note).run().toJson());
   }
 
   private Fill.Plan plan() {
     ScenarioOptions.atLeast("--rounds", rounds, 0);
-    ScenarioOptions.atLeast("--port", port, 0);
     long ending = ended == null ? records * ENDED_PERCENT / 100 : ended;
     if (records < 1 || records > Fill.MAX_RECORDS) {
       throw CliException.usage("--records must be from 1 to %d.", Fill.MAX_RECORDS);
@@ -122,11 +102,8 @@ final class FillCommand implements Callable<Integer> {
     if (measure.toMillis() < 100) {
       throw CliException.usage("--measure must be at least 100ms.");
     }
-    if (keep != null && port == 0) {
+    if (keep != null && !servers.hasPort()) {
       throw CliException.usage("With --keep give --port, the same each time.");
-    }
-    if (driverCpus != null && serverCpus.isEmpty()) {
-      throw CliException.usage("With --driver-cpus give --server-cpus, or both share those cores.");
     }
     return new Fill.Plan(records, ending, rounds, measure, !noRebuild);
   }

@@ -16,13 +16,11 @@ import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
-import squall.rig.part.Processes;
 import squall.rig.run.Run;
 import squall.rig.run.RunOptions;
 import squall.rig.scenario.Scenario;
 import squall.rig.score.Report;
 import squall.rig.score.ReportPage;
-import squall.rig.servers.LocalCluster;
 
 /** `squall rig run`. */
 @Command(
@@ -86,33 +84,13 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--lease", paramLabel = "TIME", description = "Default: 30s.")
   private Duration lease = Duration.ofSeconds(30);
 
-  @Option(
-      names = "--port",
-      paramLabel = "P",
-      description = "Use four ports for each server from here, and one more. Default: free ones.")
-  private int port;
+  @Mixin private final ServerOptions servers = new ServerOptions();
 
   @Option(names = "--tls", description = "Use TLS everywhere.")
   private boolean tls;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Default: as in 'cluster init'.")
   private int partitions;
-
-  @Option(
-      names = "--server-cpus",
-      paramLabel = "LIST",
-      split = "/",
-      description = "Cores that the servers share, as 0-7, or take in turn, as 0-3/4-7/8-11.")
-  private List<String> serverCpus = List.of();
-
-  @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the rig itself.")
-  private @Nullable String driverCpus;
-
-  @Option(
-      names = "--server-java-opts",
-      paramLabel = "FLAGS",
-      description = "JVM flags for the servers alone.")
-  private String serverJavaOptions = "";
 
   @Option(
       names = "--faults-file",
@@ -160,9 +138,7 @@ final class RunCommand implements Callable<Integer> {
     Scenario scenario = scenarioOptions.read();
     checkOptions();
     RunOptions.Cluster cluster = cluster();
-    if (driverCpus != null) {
-      Processes.pinSelf(driverCpus);
-    }
+    servers.pinRig();
     try (RunFolder folder = new RunFolder(terminal, dir)) {
       RunOptions.Limits limits = new RunOptions.Limits(stopAfter, untilSource, stopFile);
       var options = new RunOptions(folder.path(), cluster, hosts(scenario, folder.path()), limits);
@@ -178,8 +154,6 @@ final class RunCommand implements Callable<Integer> {
 
   private void checkOptions() {
     ScenarioOptions.atLeast("--server-count", serverCount, 1);
-    ScenarioOptions.atLeast("--port", port, 0);
-    ScenarioOptions.atLeast("--partitions", partitions, 0);
     ScenarioOptions.atLeast("--fleet-parts", fleetParts, listen == null ? 0 : 1);
     ScenarioOptions.atLeast("--client-parts", clientParts, 0);
     if (usesExistingCluster()) {
@@ -191,9 +165,6 @@ final class RunCommand implements Callable<Integer> {
       refuse(FOR_MANY_HOSTS, "needs --listen");
     } else if (startAt * 1000 < System.currentTimeMillis()) {
       throw CliException.usage("--listen needs a --start-at that is still to come, in Unix time.");
-    }
-    if (driverCpus != null && serverCpus.isEmpty() && !usesExistingCluster()) {
-      throw CliException.usage("With --driver-cpus give --server-cpus, or both share those cores.");
     }
     Path folder = reportFile == null ? null : reportFile.toAbsolutePath().getParent();
     if (folder != null && !Files.isWritable(folder)) {
@@ -222,9 +193,7 @@ final class RunCommand implements Callable<Integer> {
     if (usesExistingCluster()) {
       return new RunOptions.ExistingCluster(connection.settings(), faultsFile);
     }
-    return new RunOptions.NewCluster(
-        new LocalCluster.Options(
-            serverCount, lease, port, tls, partitions, serverCpus, serverJavaOptions));
+    return new RunOptions.NewCluster(servers.cluster(serverCount, lease, tls, partitions));
   }
 
   private RunOptions.Hosts hosts(Scenario scenario, Path folder) {

@@ -34,6 +34,10 @@ class RigCommandTest {
         .isEqualTo(report.at("/jobs/readBack").asLong());
     assertThat(report.at("/faults").findValuesAsText("what"))
         .containsExactly("killed, to restart", "let back in", "serving again");
+    JsonNode point = report.at("/timeline/9");
+    assertThat(point.at("/accepted").asLong()).isPositive();
+    assertThat(point.at("/serverLogBytes/0").asLong())
+        .isBetween(1L, point.at("/serverDiskBytes/0").asLong());
     assertThat(dir.resolve("smoke.html")).isNotEmptyFile();
   }
 

@@ -65,6 +65,32 @@ class ScorekeeperTest {
   }
 
   @Test
+  void savesAndResultsAreTimedFromWhenTheirWorkWasDone() {
+    Holder holder = story.grant("j", 1, 0);
+    story.after(12);
+    holder.save(1).accepted();
+    story.after(88.5);
+    holder.complete().accepted();
+    assertThat(report().sources().values())
+        .singleElement()
+        .satisfies(
+            source -> {
+              assertThat(source.savedAfterMs().max()).isEqualTo(2_000);
+              assertThat(source.endedAfterMs().max()).isEqualTo(500);
+            });
+  }
+
+  @Test
+  void aSaveThatAPauseMadeLateIsNotTimed() {
+    Holder holder = story.grant("j", 1, 0);
+    story.after(5).mark(0, Mark.MARK_PAUSED);
+    story.after(20).mark(0, Mark.MARK_RESUMED);
+    story.after(5);
+    holder.save(1).accepted();
+    assertThat(report().sources().values()).allMatch(source -> source.savedAfterMs().max() == null);
+  }
+
+  @Test
   void workSinceTheLastCheckpointIsLostWithItsMachine() {
     Holder holder = story.grant("j", 1, 0);
     story.after(30);
