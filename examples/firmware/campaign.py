@@ -10,7 +10,7 @@ from pathlib import Path
 
 import squall
 from run_test import NOT_THE_TESTS_FAULT
-from squall import Client, File, JobSpec, State
+from squall import Client, File, JobSpec, Selection, State
 
 HERE = Path(__file__).parent
 
@@ -43,9 +43,9 @@ def main() -> int:
             if job.state is State.FAILED and job.result:
                 print(job.id, job.params["test"], job.result.outcome, job.result.data.get("log"))
 
-        counts = client.status(sweep)
-        if counts.failed and not counts.cancelled:
-            counts = client.wait(client.rerun(sweep, params={"firmware": "4.3"}))
+        if client.status(sweep).failed:
+            client.rerun(sweep, params={"firmware": "4.3"})
+        counts = client.wait(Selection(sweep, with_reruns=True))
     print("Ship it." if counts.all_succeeded else "Do not ship it.")
     return 0 if counts.all_succeeded else 1
 

@@ -98,6 +98,9 @@ class CampaignTest(unittest.TestCase):
         rerun = self.client.rerun(sweep, params={"firmware": "good"})
         self.assertTrue(self.client.wait(rerun, timeout_s=60).all_succeeded)
         self.assertEqual([job.index for job in self.client.results(rerun)], [4, 5, 6])
+        family = Selection(sweep, with_reruns=True)
+        self.assertEqual(self.client.wait(family, timeout_s=60).succeeded, 6)
+        self.assertEqual({job.params["firmware"] for job in self.client.results(family)}, {"good"})
 
     def test_rows_from_a_generator_come_back_in_order_over_many_pages(self) -> None:
         def rows() -> Iterator[dict[str, str]]:

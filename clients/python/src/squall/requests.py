@@ -145,6 +145,8 @@ class Selection:
         id: A job or a sweep.
         indexes: Within a sweep.
         where: Each must hold. A key is "state", "name", a column or a tag.
+        with_reruns: For `status`, `wait` and `results`: folds in a sweep's reruns. At each index
+            the newest job stands for all before it.
     """
 
     id: str | None = None
@@ -152,6 +154,7 @@ class Selection:
     queue: str | None = None
     indexes: Indexes | None = None
     where: Mapping[str, str] | None = None
+    with_reruns: bool = False
 
     def __post_init__(self) -> None:
         # On the wire an empty value means no restriction, which would select far more.
@@ -161,8 +164,13 @@ class Selection:
             object.__setattr__(self, "indexes", indexes_text(self.indexes))
 
     def to_json(self) -> Json:
-        where = dict(self.where or {})
-        return present(id=self.id, queue=self.queue, indexes=self.indexes, where=where)
+        return present(
+            id=self.id,
+            queue=self.queue,
+            indexes=self.indexes,
+            where=dict(self.where or {}),
+            withReruns=self.with_reruns,
+        )
 
 
 def indexes_text(indexes: Indexes) -> str:

@@ -1,34 +1,67 @@
 package squall.cli;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.grpc.LoadBalancerRegistry;
 import io.grpc.NameResolverRegistry;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.DefaultChannelId;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+import squall.cli.output.Text;
 
-/** Sets gRPC and Netty up for a process that is a client. */
+/**
+ * Sets the libraries up for a process that is a client. Their slowest first steps are taken on
+ * other threads while the command line is being parsed.
+ */
 public final class Libraries {
-  /** Held here, as a logger that nobody holds forgets its level. */
-  private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
+  private static volatile CompletableFuture<Void> messages = completedFuture(null);
+
+  /** Apart, because the first logger opens every jar in search of a back end. */
+  private static final class GrpcLog {
+    /** Held here, as a logger that nobody holds forgets its level. */
+    static final Logger LOGGER = Logger.getLogger("io.grpc");
+  }
 
   private Libraries() {}
 
   public static void prepare() {
     // Or Netty would start the server's logging library, which is slow to start.
     InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
-    // Commands report a failed connection in their own words.
-    GRPC_LOG.setLevel(Level.SEVERE);
-    Thread.ofPlatform().name("preload").daemon().start(Libraries::preload);
+    Executor threads = task -> Thread.ofPlatform().name("preload").daemon().start(task);
+    threads.execute(Libraries::preloadNetwork);
+    messages = CompletableFuture.runAsync(Libraries::preloadMessages, threads);
+    threads.execute(Libraries::preloadText);
   }
 
-  /** Does the slowest parts of a first connection while the command line is being parsed. */
-  private static void preload() {
+  /** Protobuf's classes set each other up in circles, so two threads must not start on them. */
+  static void awaitMessages() {
+    messages.join();
+  }
+
+  private static void preloadNetwork() {
+    // Commands report a failed connection in their own words.
+    GrpcLog.LOGGER.setLevel(Level.SEVERE);
+    var _ = DefaultChannelId.newInstance();
     var _ = NameResolverRegistry.getDefaultRegistry();
     var _ = LoadBalancerRegistry.getDefaultRegistry();
-    var _ = DefaultChannelId.newInstance();
+    var _ = ByteBufAllocator.DEFAULT;
     PooledByteBufAllocator.DEFAULT.directBuffer(1).release();
+  }
+
+  private static void preloadMessages() {
+    var _ = Selector.newBuilder().putWhere("", "").build().toByteString();
+    var _ = JobsGrpc.getGetSweepMethod();
+  }
+
+  private static void preloadText() {
+    var _ = Text.time(0) + "%,d %.1f".formatted(0, 0.0);
   }
 }

@@ -58,6 +58,7 @@ final class Parsers {
         }
       }
     }
+    Libraries.awaitMessages();
     return new CommandLine.RunLast().execute(parsed);
   }
 

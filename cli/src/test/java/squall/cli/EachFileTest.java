@@ -99,6 +99,13 @@ class EachFileTest {
   }
 
   @Test
+  void straySpacesAndErrorCellsAreNamedOnce() {
+    assertThat(submit("a,b\nx,1\ny ,#N/A\nz ,2\n".getBytes(UTF_8), List.of()).err())
+        .containsOnlyOnce("a space before or after")
+        .contains("line 3 has a space", "line 3 has a spreadsheet's error, #N/A");
+  }
+
+  @Test
   void nestedJsonIsPassedOnAsJson() {
     submit("{\"a\": [1, {\"x\": 2.50}], \"b\": null}".getBytes(UTF_8), List.of());
     assertThat(staged()).containsExactly(List.of("[1,{\"x\":2.50}]", ""));

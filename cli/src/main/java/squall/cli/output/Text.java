@@ -108,9 +108,10 @@ public final class Text {
     return local("yyyy-MM-dd HH:mm:ss", unixMs);
   }
 
-  /** The same in short, such as 17:05. */
+  /** The same in short, such as 17:05, or Tue 17:05 if that could be another day's. */
   public static String clock(long unixMs) {
-    return local("HH:mm", unixMs);
+    boolean soon = unixMs - System.currentTimeMillis() < Duration.ofHours(20).toMillis();
+    return local(soon ? "HH:mm" : "EEE HH:mm", unixMs);
   }
 
   private static String local(String pattern, long unixMs) {

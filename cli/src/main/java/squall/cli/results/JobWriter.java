@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import squall.api.Job;
@@ -54,7 +55,7 @@ final class JobWriter implements Closeable {
   /** Passes on all that was written so far. */
   void flush() throws IOException {
     handOver();
-    written.getLast().join();
+    await(written.getLast());
     out.flush();
   }
 
@@ -80,7 +81,16 @@ final class JobWriter implements Closeable {
         CompletableFuture.supplyAsync(() -> layOut(jobs), threads)
             .thenAcceptBoth(written.getLast(), (bytes, _) -> emit(bytes)));
     if (written.size() > CHUNKS_IN_HAND) {
-      written.remove().join();
+      await(written.remove());
+    }
+  }
+
+  /** Throws afresh each time, since a failure cannot be suppressed by itself. */
+  private static void await(CompletableFuture<Void> chunk) {
+    try {
+      chunk.join();
+    } catch (CompletionException e) {
+      throw new CompletionException(e.getCause());
     }
   }
 

@@ -1,18 +1,27 @@
 package squall.cli.rows;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * Notices rows of a spreadsheet that are probably not meant as jobs. A test may really be called
+ * Notices rows and values of a spreadsheet that are probably not meant. A test may really be called
  * "total", so they earn a warning and no refusal.
  */
 final class OddRows {
   private static final int ROWS_SAMPLED = 20;
   private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?[0-9][-+0-9.,eE]*\\s*");
   private static final Pattern TOTALS = Pattern.compile("(?i)\\s*(grand )?(totals?|sum):?\\s*");
+
+  private static final Set<String> ERRORS =
+      Set.of("#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!");
+
+  /** Where each kind of odd value was first seen. */
+  private final Map<String, Long> oddValues = new LinkedHashMap<>();
 
   private final List<List<String>> sample = new ArrayList<>();
   private List<String> last = List.of();
@@ -28,6 +37,13 @@ final class OddRows {
     }
     last = row;
     lastLine = line;
+    for (String value : row) {
+      if (value.startsWith(" ") || value.endsWith(" ")) {
+        oddValues.putIfAbsent("a space before or after a value", line);
+      } else if (value.startsWith("#") && ERRORS.contains(value)) {
+        oddValues.putIfAbsent("a spreadsheet's error, " + value, line);
+      }
+    }
   }
 
   /** Call it after at least one row. */
@@ -41,6 +57,9 @@ final class OddRows {
       warnings.add(
           "line " + lastLine + " looks like a spreadsheet's totals, and becomes a job too.");
     }
+    oddValues.forEach(
+        (what, line) ->
+            warnings.add("line " + line + " has " + what + ", and the job gets it too."));
     return warnings;
   }
 

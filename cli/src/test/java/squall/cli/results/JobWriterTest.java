@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,7 @@ class JobWriterTest {
         };
 
     assertThatThrownBy(() -> write(Integer.MAX_VALUE, new JsonLayout(), full))
+        .isInstanceOf(CompletionException.class)
         .hasRootCauseMessage("No space left");
   }
 }

@@ -101,7 +101,7 @@ record Reruns(Finder finder, Intake intake) {
   private static Submit submit(BatchHeader header, Target target, RoaringBitmap indexes) {
     if (indexes.isEmpty()) {
       throw INVALID.because(
-          "There is nothing to rerun: no selected job of %s is %s."
+          "There is nothing to rerun: no selected job of %s is %s. Name other states to rerun those."
               .formatted(target.id(), String.join(" or ", target.states())));
     }
     SweepDefinition.Builder sweep =
