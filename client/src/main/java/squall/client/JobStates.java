@@ -2,8 +2,8 @@ package squall.client;
 
 import squall.api.Counts;
 import squall.api.Job;
-import squall.api.JobState;
 import squall.api.Sweep;
+import squall.api.JobCounts;
 
 /** One way to ask how a job, a sweep or any selection stands. */
 public final class JobStates {
@@ -23,37 +23,15 @@ public final class JobStates {
   }
 
   public static Counts counts(Job job) {
-    JobState state = job.getState();
-    return Counts.newBuilder()
-        .setTotal(1)
-        .setQueued(state == JobState.JOB_STATE_QUEUED ? 1 : 0)
-        .setRunning(state == JobState.JOB_STATE_RUNNING ? 1 : 0)
-        .setSucceeded(state == JobState.JOB_STATE_SUCCEEDED ? 1 : 0)
-        .setFailed(state == JobState.JOB_STATE_FAILED ? 1 : 0)
-        .setCancelled(state == JobState.JOB_STATE_CANCELLED ? 1 : 0)
-        .setHeld(state == JobState.JOB_STATE_QUEUED && job.getHeld() ? 1 : 0)
-        .setFlaky(job.getFlaky() ? 1 : 0)
-        .build();
+    return JobCounts.of(job);
   }
 
   public static Counts sum(Counts a, Counts b) {
-    return Counts.newBuilder()
-        .setTotal(a.getTotal() + b.getTotal())
-        .setQueued(a.getQueued() + b.getQueued())
-        .setRunning(a.getRunning() + b.getRunning())
-        .setSucceeded(a.getSucceeded() + b.getSucceeded())
-        .setFailed(a.getFailed() + b.getFailed())
-        .setCancelled(a.getCancelled() + b.getCancelled())
-        .setHeld(a.getHeld() + b.getHeld())
-        .setFlaky(a.getFlaky() + b.getFlaky())
-        .build();
+    return JobCounts.add(a.toBuilder(), b).build();
   }
 
   public static boolean hasEnded(Job job) {
-    return switch (job.getState()) {
-      case JOB_STATE_SUCCEEDED, JOB_STATE_FAILED, JOB_STATE_CANCELLED -> true;
-      case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED -> false;
-    };
+    return JobCounts.hasEnded(job);
   }
 
   public static int ended(Counts counts) {
@@ -61,7 +39,7 @@ public final class JobStates {
   }
 
   public static boolean allEnded(Counts counts) {
-    return ended(counts) == counts.getTotal();
+    return JobCounts.allEnded(counts);
   }
 
   public static boolean allSucceeded(Counts counts) {

@@ -43,7 +43,10 @@ final class Orders {
       case STAGE -> state.rows.stage(order.getStage());
       case ACT_ON_BATCH -> reply = actions.onBatch(order.getActOnBatch());
       case ACT_ON_QUEUE -> reply = actions.onQueue(order.getActOnQueue());
-      case SET_POLICY -> reply.setNotice(state.policies.set(order.getSetPolicy()));
+      case SET_POLICY ->
+          reply
+              .setNotice(state.policies.set(order.getSetPolicy()))
+              .setChanged(order.getSetPolicy().getChanged());
       case SET_BRAKED -> {
         state.queues.changeTotals().setBraked(order.getSetBraked());
         reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));

@@ -1,5 +1,7 @@
 package squall.core;
 
+import static squall.api.JobCounts.add;
+
 import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
@@ -14,7 +16,7 @@ import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
 
 /** Reads that walk over many jobs, a bounded slice at a time. */
-public final class Scans {
+final class Scans {
   private static final int BATCHES_IN_SLICE = 1_000;
 
   /** Rows that one page may read to find its jobs. */
@@ -24,18 +26,6 @@ public final class Scans {
 
   Scans(State state) {
     this.state = state;
-  }
-
-  /** Adds one set of counts to another. */
-  public static Counts.Builder add(Counts.Builder sum, Counts more) {
-    return sum.setTotal(sum.getTotal() + more.getTotal())
-        .setQueued(sum.getQueued() + more.getQueued())
-        .setRunning(sum.getRunning() + more.getRunning())
-        .setSucceeded(sum.getSucceeded() + more.getSucceeded())
-        .setFailed(sum.getFailed() + more.getFailed())
-        .setCancelled(sum.getCancelled() + more.getCancelled())
-        .setHeld(sum.getHeld() + more.getHeld())
-        .setFlaky(sum.getFlaky() + more.getFlaky());
   }
 
   void list(ScanQuery query, QueryReply.Builder reply) {

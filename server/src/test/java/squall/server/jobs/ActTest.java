@@ -107,6 +107,19 @@ class ActTest {
   }
 
   @Test
+  void aRepeatedHoldOrReleaseOfAQueueGetsItsFirstAnswer() {
+    desk.submit(jobs(3, "q"));
+    var hold = ActRequest.newBuilder().setSelector(queue("q")).setVerb(VERB_HOLD).setKey("h");
+    var release = hold.clone().setVerb(VERB_RELEASE).setKey("r");
+
+    assertThat(List.of(desk.act(hold), desk.act(hold))).containsOnly(3L);
+    assertThat(List.of(desk.act(release), desk.act(release))).containsOnly(3L);
+    desk.submit(jobs(2, "q"));
+    assertThat(desk.act(hold)).isEqualTo(3);
+    assertThat(desk.lease(5)).hasSize(5);
+  }
+
+  @Test
   void cancellingAQueueTakesAllOfItsManyBatchesAndNoOthers() {
     SubmitRequest.Builder distinct = SubmitRequest.newBuilder();
     IntStream.range(0, 2_500).forEach(i -> distinct.addJobs(job("x").setName("n" + i)));

@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.JobCounts;
 import squall.core.BatchIds;
 import squall.core.JobId;
-import squall.core.Scans;
 import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.JobsQuery;
@@ -73,7 +73,7 @@ public final class Truth {
   Counts counts(long batch) {
     Counts.Builder sum = Counts.newBuilder();
     askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))
-        .forEach(reply -> Scans.add(sum, reply.getParts(0).getCounts()));
+        .forEach(reply -> JobCounts.add(sum, reply.getParts(0).getCounts()));
     return sum.build();
   }
 

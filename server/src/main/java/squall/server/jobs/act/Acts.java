@@ -11,8 +11,8 @@ import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Job;
 import squall.api.JobSpec;
-import squall.api.JobState;
 import squall.api.Selector;
+import squall.api.JobCounts;
 import squall.api.Token;
 import squall.api.Verb;
 import squall.core.BatchIds;
@@ -56,7 +56,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             .thenCompose(
                 job -> {
                   Rights.checkQueue(token, job.getSpec().getQueue());
-                  return isUnfinished(job)
+                  return !JobCounts.hasEnded(job)
                       ? send(deed, job.getSpec())
                           .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
                       : completedFuture(job);
@@ -160,11 +160,6 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
 
   private static int partition(Target target) {
     return target.isSweep() ? BatchIds.home(target.batch()) : target.partitions().getFirst();
-  }
-
-  private static boolean isUnfinished(Job job) {
-    return job.getState() == JobState.JOB_STATE_QUEUED
-        || job.getState() == JobState.JOB_STATE_RUNNING;
   }
 
   private static Refusal notAllNamed(long batch, int size) {

@@ -47,25 +47,27 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
 
   /** Gives the number of queued jobs, or 0 if the queue was that way already. */
   private CompletableFuture<Long> setHeld(boolean held) {
-    SetPolicy.Builder policy =
-        SetPolicy.newBuilder()
-            .setSettings(SetQueueRequest.newBuilder().setName(queue()))
-            .setHeld(held);
-    Order.Builder order = deed.stamp().toBuilder().setSetPolicy(policy).setAudit(deed.audit());
     return parts
         .hints()
         .refresh()
+        .thenCompose(_ -> send(POLICY_HOME, policyOrder(held)))
         .thenCompose(
-            _ -> {
-              QueueView view = parts.board().queue(queue());
-              long changed =
-                  view == null || view.policy().getHeld() == held
-                      ? 0
-                      : view.unfinished() - view.running();
-              return send(POLICY_HOME, order)
-                  .thenCompose(reply -> courier.delivered(POLICY_HOME, reply.getNotice()))
-                  .thenApply(_ -> changed);
-            });
+            reply ->
+                courier
+                    .delivered(POLICY_HOME, reply.getNotice())
+                    .thenApply(_ -> reply.getChanged()));
+  }
+
+  private Order.Builder policyOrder(boolean held) {
+    QueueView view = parts.board().queue(queue());
+    long changed =
+        view == null || view.policy().getHeld() == held ? 0 : view.unfinished() - view.running();
+    SetPolicy.Builder policy =
+        SetPolicy.newBuilder()
+            .setSettings(SetQueueRequest.newBuilder().setName(queue()))
+            .setHeld(held)
+            .setChanged(changed);
+    return deed.stamp().toBuilder().setSetPolicy(policy).setAudit(deed.audit());
   }
 
   /** An order that does nothing but leave the record, and catch a key that is used wrongly. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
+import squall.api.JobCounts;
 import squall.api.Verb;
 import squall.core.BatchIds;
 import squall.core.proto.Act;
@@ -114,7 +115,7 @@ public final class Watcher {
     if (subject != null && subject.getFailed() >= watch.getMaxFailures()) {
       return cancel("the sweep reached its limit of " + count(watch.getMaxFailures(), "failure"));
     }
-    return subject != null && hasEnded(subject)
+    return subject != null && JobCounts.allEnded(subject)
         ? Optional.of(Act.newBuilder().setUnwatch(true))
         : Optional.empty();
   }
@@ -127,7 +128,7 @@ public final class Watcher {
     if (!watch.getAfterAny() && after != null && after.getFailed() + after.getCancelled() > 0) {
       return cancel("it was to run after " + watch.getAfter() + ", which did not succeed");
     }
-    return after == null || hasEnded(after)
+    return after == null || JobCounts.allEnded(after)
         ? Optional.of(Act.newBuilder().setUnblock(true))
         : Optional.empty();
   }
@@ -139,10 +140,6 @@ public final class Watcher {
             .setReason(reason)
             .setUnblock(true)
             .setUnwatch(true));
-  }
-
-  private static boolean hasEnded(Counts counts) {
-    return counts.getQueued() + counts.getRunning() == 0;
   }
 
   private CompletableFuture<Long> send(int home, Watch watch, Act.Builder act) {

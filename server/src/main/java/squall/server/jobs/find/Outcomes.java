@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import squall.api.Counts;
 import squall.api.Job;
+import squall.api.JobCounts;
 import squall.core.BatchIds;
 
 /** How many jobs and sweeps stand, whichever each ID names, in a few queries. */
@@ -26,21 +27,10 @@ public final class Outcomes {
 
   private static Map<String, Counts> byId(List<Job> jobs, List<Standing> sweeps) {
     Map<String, Counts> counts = new HashMap<>();
-    jobs.stream().filter(Finder::exists).forEach(job -> counts.put(job.getId(), counts(job)));
+    jobs.stream().filter(Finder::exists).forEach(job -> counts.put(job.getId(), JobCounts.of(job)));
     sweeps.stream()
         .filter(Standing::exists)
         .forEach(sweep -> counts.put(BatchIds.sweepText(sweep.batch()), sweep.counts()));
     return counts;
-  }
-
-  private static Counts counts(Job job) {
-    Counts.Builder counts = Counts.newBuilder().setTotal(1);
-    return switch (job.getState()) {
-      case JOB_STATE_RUNNING -> counts.setRunning(1).build();
-      case JOB_STATE_SUCCEEDED -> counts.setSucceeded(1).build();
-      case JOB_STATE_FAILED -> counts.setFailed(1).build();
-      case JOB_STATE_CANCELLED -> counts.setCancelled(1).build();
-      case JOB_STATE_QUEUED, JOB_STATE_UNSPECIFIED, UNRECOGNIZED -> counts.setQueued(1).build();
-    };
   }
 }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import squall.api.Counts;
+import squall.api.JobCounts;
 import squall.core.BatchIds;
 import squall.core.Codecs;
-import squall.core.Scans;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Part;
 
@@ -32,7 +32,7 @@ public record Standing(long batch, List<Part> parts) {
 
   public Counts counts() {
     Counts.Builder sum = Counts.newBuilder();
-    parts.forEach(part -> Scans.add(sum, part.getCounts()));
+    parts.forEach(part -> JobCounts.add(sum, part.getCounts()));
     return sum.build();
   }
 

@@ -20,11 +20,11 @@ final class Course {
   /** Started jobs of one age, and the chance that a job gets that old. */
   private record Cohort(double ageMs, long jobs, double chance) {}
 
-  Course(Survey survey, Tail tail, long waiting) {
-    runTimes = new RunTimes(survey, tail);
+  Course(Ages seen, LongRuns tail, long waiting) {
+    runTimes = new RunTimes(seen, tail);
     this.waiting = waiting;
     meanLeftMs = runTimes.meanLeft();
-    survey.byAge.forEach(
+    seen.byAge.forEach(
         (ageMs, bucket) -> {
           if (bucket.running() > 0 && runTimes.outlasts(ageMs) > 0) {
             started.add(new Cohort(ageMs, bucket.running(), runTimes.outlasts(ageMs)));

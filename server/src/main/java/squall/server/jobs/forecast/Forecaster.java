@@ -20,13 +20,13 @@ public final class Forecaster {
   private static final double HOUR_MS = 3_600_000;
 
   private final SweepOrBuilder sweep;
-  private final Survey survey;
+  private final Ages seen;
   private final long unfinished;
   private final long waiting;
 
   private Forecaster(SweepOrBuilder sweep, Histogram endedMs, Histogram startedMs) {
     this.sweep = sweep;
-    survey = new Survey(endedMs, startedMs);
+    seen = new Ages(endedMs, startedMs);
     unfinished = (long) sweep.getRunning() + sweep.getQueued();
     waiting = Math.max(0, unfinished - startedMs.getTotalCount());
   }
@@ -50,10 +50,10 @@ public final class Forecaster {
 
   private Forecast forecast(long nowMs, long deadlineMs) {
     int running = sweep.getRunning();
-    Course likeliest = course(Tail.likeliest(survey));
+    Course likeliest = course(LongRuns.likeliest(seen));
     long finishMs = nowMs + likeliest.finishInMs(running);
-    long earliestMs = nowMs + course(Tail.shortest(survey)).finishInMs(running);
-    long latestMs = nowMs + course(Tail.longest(survey)).finishInMs(running);
+    long earliestMs = nowMs + course(LongRuns.shortest(seen)).finishInMs(running);
+    long latestMs = nowMs + course(LongRuns.longest(seen)).finishInMs(running);
     boolean canStillHelp = deadlineMs > nowMs && finishMs > deadlineMs;
     return Forecast.newBuilder()
         .setFinishMs(finishMs)
@@ -75,10 +75,10 @@ public final class Forecaster {
   }
 
   /** A time limit is for each attempt, so it bounds a job's whole life only until one is lost. */
-  private Course course(Tail tail) {
+  private Course course(LongRuns tail) {
     JobSpec job = sweep.getJob();
     double limitMs = job.getTimeoutMs() * (1.0 + job.getRetries());
-    boolean limited = job.getTimeoutColumn().isEmpty() && limitMs > survey.oldestMs();
-    return new Course(survey, limited ? tail.cutAt(limitMs) : tail, waiting);
+    boolean limited = job.getTimeoutColumn().isEmpty() && limitMs > seen.oldestMs();
+    return new Course(seen, limited ? tail.cutAt(limitMs) : tail, waiting);
   }
 }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * How long a sweep's jobs run. The first to end are the short ones, so their mean is too low. This
  * is the Kaplan-Meier estimate, in which a running job counts as "at least this long". Past the
- * oldest job nothing is known, and a {@link Tail} takes over. Times are in milliseconds.
+ * oldest job nothing is known, and a {@link LongRuns} takes over. Times are in milliseconds.
  */
 final class RunTimes {
   /** A tail is followed in steps that each add this share to the age. */
@@ -21,12 +21,12 @@ final class RunTimes {
   /** The integral of the survival from {@code times[i]} on. */
   private final double[] areas;
 
-  RunTimes(Survey survey, Tail tail) {
+  RunTimes(Ages seen, LongRuns tail) {
     DoubleList ages = DoubleArrayList.of(0);
     DoubleList chances = DoubleArrayList.of(1);
-    estimate(survey, ages, chances);
+    estimate(seen, ages, chances);
     double atOldest = chances.getDouble(chances.size() - 1);
-    for (double age = survey.oldestMs(), chance = atOldest; chance > 0; ) {
+    for (double age = seen.oldestMs(), chance = atOldest; chance > 0; ) {
       chance = atOldest * tail.outlasts(age * (1 + STEP));
       ages.add(age * (1 + STEP / 2));
       chances.add(chance);
@@ -78,10 +78,10 @@ final class RunTimes {
    * A running job is half way through its bucket, on average. But where more jobs have ended in the
    * last bucket than still run in it, that is a wall such as a timeout, and none gets past it.
    */
-  private static void estimate(Survey survey, DoubleList ages, DoubleList chances) {
+  private static void estimate(Ages seen, DoubleList ages, DoubleList chances) {
     double chance = 1;
-    long left = survey.jobs;
-    for (var entry : survey.byAge.entrySet()) {
+    long left = seen.jobs;
+    for (var entry : seen.byAge.entrySet()) {
       long ended = entry.getValue().ended();
       long running = entry.getValue().running();
       boolean wall = ended + running == left && ended >= running;

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.Counts;
 import squall.api.Selector;
-import squall.core.Scans;
+import squall.api.JobCounts;
 import squall.core.proto.Query;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Scan;
@@ -31,7 +31,8 @@ public final class Counting {
     Counts.Builder sum = Counts.newBuilder();
     Scan scan =
         new Scan(
-            page -> Query.newBuilder().setCount(page), reply -> Scans.add(sum, reply.getCounts()));
+            page -> Query.newBuilder().setCount(page),
+            reply -> JobCounts.add(sum, reply.getCounts()));
     if (target.withReruns()) {
       sum.setReruns(target.scope().getRerunsCount());
     }

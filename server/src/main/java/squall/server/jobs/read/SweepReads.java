@@ -29,6 +29,7 @@ import squall.server.jobs.find.SweepIndex;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.forecast.Forecaster;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Cursor;
 
 /** Describes sweeps from their counters. Callers who watch the same sweep share their reads. */
 public final class SweepReads {
@@ -43,6 +44,8 @@ public final class SweepReads {
   private final Finder finder;
   private final Obstacles obstacles;
   private final SharedReads<Question, Sweep> reads = new SharedReads<>(this::read);
+  private final SharedReads<ListSweepsRequest, ListSweepsReply> pages =
+      new SharedReads<>(this::page);
 
   private record Question(long sweep, boolean detail, long deadlineMs) {}
 
@@ -64,8 +67,14 @@ public final class SweepReads {
 
   /** Likewise. */
   public Supplier<CompletableFuture<ListSweepsReply>> list(ListSweepsRequest request) {
+    var _ = Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, MAX_PAGE);
+    var _ = Cursor.SWEEPS.decode(request.getPageToken(), finder.partitionCount());
+    return () -> pages.get(request);
+  }
+
+  private CompletableFuture<ListSweepsReply> page(ListSweepsRequest request) {
     SweepIndex index = new SweepIndex(finder, request.getQueue(), request.getPageToken());
-    return () -> fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS);
+    return fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS);
   }
 
   private CompletableFuture<Sweep> read(Question question) {

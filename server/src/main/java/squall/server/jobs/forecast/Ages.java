@@ -7,7 +7,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 
 /** How old a sweep's jobs have become, and at what ages they ended. Times are in milliseconds. */
-final class Survey {
+final class Ages {
   /** Never empty. */
   final NavigableMap<Double, Bucket> byAge = new TreeMap<>();
 
@@ -31,7 +31,7 @@ final class Survey {
     }
   }
 
-  Survey(Histogram endedMs, Histogram startedMs) {
+  Ages(Histogram endedMs, Histogram startedMs) {
     edges = endedMs::lowestEquivalentValue;
     jobs = endedMs.getTotalCount() + startedMs.getTotalCount();
     for (HistogramIterationValue value : endedMs.recordedValues()) {

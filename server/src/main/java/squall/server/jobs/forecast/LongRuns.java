@@ -9,39 +9,39 @@ package squall.server.jobs.forecast;
  *     more for a heavy tail
  * @param ceilingMs no job gets older
  */
-record Tail(double fromMs, double gapMs, double slope, double ceilingMs) {
+record LongRuns(double fromMs, double gapMs, double slope, double ceilingMs) {
   /** Run times often look as if they near a ceiling, and then do not. */
   private static final double STEEPEST_FALL = -0.7;
 
   private static final double HEAVY = 0.4;
 
   /** No job lasts longer than the oldest. */
-  static Tail shortest(Survey survey) {
-    return new Tail(survey.oldestMs(), survey.oldestMs(), 0, survey.oldestMs());
+  static LongRuns shortest(Ages seen) {
+    return new LongRuns(seen.oldestMs(), seen.oldestMs(), 0, seen.oldestMs());
   }
 
   /**
    * Follows a measured fall in the time between endings. A rise is not followed: real run times are
    * cut off somewhere, and a heavy tail that goes on would put the last job days away.
    */
-  static Tail likeliest(Survey survey) {
-    double oldestMs = survey.oldestMs();
-    double slope = Math.clamp(slope(survey), STEEPEST_FALL, 0);
-    double lateGapMs = lateGapMs(survey);
+  static LongRuns likeliest(Ages seen) {
+    double oldestMs = seen.oldestMs();
+    double slope = Math.clamp(slope(seen), STEEPEST_FALL, 0);
+    double lateGapMs = lateGapMs(seen);
     double gapMs = Math.max(lateGapMs / 2, lateGapMs + slope * oldestMs / 4);
-    return new Tail(oldestMs, gapMs, slope, oldestMs + Math.max(oldestMs, 8 * gapMs));
+    return new LongRuns(oldestMs, gapMs, slope, oldestMs + Math.max(oldestMs, 8 * gapMs));
   }
 
   /** A heavy tail, as far as several times the oldest job. */
-  static Tail longest(Survey survey) {
-    double oldestMs = survey.oldestMs();
-    double gapMs = lateGapMs(survey) + HEAVY * oldestMs / 4;
-    return new Tail(oldestMs, gapMs, HEAVY, oldestMs + Math.max(3 * oldestMs, 12 * gapMs));
+  static LongRuns longest(Ages seen) {
+    double oldestMs = seen.oldestMs();
+    double gapMs = lateGapMs(seen) + HEAVY * oldestMs / 4;
+    return new LongRuns(oldestMs, gapMs, HEAVY, oldestMs + Math.max(3 * oldestMs, 12 * gapMs));
   }
 
   /** The same, where no job can get past an age. */
-  Tail cutAt(double ageMs) {
-    return new Tail(fromMs, gapMs, slope, Math.min(ceilingMs, ageMs));
+  LongRuns cutAt(double ageMs) {
+    return new LongRuns(fromMs, gapMs, slope, Math.min(ceilingMs, ageMs));
   }
 
   /** The chance that a job as old as the oldest lasts beyond an age. */
@@ -54,21 +54,21 @@ record Tail(double fromMs, double gapMs, double slope, double ceilingMs) {
   }
 
   /** Over the later half of the oldest job's age. With no ending there, that job is half way. */
-  private static double lateGapMs(Survey survey) {
-    Survey.Window late = survey.between(survey.oldestMs() / 2, 2 * survey.oldestMs());
-    return late.ended() == 0 ? survey.oldestMs() : late.gapMs();
+  private static double lateGapMs(Ages seen) {
+    Ages.Window late = seen.between(seen.oldestMs() / 2, 2 * seen.oldestMs());
+    return late.ended() == 0 ? seen.oldestMs() : late.gapMs();
   }
 
   /** From the last two quarters of that age, raised by two standard errors: hope needs evidence. */
-  private static double slope(Survey survey) {
-    double quarterMs = survey.oldestMs() / 4;
-    Survey.Window third = survey.between(2 * quarterMs, 3 * quarterMs);
-    Survey.Window fourth = survey.between(3 * quarterMs, survey.oldestMs());
+  private static double slope(Ages seen) {
+    double quarterMs = seen.oldestMs() / 4;
+    Ages.Window third = seen.between(2 * quarterMs, 3 * quarterMs);
+    Ages.Window fourth = seen.between(3 * quarterMs, seen.oldestMs());
     if (third.ended() == 0 || fourth.ended() == 0) {
       return 0;
     }
     double noise =
-        lateGapMs(survey) * Math.sqrt(1.0 / third.ended() + 1.0 / fourth.ended()) / quarterMs;
+        lateGapMs(seen) * Math.sqrt(1.0 / third.ended() + 1.0 / fourth.ended()) / quarterMs;
     return (fourth.gapMs() - third.gapMs()) / quarterMs + 2 * noise;
   }
 }

@@ -1,0 +1,44 @@
+package squall.api;
+
+/** The arithmetic of jobs' states, the same for clients and servers. */
+public final class JobCounts {
+  private JobCounts() {}
+
+  /** One job, as counts. */
+  public static Counts of(Job job) {
+    JobState state = job.getState();
+    return Counts.newBuilder()
+        .setTotal(1)
+        .setQueued(state == JobState.JOB_STATE_QUEUED ? 1 : 0)
+        .setRunning(state == JobState.JOB_STATE_RUNNING ? 1 : 0)
+        .setSucceeded(state == JobState.JOB_STATE_SUCCEEDED ? 1 : 0)
+        .setFailed(state == JobState.JOB_STATE_FAILED ? 1 : 0)
+        .setCancelled(state == JobState.JOB_STATE_CANCELLED ? 1 : 0)
+        .setHeld(state == JobState.JOB_STATE_QUEUED && job.getHeld() ? 1 : 0)
+        .setFlaky(job.getFlaky() ? 1 : 0)
+        .build();
+  }
+
+  /** Adds one set of counts to another. */
+  public static Counts.Builder add(Counts.Builder sum, Counts more) {
+    return sum.setTotal(sum.getTotal() + more.getTotal())
+        .setQueued(sum.getQueued() + more.getQueued())
+        .setRunning(sum.getRunning() + more.getRunning())
+        .setSucceeded(sum.getSucceeded() + more.getSucceeded())
+        .setFailed(sum.getFailed() + more.getFailed())
+        .setCancelled(sum.getCancelled() + more.getCancelled())
+        .setHeld(sum.getHeld() + more.getHeld())
+        .setFlaky(sum.getFlaky() + more.getFlaky());
+  }
+
+  public static boolean hasEnded(Job job) {
+    return switch (job.getState()) {
+      case JOB_STATE_SUCCEEDED, JOB_STATE_FAILED, JOB_STATE_CANCELLED -> true;
+      case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED -> false;
+    };
+  }
+
+  public static boolean allEnded(Counts counts) {
+    return counts.getQueued() + counts.getRunning() == 0;
+  }
+}
