@@ -37,14 +37,17 @@ void main(String[] args) {
   IO.println("started");
   long startMs = nowMs();
   Thread.ofPlatform().daemon().start(() -> submit(client, queue, jobs, perSecond, startMs));
-  long giveUpMs = startMs + 1000L * jobs / perSecond + DRAIN.toMillis();
+  long lastDueMs = startMs + 1000L * jobs / perSecond;
+  long giveUpMs = lastDueMs + DRAIN.toMillis();
+  int seenMeanwhile = 0;
   while ((results.size() < jobs || accepted.size() < jobs) && nowMs() < giveUpMs) {
     for (Job job : follower.poll(Duration.ofSeconds(1))) {
       results.merge(job.getId(), 1, Integer::sum);
       resultMs.recordValue(Math.max(0, nowMs() - Long.parseLong(job.getSpec().getCommand(1))));
     }
+    seenMeanwhile = nowMs() <= lastDueMs ? results.size() : seenMeanwhile;
   }
-  report(jobs, startMs);
+  report(jobs, startMs, seenMeanwhile * 1e3 / (lastDueMs - startMs));
 }
 
 void submit(SquallClient client, String queue, int jobs, int perSecond, long startMs) {
@@ -65,8 +68,7 @@ void submit(SquallClient client, String queue, int jobs, int perSecond, long sta
   }
 }
 
-void report(int jobs, long startMs) {
-  double seconds = (nowMs() - startMs) / 1e3;
+void report(int jobs, long startMs, double followedPerSecond) {
   boolean onceEach =
       accepted.size() == jobs
           && results.keySet().equals(accepted)
@@ -74,15 +76,17 @@ void report(int jobs, long startMs) {
   IO.println(
       """
       {"jobs": %d, "submitted_per_s": %.0f, "followed_per_s": %.0f, "id_p50_ms": %d, \
-      "id_max_ms": %d, "result_p50_ms": %d, "result_max_ms": %d, "each_result_once": %b}\
+      "id_max_ms": %d, "result_p50_ms": %d, "result_p99_ms": %d, \
+      "result_max_ms": %d, "each_result_once": %b}\
       """
           .formatted(
               jobs,
               accepted.size() * 1e3 / (lastIdMs - startMs),
-              results.size() / seconds,
+              followedPerSecond,
               idMs.getValueAtPercentile(50),
               idMs.getMaxValue(),
               resultMs.getValueAtPercentile(50),
+              resultMs.getValueAtPercentile(99),
               resultMs.getMaxValue(),
               onceEach));
   System.exit(onceEach ? 0 : 1);

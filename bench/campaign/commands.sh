@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times commands on a new cluster, three times each, JVM start included.
-# Usage: commands.sh PORT JOBS waiting|ended|batches [--tls]
+# Usage: commands.sh PORT JOBS waiting|ended|batches|watchers [--tls]
 # shellcheck source=bench/campaign/common.sh
 source "$(dirname "$0")/common.sh" "$1"
 count=$2 part=$3
@@ -48,6 +48,7 @@ waiting() {
   timed 'submit --product' submit --product "seed=1..$((count < 1000 ? 1 : count / 1000))" \
     --product firmware=4.1,4.2 --product "test=1..$((count < 1000 ? count / 2 : 500))" "${job[@]}"
   steer 'a sweep' SWEEP
+  timed 'delete a sweep' delete SWEEP
   timed 'submit --each' submit --each "$scratch/cases.csv" --queue qRUN "${job[@]}"
   timed status status SWEEP
   timed 'status of a job' status SWEEP:7
@@ -98,9 +99,21 @@ batches() {
   timed 'delete a queue of batches' delete --queue qRUN
 }
 
+# Counts of a sweep whose jobs take 20 s, on 100,000 slots.
+watchers() {
+  local sweep
+  sweep=$(squall submit --array "1-$count" --deadline 8h -- run-test 2>/dev/null)
+  program Machines 50 2000 20000 &
+  sleep 25
+  for _ in 1 2 3; do
+    (program Watchers "$sweep" 500 15)
+  done
+  squall status "$sweep"
+}
+
 made=()
 start_cluster "$@"
 case $part in
-  waiting | ended | batches) $part ;;
+  waiting | ended | batches | watchers) $part ;;
   *) echo "No such part: $part" >&2 && exit 2 ;;
 esac

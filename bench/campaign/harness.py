@@ -28,6 +28,7 @@ class Harness:
         self.results: Counter[str] = Counter()
         self.id_waits_s: list[float] = []
         self.result_waits_s: list[float] = []
+        self.seen_meanwhile = 0
         self.started = time.monotonic()
         self.last_id_at = self.started
 
@@ -44,25 +45,27 @@ class Harness:
         self.last_id_at = time.monotonic()
         self.id_waits_s.append(self.last_id_at - due)
 
-    def follow(self, give_up_at: float) -> None:
+    def follow(self, last_due: float) -> None:
         for page in self.client.follow(Selection(queue=self.queue)):
             now = time.monotonic()
             self.results.update(job.id for job in page.jobs)
             self.result_waits_s += (now - float(job.raw["spec"]["command"][1]) for job in page.jobs)
-            if len(self.results) >= self.jobs or now > give_up_at:
+            if now <= last_due:
+                self.seen_meanwhile = len(self.results)
+            if len(self.results) >= self.jobs or now > last_due + DRAIN_S:
                 return
 
-    def figures(self) -> dict[str, float]:
-        seconds = time.monotonic() - self.started
+    def figures(self, seconds: int) -> dict[str, float]:
         return {
             "jobs": self.jobs,
             "submitted_per_s": round(len(self.accepted) / (self.last_id_at - self.started)),
-            "followed_per_s": round(len(self.results) / seconds),
+            "followed_per_s": round(self.seen_meanwhile / seconds),
             "id_p50_ms": round(statistics.median(self.id_waits_s) * 1000),
             "id_max_ms": round(max(self.id_waits_s) * 1000),
             "result_p50_ms": round(statistics.median(self.result_waits_s) * 1000),
+            "result_p99_ms": round(statistics.quantiles(self.result_waits_s, n=100)[-1] * 1000),
             "result_max_ms": round(max(self.result_waits_s) * 1000),
-            "cores": round(time.process_time() / seconds, 2),
+            "cores": round(time.process_time() / (time.monotonic() - self.started), 2),
             "each_result_once": len(self.accepted) == self.jobs
             and self.results == Counter(self.accepted),
         }
@@ -74,8 +77,8 @@ def main(queue: str, per_s: int, seconds: int) -> None:
         print("started", flush=True)
         harness = Harness(client, queue, per_s * seconds)
         threading.Thread(target=harness.submit, args=[per_s], daemon=True).start()
-        harness.follow(harness.started + seconds + DRAIN_S)
-    figures = harness.figures()
+        harness.follow(harness.started + seconds)
+    figures = harness.figures(seconds)
     print(json.dumps(figures))
     sys.exit(0 if figures["each_result_once"] else 1)
 

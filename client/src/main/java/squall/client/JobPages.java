@@ -3,11 +3,8 @@ package squall.client;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.protobuf.ProtoUtils;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -31,23 +28,16 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
   private static final int STRIPES = 6;
   private static final int PAGES_AHEAD = 3;
 
-  /** Read as an empty message, a reply keeps all its fields as bytes. */
-  private static final MethodDescriptor<ListJobsRequest, Empty> LIST_UNPARSED =
-      JobsGrpc.getListJobsMethod().toBuilder(
-              JobsGrpc.getListJobsMethod().getRequestMarshaller(),
-              ProtoUtils.marshaller(Empty.getDefaultInstance()))
-          .build();
-
   private final SquallClient client;
   private final ListJobsRequest request;
 
   /** Each is asked for as soon as the one before it has come. Empty after the last page. */
-  private final Deque<CompletableFuture<Empty>> ahead = new ArrayDeque<>();
+  private final Deque<CompletableFuture<ListJobsReply>> ahead = new ArrayDeque<>();
 
   private JobPages(SquallClient client, ListJobsRequest request) {
     this.client = client;
-    this.request = request;
-    ahead.add(client.callAsync(LIST_UNPARSED, request));
+    this.request = request.toBuilder().setEncoded(true).build();
+    ahead.add(client.callAsync(JobsGrpc.getListJobsMethod(), this.request));
     while (ahead.size() < PAGES_AHEAD) {
       askForMore();
     }
@@ -94,24 +84,27 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
     if (ahead.isEmpty()) {
       return endOfData();
     }
-    Empty page = SquallClient.await(ahead.remove());
-    if (token(page).isEmpty()) {
+    ListJobsReply page = SquallClient.await(ahead.remove());
+    if (page.getNextPageToken().isEmpty()) {
       ahead.clear();
     } else {
       askForMore();
     }
-    return Iterators.transform(
-        field(page, ListJobsReply.JOBS_FIELD_NUMBER).iterator(), JobPages::parse);
+    // A server that is too old to encode them sends the jobs as they are.
+    return page.getJobsCount() > 0
+        ? page.getJobsList().iterator()
+        : Iterators.transform(page.getEncodedJobsList().iterator(), JobPages::parse);
   }
 
   private void askForMore() {
-    ahead.add(ahead.getLast().thenCompose(page -> fetch(token(page))));
+    ahead.add(ahead.getLast().thenCompose(page -> fetch(page.getNextPageToken())));
   }
 
-  private CompletableFuture<Empty> fetch(ByteString token) {
+  private CompletableFuture<ListJobsReply> fetch(String token) {
     return token.isEmpty()
-        ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
-        : client.callAsync(LIST_UNPARSED, request.toBuilder().setPageTokenBytes(token).build());
+        ? CompletableFuture.completedFuture(ListJobsReply.getDefaultInstance())
+        : client.callAsync(
+            JobsGrpc.getListJobsMethod(), request.toBuilder().setPageToken(token).build());
   }
 
   private static Job parse(ByteString job) {
@@ -120,13 +113,5 @@ final class JobPages extends AbstractIterator<Iterator<Job>> {
     } catch (InvalidProtocolBufferException e) {
       throw new SquallException(Status.Code.DATA_LOSS, "A server sent a damaged job.", null, e);
     }
-  }
-
-  private static ByteString token(Empty page) {
-    return ByteString.copyFrom(field(page, ListJobsReply.NEXT_PAGE_TOKEN_FIELD_NUMBER));
-  }
-
-  private static List<ByteString> field(Empty page, int number) {
-    return page.getUnknownFields().getField(number).getLengthDelimitedList();
   }
 }

@@ -2,8 +2,8 @@ package squall.client;
 
 import squall.api.Counts;
 import squall.api.Job;
-import squall.api.Sweep;
 import squall.api.JobCounts;
+import squall.api.Sweep;
 
 /** One way to ask how a job, a sweep or any selection stands. */
 public final class JobStates {

@@ -2,6 +2,7 @@ package squall.core;
 
 import squall.api.Job;
 import squall.api.Limits;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
 
 /** The jobs of one reply, up to a number and about a size. There is always room for the first. */
@@ -35,8 +36,18 @@ final class JobPage {
     add(views.job(batch, index, brief));
   }
 
+  void addEncoded(Batch batch, int index) {
+    Job job = views.job(batch, index, brief);
+    reply.addEncodedJobs(EncodedJob.newBuilder().setIndex(index).setJob(job.toByteString()));
+    count(job);
+  }
+
   void add(Job job) {
     reply.addJobs(job);
+    count(job);
+  }
+
+  private void count(Job job) {
     jobsLeft--;
     bytesLeft -= job.getSerializedSize();
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -31,6 +32,7 @@ final class Scans {
   void list(ScanQuery query, QueryReply.Builder reply) {
     JobPage page = page(query, reply);
     Selection selection = state.selection(query.getScope().getFilter());
+    ObjIntConsumer<Batch> add = query.getEncoded() ? page::addEncoded : page::add;
     Batches.Slice slice = slice(query, reply);
     for (long id : slice.ids().toLongArray()) {
       Family family = family(id, query.getScope());
@@ -40,7 +42,7 @@ final class Scans {
               : 0;
       long before =
           query.getBeforeIndex() == 0 ? 1L << 31 : Math.min(1L << 31, query.getBeforeIndex());
-      long next = family == null ? -1 : list(family, from, before, selection, page);
+      long next = family == null ? -1 : list(family, from, before, selection, page, add);
       if (next >= 0) {
         reply.setNext(JobRef.newBuilder().setBatch(id).setIndex((int) next));
         return;
@@ -50,7 +52,12 @@ final class Scans {
 
   /** Returns the index to go on from, or -1 if the range is done. */
   private static long list(
-      Family family, long from, long before, Selection selection, JobPage page) {
+      Family family,
+      long from,
+      long before,
+      Selection selection,
+      JobPage page,
+      ObjIntConsumer<Batch> add) {
     Batch batch = family.original();
     // A selection takes time by the width of its range, however few jobs are in it.
     long end = batch.all().isEmpty() ? 0 : Math.min(before, batch.all().last() + 1L);
@@ -65,7 +72,7 @@ final class Scans {
       if (page.isFull()) {
         return index;
       }
-      page.add(Family.holder(picked, index), index);
+      add.accept(Family.holder(picked, index), index);
     }
     return cut ? range.select(ROWS_IN_SLICE) : -1;
   }

@@ -62,6 +62,17 @@ class ReadTest {
   }
 
   @Test
+  void encodedJobsAreTheSameJobs() {
+    var request = ListJobsRequest.newBuilder().setSelector(id(desk.submit(array("1-2000"))));
+    List<Job> plain = desk.call(JobsService::listJobs, request.build()).getJobsList();
+
+    assertThat(
+            desk.call(JobsService::listJobs, request.setEncoded(true).build()).getEncodedJobsList())
+        .isNotEmpty()
+        .isEqualTo(plain.stream().map(Job::toByteString).toList());
+  }
+
+  @Test
   void manyJobsComeBackInTheOrderAskedFor() {
     List<String> ids = new ArrayList<>(desk.submit(jobs(5_000, "q")));
     String sweep = desk.submit(array("1-2000"));

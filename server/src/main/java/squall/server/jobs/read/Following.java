@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.api.Job;
 import squall.api.Limits;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.Query;
@@ -40,7 +41,7 @@ public record Following(FrontParts parts, Finder finder) {
   private final class Call {
     final Target target;
     private final long[] positions;
-    private final JobPage page;
+    private final ReplyPage<Job> page;
     private final boolean brief;
     private final long waitUntilMs;
 
@@ -51,7 +52,8 @@ public record Following(FrontParts parts, Finder finder) {
         target.partitions().forEach(partition -> positions[partition] = Long.MAX_VALUE);
       }
       page =
-          new JobPage(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
+          new ReplyPage<>(
+              Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
       brief = request.getBrief();
       long waitMs = Math.min(MAX_WAIT_MS, Integer.toUnsignedLong(request.getWaitMs()));
       waitUntilMs = parts.loop().nowMs() + waitMs;

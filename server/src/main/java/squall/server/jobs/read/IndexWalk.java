@@ -6,8 +6,8 @@ import static squall.api.Limits.ROWS_IN_PAGE;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import squall.api.Job;
 import squall.core.BatchIds;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.JobRef;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -31,7 +31,7 @@ final class IndexWalk {
   private final Finder finder;
   private final Target target;
   private final ScanQuery query;
-  private final JobPage page;
+  private final ReplyPage<EncodedJob> page;
   private long from;
 
   /** What the last round's jobs weighed, for each index that it passed. */
@@ -39,7 +39,8 @@ final class IndexWalk {
 
   private int rounds;
 
-  IndexWalk(Finder finder, Target target, ScanQuery query, JobPage page, String token) {
+  IndexWalk(
+      Finder finder, Target target, ScanQuery query, ReplyPage<EncodedJob> page, String token) {
     this.finder = finder;
     this.target = target;
     this.query = query;
@@ -88,15 +89,15 @@ final class IndexWalk {
             .mapToLong(reply -> reply.getNext().getIndex())
             .min()
             .orElse(before);
-    List<Job> jobs =
+    List<EncodedJob> jobs =
         replies.stream()
-            .flatMap(reply -> reply.getJobsList().stream())
+            .flatMap(reply -> Encoded.jobsOf(reply).stream())
             .filter(job -> job.getIndex() < complete)
-            .sorted(comparingInt(Job::getIndex))
+            .sorted(comparingInt(EncodedJob::getIndex))
             .toList();
     long bytesBefore = page.bytes();
     long next = complete;
-    for (Job job : jobs) {
+    for (EncodedJob job : jobs) {
       if (page.isFull()) {
         next = job.getIndex();
         break;

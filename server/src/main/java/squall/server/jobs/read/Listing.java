@@ -3,6 +3,8 @@ package squall.server.jobs.read;
 import static java.util.Comparator.comparingLong;
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.Job;
@@ -10,6 +12,7 @@ import squall.api.Limits;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
 import squall.core.BatchIds;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;
 import squall.server.jobs.find.Finder;
@@ -28,8 +31,8 @@ public record Listing(Finder finder) {
     Target target =
         Target.foldable(request.getSelector(), finder.partitionCount())
             .stripe(request.getStripe(), stripes);
-    JobPage page =
-        new JobPage(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
+    ReplyPage<EncodedJob> page =
+        new ReplyPage<>(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
     if (request.getOldestRunning() && target.withReruns()) {
       throw INVALID.because("The oldest running jobs are listed for one sweep at a time.");
     }
@@ -37,18 +40,25 @@ public record Listing(Finder finder) {
         finder
             .resolve(target)
             .thenCompose(resolved -> fill(request, resolved, page))
-            .thenApply(
-                next ->
-                    ListJobsReply.newBuilder()
-                        .addAllJobs(page.jobs())
-                        .setNextPageToken(next)
-                        .build());
+            .thenApply(next -> reply(page.jobs(), next, request.getEncoded()));
+  }
+
+  private static ListJobsReply reply(List<EncodedJob> jobs, String next, boolean encoded) {
+    ListJobsReply.Builder reply = ListJobsReply.newBuilder().setNextPageToken(next);
+    return encoded
+        ? reply.addAllEncodedJobs(Lists.transform(jobs, EncodedJob::getJob)).build()
+        : reply.addAllJobs(Lists.transform(jobs, Encoded::parse)).build();
   }
 
   /** Gives the token of the next page. */
-  private CompletableFuture<String> fill(ListJobsRequest request, Target target, JobPage page) {
+  private CompletableFuture<String> fill(
+      ListJobsRequest request, Target target, ReplyPage<EncodedJob> page) {
     ScanQuery query =
-        ScanQuery.newBuilder().setScope(target.scope()).setBrief(request.getBrief()).build();
+        ScanQuery.newBuilder()
+            .setScope(target.scope())
+            .setBrief(request.getBrief())
+            .setEncoded(true)
+            .build();
     if (target.partitions().isEmpty()) {
       return CompletableFuture.completedFuture("");
     }
@@ -61,12 +71,13 @@ public record Listing(Finder finder) {
   }
 
   /** Jobs are merged by their attempts, so they are read in full. */
-  private CompletableFuture<String> fillOldest(Target target, ScanQuery query, JobPage page) {
+  private CompletableFuture<String> fillOldest(
+      Target target, ScanQuery query, ReplyPage<EncodedJob> page) {
     ScanQuery.Builder oldest =
         query.toBuilder()
             .setBrief(false)
             .setLimit(page.room())
-            .setLimitBytes(JobPage.BYTES / target.partitions().size());
+            .setLimitBytes(ReplyPage.BYTES / target.partitions().size());
     return finder
         .askAll(target, Query.newBuilder().setOldest(oldest).build())
         .thenApply(
@@ -75,7 +86,7 @@ public record Listing(Finder finder) {
                   .flatMap(reply -> reply.getJobsList().stream())
                   .sorted(comparingLong(job -> job.getAttemptsList().getLast().getStartedMs()))
                   .limit(page.room())
-                  .forEach(job -> page.add(query.getBrief() ? brief(job) : job));
+                  .forEach(job -> page.add(Encoded.of(query.getBrief() ? brief(job) : job)));
               return "";
             });
   }

@@ -3,6 +3,7 @@ package squall.server.jobs.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.JobRef;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -19,12 +20,13 @@ final class PartitionWalk {
   private final Finder finder;
   private final Target target;
   private final ScanQuery query;
-  private final JobPage page;
+  private final ReplyPage<EncodedJob> page;
   private int place;
   private JobRef from;
   private int queriesLeft;
 
-  PartitionWalk(Finder finder, Target target, ScanQuery query, JobPage page, String token) {
+  PartitionWalk(
+      Finder finder, Target target, ScanQuery query, ReplyPage<EncodedJob> page, String token) {
     this.finder = finder;
     this.target = target;
     this.query = query;
@@ -54,7 +56,7 @@ final class PartitionWalk {
   }
 
   private CompletableFuture<String> take(QueryReply reply) {
-    reply.getJobsList().forEach(page::add);
+    Encoded.jobsOf(reply).forEach(page::add);
     from = reply.getNext();
     place += reply.hasNext() ? 0 : 1;
     return fill();

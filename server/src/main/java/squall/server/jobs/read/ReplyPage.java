@@ -1,24 +1,24 @@
 package squall.server.jobs.read;
 
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.List;
-import squall.api.Job;
 import squall.api.Limits;
 
 /** The jobs of one reply, up to a number and about a size. */
-final class JobPage {
+final class ReplyPage<T extends MessageLite> {
   /** Well under the limit for a reply, even as JSON and with a large job last. */
   static final int BYTES = Limits.REPLY_BYTES / 4;
 
-  private final List<Job> jobs = new ArrayList<>();
+  private final List<T> jobs = new ArrayList<>();
   private final int size;
   private long bytes;
 
-  JobPage(int size) {
+  ReplyPage(int size) {
     this.size = size;
   }
 
-  void add(Job job) {
+  void add(T job) {
     jobs.add(job);
     bytes += job.getSerializedSize();
   }
@@ -44,7 +44,7 @@ final class JobPage {
     return bytes;
   }
 
-  List<Job> jobs() {
+  List<T> jobs() {
     return jobs;
   }
 }
