@@ -51,4 +51,9 @@ stop_all() {
   rm -rf "$scratch"
 }
 server_pids=()
+
+signal_first_server() {
+  kill "-$1" "${server_pids[0]}"
+}
+
 trap stop_all EXIT

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # One harness submits 5,000 jobs a second for 30 s and follows their results, as does
 # `squall results --follow`. After 10 s the harness's server is killed or frozen.
-# Usage: follow.sh PORT java|python KILL|STOP [JOBS_A_SECOND]
+# Usage: follow.sh PORT java|python KILL|STOP [--tls]
 # shellcheck source=bench/campaign/common.sh
 source "$(dirname "$0")/common.sh" "$1"
-language=$2 signal=$3 rate=${4:-5000} seconds=30
+language=$2 signal=$3 rate=5000 seconds=30
 
-start_cluster
+start_cluster "${@:4}"
 program Machines 6 1000 &
 squall submit --array 1-200000 --wait -- warm-up >/dev/null 2>&1 || true
 
@@ -18,7 +18,7 @@ else
 fi
 read -r _ <&3
 sleep 10
-kill "-$signal" "${server_pids[0]}"
+signal_first_server "$signal"
 cat <&3
 sleep 1
 echo "results --follow, a second later: $(wc -l <"$scratch/followed") lines," \
