@@ -1,8 +1,8 @@
 package squall.core;
 
 import org.jspecify.annotations.Nullable;
-import squall.api.LeaseReply;
 import squall.core.proto.Grant;
+import squall.core.proto.Granted;
 
 /** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
 final class Grants {
@@ -32,7 +32,7 @@ final class Grants {
   }
 
   /** Only a replica that is to answer describes the leases, which may take reads. */
-  void grant(Grant grant, LeaseReply.@Nullable Builder answer) {
+  void grant(Grant grant, Granted.@Nullable Builder answer) {
     Lane lane = queues.lane(grant.getLane());
     QueueState queue = lane == null ? null : queues.find(lane.key.getQueue());
     if (lane == null || queue == null || queues.isBraked()) {

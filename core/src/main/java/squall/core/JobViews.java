@@ -1,5 +1,6 @@
 package squall.core;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,11 @@ final class JobViews {
   private final Records records;
   private final Checkpoints checkpoints;
 
+  /** That of the last lease. */
+  private SharedPart shared = new SharedPart(0, 0, ByteString.EMPTY);
+
+  private record SharedPart(long batch, int priority, ByteString bytes) {}
+
   JobViews(Now now, Queues queues, Rows rows, Records records, Checkpoints checkpoints) {
     this.now = now;
     this.queues = queues;
@@ -41,26 +47,39 @@ final class JobViews {
         + (long) ATTEMPT_BYTES * job.earlier.size();
   }
 
-  Lease lease(Started job) {
+  /** A serialized Lease. Two messages end to end are read as one, so neighbours share a part. */
+  ByteString lease(Started job) {
     Batch batch = job.batch;
     Map<String, String> params = params(batch, job.index);
-    Lease.Builder lease =
+    Lease.Builder own =
         Lease.newBuilder()
             .setJobId(new JobId(batch.id, job.index).toString())
             .setEpoch(job.epoch)
             .setTtlMs(now.leaseMs)
-            .addAllCommand(command(batch, job.index, params))
-            .setSpec(settings(batch, job.priority, params))
-            .setSetupKey(batch.shape().getSetupKey())
-            .setLosses(job.losses)
-            .addAllAttempts(job.earlier);
+            .setLosses(job.losses);
+    job.earlier.forEach(own::addAttempts);
     if (batch.header.hasSweep()) {
-      lease.setIndex(job.index).putAllParams(params);
+      own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));
+    } else {
+      rows.command(batch, job.index).forEach(own::addCommandBytes);
     }
     if (job.checkpointSequence != 0) {
-      lease.setCheckpoint(checkpoints.read(job));
+      own.setCheckpoint(checkpoints.read(job));
     }
-    return lease.build();
+    return own.build().toByteString().concat(sharedPart(job, params));
+  }
+
+  private ByteString sharedPart(Started job, Map<String, String> params) {
+    Batch batch = job.batch;
+    boolean alike = batch.spec().getTimeoutColumn().isEmpty();
+    if (!alike || shared.batch != batch.id || shared.priority != job.priority) {
+      Lease.Builder lease =
+          Lease.newBuilder()
+              .setSpec(settings(batch, job.priority, params))
+              .setSetupKey(batch.shape().getSetupKey());
+      shared = new SharedPart(batch.id, job.priority, lease.build().toByteString());
+    }
+    return shared.bytes;
   }
 
   /** The batch must have that job. */

@@ -209,11 +209,8 @@ final class Ledger {
   /** Turns a started job into its record. Only a running one has a verdict. */
   private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
     Ended.Builder record =
-        Ended.newBuilder()
-            .setIndex(job.index)
-            .setEpoch(job.epoch)
-            .setPriority(job.priority)
-            .addAllEarlier(job.earlier);
+        Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch).setPriority(job.priority);
+    job.earlier.forEach(record::addEarlier);
     if (verdict != null) {
       record
           .setVerdict(verdict)

@@ -3,10 +3,10 @@ package squall.core;
 import com.google.protobuf.ByteString;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import squall.api.LeaseReply;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
+import squall.core.proto.Granted;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -109,7 +109,7 @@ public final class Partition {
   private void grant(Commands commands, boolean answering, Replies.Builder replies) {
     grants.beginEntry();
     for (Grant grant : commands.getGrantsList()) {
-      LeaseReply.Builder answer = answering ? LeaseReply.newBuilder() : null;
+      Granted.Builder answer = answering ? Granted.newBuilder() : null;
       grants.grant(grant, answer);
       if (answer != null) {
         replies.addGrants(answer);

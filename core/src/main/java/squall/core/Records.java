@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Ended;
 import squall.core.proto.EndedPiece;
@@ -18,7 +17,10 @@ final class Records {
   private static final int GROUP_SHIFT = 6;
 
   private final Store store;
-  private final Long2ObjectMap<Int2ObjectMap<ByteString>> unsaved = new Long2ObjectOpenHashMap<>();
+
+  /** By batch, then by group. */
+  private final Long2ObjectMap<Int2ObjectMap<OpenPiece>> unsaved = new Long2ObjectOpenHashMap<>();
+
   private long unsavedBytes;
 
   // The stored records of the group that was read last.
@@ -31,19 +33,20 @@ final class Records {
   }
 
   void add(long batch, Ended record) {
-    ByteString bytes = record.toByteString();
     unsaved
-        .computeIfAbsent(batch, _ -> new Int2ObjectOpenHashMap<>(4))
-        .put(record.getIndex(), bytes);
-    unsavedBytes += bytes.size() + 48;
+        .computeIfAbsent(batch, _ -> new Int2ObjectOpenHashMap<>(1))
+        .computeIfAbsent(record.getIndex() >> GROUP_SHIFT, _ -> new OpenPiece())
+        .add(record);
+    unsavedBytes += record.getSerializedSize() + 48;
   }
 
   /** Null for a job that has not ended, or was cancelled before it ever started. */
   @Nullable Ended find(long batch, int index) {
-    Int2ObjectMap<ByteString> fresh = unsaved.get(batch);
-    ByteString bytes = fresh == null ? null : fresh.get(index);
-    if (bytes != null) {
-      return Codecs.parse(Ended.parser(), bytes);
+    Int2ObjectMap<OpenPiece> pieces = unsaved.get(batch);
+    OpenPiece piece = pieces == null ? null : pieces.get(index >> GROUP_SHIFT);
+    Ended fresh = piece == null ? null : piece.find(index);
+    if (fresh != null) {
+      return fresh;
     }
     if (cachedBatch != batch || cachedGroup != index >> GROUP_SHIFT) {
       readGroup(batch, index >> GROUP_SHIFT);
@@ -66,16 +69,9 @@ final class Records {
     cachedBatch = 0;
   }
 
-  private void save(long batch, Int2ObjectMap<ByteString> records) {
-    int[] indexes = records.keySet().toIntArray();
-    Arrays.sort(indexes);
-    for (int next = 0; next < indexes.length; ) {
-      int first = indexes[next];
-      EndedPiece.Builder piece = EndedPiece.newBuilder();
-      while (next < indexes.length && indexes[next] >> GROUP_SHIFT == first >> GROUP_SHIFT) {
-        piece.addRecords(records.get(indexes[next++]));
-      }
-      store.put(Keys.ended(batch, first), piece.build().toByteArray());
+  private void save(long batch, Int2ObjectMap<OpenPiece> pieces) {
+    for (OpenPiece piece : pieces.values()) {
+      store.put(Keys.ended(batch, piece.firstIndex()), piece.toByteArray());
     }
   }
 

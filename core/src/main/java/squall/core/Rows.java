@@ -9,6 +9,7 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
 import squall.api.Row;
 import squall.core.proto.Page;
+import squall.core.proto.RawRow;
 import squall.core.proto.RowsRecord;
 import squall.core.proto.StagePages;
 import squall.core.proto.Staged;
@@ -40,10 +41,12 @@ final class Rows {
   /** Empty for a sweep that has no rows. */
   List<String> of(Batch batch, int index) {
     if (!batch.header.hasSweep()) {
-      return row(Keys.commands(batch.id, index / Limits.ROWS_IN_PAGE), index);
+      return text(commandRow(batch, index));
     }
     ByteString id = batch.header.getSweep().getRowsId();
-    return id.isEmpty() ? List.of() : row(Keys.rowsPage(id, JobId.sweepPage(index)), index - 1);
+    return id.isEmpty()
+        ? List.of()
+        : text(row(Keys.rowsPage(id, JobId.sweepPage(index)), index - 1));
   }
 
   /** One page of a sweep's rows, as it is stored. Empty if there is none. */
@@ -52,12 +55,23 @@ final class Rows {
     return page == null ? NOTHING : page;
   }
 
-  private List<String> row(byte[] key, int position) {
+  /** A plain job's command, in UTF-8. */
+  List<ByteString> command(Batch batch, int index) {
+    return Codecs.parse(RawRow.parser(), commandRow(batch, index)).getValuesList();
+  }
+
+  private ByteString commandRow(Batch batch, int index) {
+    return row(Keys.commands(batch.id, index / Limits.ROWS_IN_PAGE), index);
+  }
+
+  private static List<String> text(ByteString row) {
+    return Codecs.parse(Row.parser(), row).getValuesList();
+  }
+
+  private ByteString row(byte[] key, int position) {
     Page page = cache.get(key);
     int place = Math.floorMod(position, Limits.ROWS_IN_PAGE);
-    return place < page.getRowsCount()
-        ? Codecs.parse(Row.parser(), page.getRows(place)).getValuesList()
-        : List.of();
+    return place < page.getRowsCount() ? page.getRows(place) : ByteString.EMPTY;
   }
 
   /** A page that is here already stays as it is, since a sweep may be reading it. */

@@ -22,6 +22,7 @@ import squall.core.proto.Commands;
 import squall.core.proto.Filter;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
+import squall.core.proto.Granted;
 import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.JobsQuery;
@@ -189,7 +190,8 @@ final class Shard {
     for (LaneHint lane : lanes) {
       Grant.Builder grant =
           Grant.newBuilder().setLane(lane.getId()).setCount(count - leases.size()).setWorker("w");
-      leases.addAll(apply(Commands.newBuilder().addGrants(grant)).getGrants(0).getLeasesList());
+      Granted granted = apply(Commands.newBuilder().addGrants(grant)).getGrants(0);
+      leases.addAll(EncodedLeases.decode(granted.getLeasesList()));
     }
     return leases;
   }

@@ -15,6 +15,7 @@ import squall.api.ReleaseRequest;
 import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
+import squall.core.EncodedLeases;
 import squall.platform.Loop;
 
 /**
@@ -62,7 +63,7 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
 
   @Override
   public void onNext(ServerMessage message) {
-    loop.execute(() -> hear(message));
+    loop.execute(() -> hear(EncodedLeases.asReceived(message)));
   }
 
   @Override

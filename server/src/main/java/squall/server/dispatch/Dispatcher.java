@@ -1,12 +1,12 @@
 package squall.server.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.IntSupplier;
-import squall.api.Lease;
-import squall.api.LeaseReply;
 import squall.core.proto.Grant;
+import squall.core.proto.Granted;
 import squall.core.proto.Shape;
 import squall.platform.Loop;
 import squall.server.FrontParts;
@@ -173,7 +173,7 @@ public final class Dispatcher {
   }
 
   /** A grant on its way. */
-  private final class Asked implements Reply<LeaseReply> {
+  private final class Asked implements Reply<Granted> {
     private final Pull pull;
     private final LaneView lane;
     private final Shape shape;
@@ -187,7 +187,7 @@ public final class Dispatcher {
     }
 
     @Override
-    public void answered(LeaseReply reply) {
+    public void answered(Granted reply) {
       settle(reply.getLeasesList());
     }
 
@@ -198,7 +198,7 @@ public final class Dispatcher {
       loop.execute(() -> settle(List.of()));
     }
 
-    private void settle(List<Lease> leases) {
+    private void settle(List<ByteString> leases) {
       board.settled(lane, jobs);
       pull.grantsInFlight--;
       jobsInFlight -= jobs;

@@ -1,11 +1,11 @@
 package squall.server.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
-import squall.api.Lease;
 import squall.core.proto.Shape;
 import squall.server.board.ShapeGroup;
 
@@ -15,8 +15,11 @@ public final class Pull {
 
   /** Who gets the leases. */
   public interface Taker {
-    /** Called also after the pull was closed, for grants that were on their way. */
-    void take(List<Lease> leases);
+    /**
+     * Each is a serialized Lease. Called also after the pull was closed, for grants that were on
+     * their way.
+     */
+    void take(List<ByteString> leases);
 
     /** No grant is on its way any more, and nothing that waits fits. */
     void settled();

@@ -1,11 +1,13 @@
 package squall.server.lease;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Lease;
 import squall.api.LeaseReply;
+import squall.core.EncodedLeases;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
@@ -50,7 +52,8 @@ final class Acquisition implements Pull.Taker {
   }
 
   @Override
-  public void take(List<Lease> granted) {
+  public void take(List<ByteString> encoded) {
+    List<Lease> granted = EncodedLeases.decode(encoded);
     if (reply.isDone()) {
       granted.forEach(reports::handBack);
     } else {

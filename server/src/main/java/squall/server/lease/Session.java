@@ -2,11 +2,12 @@ package squall.server.lease;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
-import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
@@ -17,6 +18,7 @@ import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
+import squall.core.EncodedLeases;
 import squall.core.proto.Ruling;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
@@ -52,6 +54,7 @@ public final class Session implements Pull.Taker {
   private Order standingOrder = Order.ORDER_RESUME;
   private boolean closed;
   private ServerMessage.@Nullable Builder unsent;
+  private List<ByteString> unsentLeases = new ArrayList<>();
   private long unsentLeaseBytes;
   private boolean flushQueued;
 
@@ -153,14 +156,15 @@ public final class Session implements Pull.Taker {
   }
 
   @Override
-  public void take(List<Lease> leases) {
+  public void take(List<ByteString> leases) {
     if (closed) {
-      leases.forEach(sessions.reports::handBack);
+      EncodedLeases.decode(leases).forEach(sessions.reports::handBack);
       return;
     }
-    out().addAllLeases(leases);
-    for (Lease lease : leases) {
-      unsentLeaseBytes += lease.getSerializedSize();
+    var _ = out();
+    for (ByteString lease : leases) {
+      unsentLeases.add(lease);
+      unsentLeaseBytes += lease.size();
     }
     if (unsentLeaseBytes > MAX_LEASE_BYTES) {
       flush();
@@ -232,6 +236,10 @@ public final class Session implements Pull.Taker {
 
   void flush() {
     if (unsent != null && !closed) {
+      if (!unsentLeases.isEmpty()) {
+        EncodedLeases.attach(unsentLeases, unsent);
+        unsentLeases = new ArrayList<>();
+      }
       worker.onNext(unsent.build());
     }
     unsent = null;

@@ -1,10 +1,10 @@
 package squall.server.route;
 
 import com.google.protobuf.ByteString;
-import squall.api.LeaseReply;
 import squall.core.JobId;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
+import squall.core.proto.Granted;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
@@ -66,7 +66,7 @@ public sealed interface Command {
   }
 
   /** Leases jobs of one lane. */
-  record GrantJobs(Grant grant, Reply<LeaseReply> reply) implements Command {
+  record GrantJobs(Grant grant, Reply<Granted> reply) implements Command {
     @Override
     public int bytes() {
       return 64 + grant.getSerializedSize();

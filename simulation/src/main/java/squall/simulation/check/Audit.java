@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.core.EncodedLeases;
 import squall.core.Entry;
 import squall.core.proto.Commands;
 import squall.core.proto.Replies;
@@ -96,6 +97,8 @@ public final class Audit {
       trace.note("entry %d.%d: %s", partition, index, Entries.describe(commands, replies));
     }
     leases.get(partition).applied(commands, replies, reference.justChanged());
-    replies.getGrantsList().forEach(grant -> starts.granted(grant.getLeasesList()));
+    replies
+        .getGrantsList()
+        .forEach(grant -> starts.granted(EncodedLeases.decode(grant.getLeasesList())));
   }
 }

@@ -2,10 +2,11 @@ package squall.simulation.check;
 
 import java.util.StringJoiner;
 import squall.api.Lease;
-import squall.api.LeaseReply;
+import squall.core.EncodedLeases;
 import squall.core.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
+import squall.core.proto.Granted;
 import squall.core.proto.Order;
 import squall.core.proto.Replies;
 import squall.core.proto.Save;
@@ -41,8 +42,8 @@ final class Entries {
     for (int i = 0; i < commands.getOrdersCount(); i++) {
       line.add(kind(commands.getOrders(i)) + " " + replies.getOrders(i).getRuling());
     }
-    for (LeaseReply grant : replies.getGrantsList()) {
-      for (Lease lease : grant.getLeasesList()) {
+    for (Granted grant : replies.getGrantsList()) {
+      for (Lease lease : EncodedLeases.decode(grant.getLeasesList())) {
         line.add("grant " + lease.getJobId() + "@" + lease.getEpoch());
       }
     }

@@ -7,10 +7,11 @@ import java.util.Set;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
-import squall.api.LeaseReply;
+import squall.core.EncodedLeases;
 import squall.core.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
+import squall.core.proto.Granted;
 import squall.core.proto.Order;
 import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
@@ -74,8 +75,9 @@ final class LeaseRules {
     } else if (movedJobs && (commands.getOrdersCount() > 0 || hasFailure(commands))) {
       live.keySet().removeIf(lease -> now(lease).getState() == JobState.JOB_STATE_CANCELLED);
     }
-    for (LeaseReply grant : replies.getGrantsList()) {
-      grant.getLeasesList().forEach(lease -> granted(lease, commands.getShipment()));
+    for (Granted grant : replies.getGrantsList()) {
+      EncodedLeases.decode(grant.getLeasesList())
+          .forEach(lease -> granted(lease, commands.getShipment()));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
+import squall.core.EncodedLeases;
 import squall.rig.check.WorkerTap;
 import squall.worker.Link;
 
@@ -101,7 +102,10 @@ public final class SimLink implements Link {
         return;
       }
       ServerEnd<ServerMessage> end =
-          new ServerEnd<>(found, message -> toWorker(() -> hear(message)), this::ended);
+          new ServerEnd<>(
+              found,
+              message -> toWorker(() -> hear(EncodedLeases.asReceived(message))),
+              this::ended);
       process = found;
       serverEnd = end;
       found.opened(end);

@@ -38,11 +38,13 @@ public final class Specs {
           "The `command` is empty. Give the program and its arguments, such as [\"echo\","
               + " \"hi\"].");
     }
-    Checks.atMost(
-        "Bytes in a job's command and settings", job.getSerializedSize(), Limits.JOB_BYTES);
     for (int i = 0; i < job.getCommandCount(); i++) {
       Checks.noNul("the command", job.getCommand(i));
+      // The message keeps the form last asked for, and bytes are far quicker to measure and write.
+      var _ = job.getCommandBytes(i);
     }
+    Checks.atMost(
+        "Bytes in a job's command and settings", job.getSerializedSize(), Limits.JOB_BYTES);
   }
 
   /** Checks all but the command, and gives the job with its defaults, in one standard form. */
