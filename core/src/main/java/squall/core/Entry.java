@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.zip.CRC32C;
 import squall.core.proto.Commands;
 
 /**
@@ -38,8 +37,6 @@ public record Entry(Commands commands, int dataOffset) {
 
   /** The checksum that travels with a checkpoint, from the server that received it. */
   public static int checksum(ByteString data) {
-    CRC32C crc = new CRC32C();
-    data.asReadOnlyByteBufferList().forEach(crc::update);
-    return (int) crc.getValue();
+    return InPlaceChecksum.of(data);
   }
 }

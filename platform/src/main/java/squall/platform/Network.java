@@ -1,6 +1,7 @@
 package squall.platform;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 
 /**
  * Messages between the servers of one cluster, by peer address (HOST:PORT). A message may be lost,
@@ -25,6 +26,11 @@ public interface Network {
 
   /** Never blocks. Drops the message if the peer is away or too much is waiting for it. */
   void send(String address, Traffic traffic, ByteString message);
+
+  /** The same as sending its bytes, which a network may be able to write with one copy less. */
+  default void send(String address, Traffic traffic, MessageLite message) {
+    send(address, traffic, message.toByteString());
+  }
 
   /** Takes messages on the network's own threads, and must not block. */
   interface Receiver {

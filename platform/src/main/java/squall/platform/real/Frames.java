@@ -20,10 +20,10 @@ final class Frames {
   private byte @Nullable [] body;
   private int filled;
 
-  static void write(ByteString message, ByteBuf out) {
+  static void write(Outgoing message, ByteBuf out) {
     out.ensureWritable(HEADER_BYTES + message.size());
     ByteBuffer body = out.nioBuffer(out.writerIndex() + HEADER_BYTES, message.size());
-    message.copyTo(body);
+    message.writer().accept(body);
     CRC32C checksum = new CRC32C();
     checksum.update(body.flip());
     out.writeInt(message.size()).writeInt((int) checksum.getValue());

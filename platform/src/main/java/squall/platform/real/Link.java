@@ -2,7 +2,6 @@ package squall.platform.real;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ConnectTimeoutException;
@@ -32,10 +31,10 @@ final class Link implements PeerConnection.Owner {
   private final String address;
   private final EventLoop loop;
   private final long maxQueuedBytes;
-  private final Queue<ByteString> queue = new MpscUnboundedAtomicArrayQueue<>(256);
+  private final Queue<Outgoing> queue = new MpscUnboundedAtomicArrayQueue<>(256);
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainDue = new AtomicBoolean();
-  private final List<ByteString> batch = new ArrayList<>();
+  private final List<Outgoing> batch = new ArrayList<>();
   private State state = State.IDLE;
   private @Nullable Channel channel;
 
@@ -57,7 +56,7 @@ final class Link implements PeerConnection.Owner {
   }
 
   /** False if the queue is full. Messages sent close together share one write. */
-  boolean send(ByteString message) {
+  boolean send(Outgoing message) {
     if (queuedBytes.get() >= maxQueuedBytes) {
       return false;
     }
@@ -149,8 +148,8 @@ final class Link implements PeerConnection.Owner {
     return out;
   }
 
-  private ByteString take() {
-    ByteString message = queue.remove();
+  private Outgoing take() {
+    Outgoing message = queue.remove();
     queuedBytes.addAndGet(-Frames.HEADER_BYTES - message.size());
     return message;
   }

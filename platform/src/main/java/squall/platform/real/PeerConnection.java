@@ -130,7 +130,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static void send(ChannelHandlerContext context, ByteString frame) {
     ByteBuf out = context.alloc().ioBuffer();
-    Frames.write(frame, out);
+    Frames.write(Outgoing.of(frame), out);
     write(context, out);
   }
 

@@ -7,6 +7,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -82,6 +83,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   @Override
   public void send(String address, Traffic traffic, ByteString message) {
+    send(address, traffic, Outgoing.of(message));
+  }
+
+  @Override
+  public void send(String address, Traffic traffic, MessageLite message) {
+    send(address, traffic, Outgoing.of(message));
+  }
+
+  private void send(String address, Traffic traffic, Outgoing message) {
     checkArgument(message.size() <= MAX_MESSAGE_BYTES, "a message of %s bytes", message.size());
     Link link = links.computeIfAbsent(address, this::newLinks).get(traffic);
     if (link != null && link.send(message)) {

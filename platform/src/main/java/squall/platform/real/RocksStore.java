@@ -2,6 +2,7 @@ package squall.platform.real;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Ints;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -33,6 +34,8 @@ import squall.platform.StoreException;
 public final class RocksStore implements KeyValueStore {
   /** The share of the process's open-file limit that the store may take. */
   public static final int MAX_OPEN_FILES = 512;
+
+  private static final int BYTES_FOR_A_KEY = 64;
 
   private final Options options;
   private final RocksDB db;
@@ -138,7 +141,7 @@ public final class RocksStore implements KeyValueStore {
   }
 
   private void writeBatch(List<Change> changes) throws RocksDBException {
-    try (WriteBatch batch = new WriteBatch()) {
+    try (WriteBatch batch = new WriteBatch(roomFor(changes))) {
       for (Change change : changes) {
         switch (change) {
           case Put(byte[] key, var value) when value == null -> batch.delete(key);
@@ -158,6 +161,18 @@ public final class RocksStore implements KeyValueStore {
         reclaimer.deleted(range);
       }
     }
+  }
+
+  /** A batch that has to grow copies all that it holds, each time to memory not yet touched. */
+  private static int roomFor(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : changes) {
+      bytes += BYTES_FOR_A_KEY;
+      if (change instanceof Put(_, var value) && value != null) {
+        bytes += value.length;
+      }
+    }
+    return Ints.saturatedCast(bytes);
   }
 
   private void scanAt(

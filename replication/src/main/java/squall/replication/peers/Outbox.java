@@ -58,7 +58,7 @@ public final class Outbox {
     Listing listing = roster.listing(stream.server());
     if (listing != null) {
       Frame frame = draft.frame.setFrom(roster.self()).build();
-      network.send(listing.getPeerAddress(), stream.traffic(), frame.toByteString());
+      network.send(listing.getPeerAddress(), stream.traffic(), frame);
     }
   }
 }
