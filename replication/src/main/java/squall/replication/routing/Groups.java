@@ -26,7 +26,7 @@ public final class Groups {
   public Groups(
       Platform platform, Roster roster, Site site, List<Remains> found, Runnable onNewLeader) {
     self = roster.self();
-    int loops = Math.clamp(Math.ceilDiv(platform.cores() * 3, 4), 1, MAX_LOOPS);
+    int loops = Math.clamp(Math.ceilDiv(platform.cores(), 2), 1, MAX_LOOPS);
     for (int i = 0; i < Math.min(loops, found.size()); i++) {
       shards.add(new Shard(platform.newLoop("replicas-" + i), platform.network(), roster));
     }

@@ -30,7 +30,7 @@ public final class Dispatcher {
   /**
    * A large queue is served in larger bites: this fraction of what it runs barely moves its share.
    */
-  private static final int RUNNING_PER_BITE = 256;
+  private static final int RUNNING_PER_BITE = 64;
 
   private static final int MAX_JOBS_IN_GRANT = 10_000;
 

@@ -34,6 +34,11 @@ public final class Session implements Pull.Taker {
   /** Keeps a message under the limit for a reply, to which one entry's leases may add half. */
   private static final int MAX_LEASE_BYTES = 4 << 20;
 
+  /** With this many answers still to come, a message waits a moment for some of them. */
+  private static final int BUSY_REPORTS = 64;
+
+  private static final int BUSY_GATHER_MS = 5;
+
   private final Sessions sessions;
   private final Hello hello;
   private final StreamObserver<ServerMessage> worker;
@@ -212,7 +217,11 @@ public final class Session implements Pull.Taker {
   private ServerMessage.Builder out() {
     if (!flushQueued) {
       flushQueued = true;
-      sessions.loop.execute(this::flush);
+      if (awaited < BUSY_REPORTS) {
+        sessions.loop.execute(this::flush);
+      } else {
+        sessions.loop.schedule(BUSY_GATHER_MS, this::flush);
+      }
     }
     return unsent();
   }

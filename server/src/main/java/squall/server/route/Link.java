@@ -39,7 +39,7 @@ final class Link {
   private static final int LINGER_MS_PER_COMMAND = 3;
 
   /** With this much waiting, an entry is worth sending at once. */
-  private static final int WORTHWHILE_BYTES = 48 << 10;
+  private static final int WORTHWHILE_BYTES = 256 << 10;
 
   private static final int CROWDED_WORTHWHILE_BYTES = 512 << 10;
 
