@@ -24,6 +24,13 @@ final class Outbox {
    */
   private static final int WINDOW_BYTES = 256 << 10;
 
+  /**
+   * After trouble, checkpoints start again from this much, and gain one for each round trip. A
+   * fleet that sent all of them to each server that it tried would keep a slow cluster from
+   * recovering.
+   */
+  private static final int FIRST_WINDOW_BYTES = 1 << 10;
+
   private static final long LEAST_RETRY_MS = 50;
 
   private record Sent(Claim claim, Report report, Window window, long atMs) {}
@@ -31,10 +38,6 @@ final class Outbox {
   /** The bytes of one kind that are unanswered. */
   private static final class Window {
     long bytes;
-
-    boolean isOpen() {
-      return bytes < WINDOW_BYTES;
-    }
   }
 
   private final Scheduler scheduler;
@@ -53,6 +56,7 @@ final class Outbox {
   /** What is queued has waited long enough for a message to ride on. */
   private boolean due;
 
+  private long checkpointWindowBytes = WINDOW_BYTES;
   private long nextId = 1;
 
   /**
@@ -107,6 +111,9 @@ final class Outbox {
 
   /** Queues again all that the last stream left unanswered. */
   void onOpen() {
+    if (awaitsAnswer()) {
+      checkpointWindowBytes = FIRST_WINDOW_BYTES;
+    }
     inFlight.values().forEach(sent -> repost(sent.claim()));
     inFlight.clear();
     lightWindow.bytes = 0;
@@ -148,6 +155,9 @@ final class Outbox {
   void onAccepted(long id) {
     Sent sent = answered(id);
     if (sent != null) {
+      long bytes = sent.report().getSerializedSize();
+      checkpointWindowBytes =
+          Math.min(WINDOW_BYTES, checkpointWindowBytes + 1 + bytes * bytes / checkpointWindowBytes);
       moveOn(sent);
     }
   }
@@ -163,9 +173,11 @@ final class Outbox {
       case KIND_CANCELLED -> onClosed.accept(claim, Outcome.OUTCOME_CANCELLED);
       case KIND_OLD_SEQUENCE -> moveOn(sent);
       case KIND_INVALID -> onInvalid(sent, rejection.getMessage());
-      case KIND_TRY_AGAIN, KIND_UNSPECIFIED, UNRECOGNIZED ->
-          scheduler.schedule(
-              Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
+      case KIND_TRY_AGAIN, KIND_UNSPECIFIED, UNRECOGNIZED -> {
+        checkpointWindowBytes = Math.max(FIRST_WINDOW_BYTES, checkpointWindowBytes / 2);
+        scheduler.schedule(
+            Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
+      }
     }
   }
 
@@ -180,8 +192,9 @@ final class Outbox {
 
   /** Whose report can go now, if any. */
   private @Nullable Claim next() {
-    Claim light = lightWindow.isOpen() ? firstLightLine().peek() : null;
-    return light == null && heavyWindow.isOpen() ? heavy.first() : light;
+    long lightLimit = results.isEmpty() ? checkpointWindowBytes : WINDOW_BYTES;
+    Claim light = lightWindow.bytes < lightLimit ? firstLightLine().peek() : null;
+    return light == null && heavyWindow.bytes < checkpointWindowBytes ? heavy.first() : light;
   }
 
   /** Takes the next out of its line, and returns the window that it counts against. */

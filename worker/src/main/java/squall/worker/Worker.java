@@ -152,7 +152,7 @@ public final class Worker {
       greeted = true;
       message.setHello(hello());
     }
-    renewals.joinIfWithin(gatherMs / 2);
+    renewals.joinIfWithin(gatherMs);
     if (renewals.isDue()) {
       claims.addTo(message.getRenewalBuilder().setId(renewals.send()));
     }
