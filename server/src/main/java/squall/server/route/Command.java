@@ -28,7 +28,7 @@ public sealed interface Command {
   record Renew(JobId job, int epoch, Reply<Ruling> reply) implements Command {
     @Override
     public int bytes() {
-      return 16;
+      return 160;
     }
 
     @Override

@@ -175,12 +175,14 @@ final class Link {
     long linger =
         Math.min(line.traffic.lingerMs(crowded), (lastCount - 1L) * LINGER_MS_PER_COMMAND);
     int worthwhileBytes = crowded ? CROWDED_WORTHWHILE_BYTES : WORTHWHILE_BYTES;
-    long atMs = Math.max(line.bytes >= worthwhileBytes ? 0 : lastSentMs + linger, pausedUntilMs);
-    if (Math.max(atMs, now) < sendAtMs) {
+    long dueMs = Math.max(now, lastSentMs + linger);
+    long withCompanyMs = crowded ? Partitions.beatFrom(dueMs) : dueMs;
+    long atMs = Math.max(line.bytes >= worthwhileBytes ? now : withCompanyMs, pausedUntilMs);
+    if (atMs < sendAtMs) {
       if (sendTimer != null) {
         sendTimer.cancel();
       }
-      sendAtMs = Math.max(atMs, now);
+      sendAtMs = atMs;
       sendTimer = loop.schedule(sendAtMs - now, this::ship);
     }
   }

@@ -12,7 +12,6 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.server.FrontConfig;
-import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
 /**
@@ -22,6 +21,7 @@ import squall.server.call.Refusal;
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
   private static final int REVIEW_MS = 100;
+  private static final int BEAT_MS = 20;
 
   /** A query is small, but its answer need not be. */
   private static final int MAX_QUERIES = 50_000;
@@ -95,6 +95,24 @@ public final class Partitions {
     }
     queries++;
     CompletableFuture<QueryReply> reply = new CompletableFuture<>();
+    if (isCrowded()) {
+      long now = loop.nowMs();
+      loop.schedule(beatFrom(now) - now, () -> ask(partition, query, reply));
+    } else {
+      ask(partition, query, reply);
+    }
+    return reply;
+  }
+
+  /**
+   * A crowded server sends to all partitions on one beat, so that what it sends, and what follows
+   * from it, shares packets, wake-ups and syncs.
+   */
+  static long beatFrom(long ms) {
+    return Math.ceilDiv(ms, BEAT_MS) * BEAT_MS;
+  }
+
+  private void ask(int partition, Query query, CompletableFuture<QueryReply> reply) {
     cluster.query(
         partition,
         query.toByteString(),
@@ -109,12 +127,6 @@ public final class Partitions {
             case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
           }
         });
-    return reply;
-  }
-
-  /** The same query of every partition, with the answers in their order. */
-  public CompletableFuture<List<QueryReply>> queryAll(Query query) {
-    return Calls.all(IntStream.range(0, count()).mapToObj(p -> query(p, query)).toList());
   }
 
   private static Refusal silent(int partition, String reason) {

@@ -6,11 +6,11 @@ package squall.server.route;
  */
 public enum Traffic {
   // Name; KiB in an entry; percent of memory; linger in ms, usually and on a crowded server.
-  RENEWALS("renewals", 512, 5, 50, 100),
-  RESULTS("results", 1024, 15, 10, 50),
-  CHECKPOINTS("checkpoints", 2048, 30, 50, 100),
-  LARGE_CHECKPOINTS("large checkpoints", 1024, 20, 50, 100),
-  GRANTS("grants", 128, 5, 10, 50),
+  RENEWALS("renewals", 4096, 15, 50, 100),
+  RESULTS("results", 1024, 15, 10, 60),
+  CHECKPOINTS("checkpoints", 2048, 25, 50, 100),
+  LARGE_CHECKPOINTS("large checkpoints", 1024, 15, 50, 100),
+  GRANTS("grants", 128, 5, 10, 60),
   ACTIONS("actions", 256, 5, 10, 10),
   SUBMISSIONS("submissions", 1024, 20, 5, 5);
 
