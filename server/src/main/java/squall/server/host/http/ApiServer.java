@@ -1,5 +1,7 @@
 package squall.server.host.http;
 
+import static io.netty.handler.flush.FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES;
+
 import com.google.api.AnnotationsProto;
 import com.google.api.HttpRule;
 import com.google.common.base.Throwables;
@@ -30,7 +32,10 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.logging.LoggingHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -163,7 +168,11 @@ public final class ApiServer implements AutoCloseable {
             tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
         .workerGroup(loops, false)
         .maxNumConnections(options.maxConnections() + Connections.MAX_BEING_REFUSED)
-        .childChannelPipelineCustomizer(pipeline -> connections.opened(pipeline.channel()))
+        .childChannelPipelineCustomizer(
+            pipeline -> {
+              joinFlushes(pipeline);
+              connections.opened(pipeline.channel());
+            })
         // The door bounds bodies. This timeout lasts only until a body has arrived.
         .maxRequestLength(0)
         .requestTimeout(Duration.ofMinutes(1))
@@ -181,6 +190,13 @@ public final class ApiServer implements AutoCloseable {
         .meterRegistry(NoopMeterRegistry.get())
         .disableServerHeader()
         .disableDateHeader();
+  }
+
+  /** A reply's headers, body and trailers then share one TLS record and one packet. */
+  private static void joinFlushes(ChannelPipeline pipeline) {
+    String aboveTls = pipeline.context(LoggingHandler.class).name();
+    pipeline.addAfter(
+        aboveTls, null, new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
   }
 
   private static GrpcService grpc(List<ServerServiceDefinition> services) {

@@ -1,5 +1,6 @@
 package squall.server.host.http;
 
+import com.google.protobuf.ByteString;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
@@ -15,11 +16,13 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.util.AttributeKey;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.LeasesGrpc;
@@ -52,6 +55,7 @@ final class Door implements ServerInterceptor {
   private final Map<ServiceRequestContext, Tokens.Pass> open = new ConcurrentHashMap<>();
   private final AtomicInteger streams = new AtomicInteger();
   private volatile boolean shut;
+  private @Nullable ByteString tokensChecked;
 
   Door(
       Tokens tokens, Connections connections, CallMeters meters, long bodyBytes, long unsentBytes) {
@@ -124,12 +128,11 @@ final class Door implements ServerInterceptor {
 
   /** Ends the streams and waiting calls of tokens that were revoked after they came in. */
   void expelRevoked() {
-    open.forEach(
-        (call, pass) -> {
-          if (tokens.isRevoked(pass)) {
-            call.cancel(Refusal.Kind.UNAUTHENTICATED.because("The token was revoked.").toStatus());
-          }
-        });
+    ByteString now = tokens.asStored();
+    if (!Objects.equals(now, tokensChecked)) {
+      tokensChecked = now;
+      open.forEach(this::expelIfRevoked);
+    }
   }
 
   void shut() {
@@ -164,7 +167,15 @@ final class Door implements ServerInterceptor {
   private void enter(ServiceRequestContext call, Tokens.Pass pass) {
     call.setAttr(TOKEN, pass.token());
     open.put(call, pass);
+    // The token may have been revoked, and the open calls checked, since it was recognised.
+    expelIfRevoked(call, pass);
     var _ = call.log().whenComplete().thenRun(() -> open.remove(call));
+  }
+
+  private void expelIfRevoked(ServiceRequestContext call, Tokens.Pass pass) {
+    if (tokens.isRevoked(pass)) {
+      call.cancel(Refusal.Kind.UNAUTHENTICATED.because("The token was revoked.").toStatus());
+    }
   }
 
   private static StatusRuntimeException stopping() {

@@ -70,6 +70,11 @@ public final class Tokens {
     return current().table().find(pass.hash()) == null;
   }
 
+  /** It changes whenever a token is made or revoked. */
+  public @Nullable ByteString asStored() {
+    return current().stored();
+  }
+
   /** The table with every change that was answered before this call. Call it on the loop. */
   public CompletableFuture<TokenTable> latest() {
     return refresh.get().thenApply(Parsed::table);
