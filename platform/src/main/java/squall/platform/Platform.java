@@ -8,6 +8,11 @@ public interface Platform {
   /** A new loop for tasks that write and sync, which a slow disk may hold up for any time. */
   Loop newDiskLoop(String name);
 
+  /** A disk loop whose work can wait while the others need the processor. */
+  default Loop newBackgroundLoop(String name) {
+    return newDiskLoop(name);
+  }
+
   /** How many busy loops can run at once. */
   int cores();
 

@@ -46,7 +46,10 @@ public interface Machine {
   /** It no longer leads. Also called before a leading machine is discarded. */
   void follow();
 
-  /** Opens a machine on the state that was last saved or received, which may be empty. */
+  /**
+   * Opens a machine on the state that was last saved or received, which may be empty. It may be
+   * called on another loop than the one that it is given.
+   */
   interface Factory {
     Machine open(int partition, Loop loop, Keyspace state, CommandLog log);
   }

@@ -56,12 +56,12 @@ public final class Node implements Cluster {
   private Node(Platform platform, NodeConfig config, Machine.Factory machines) throws IOException {
     this.config = config;
     control = platform.newLoop("control");
-    upkeep = platform.newDiskLoop("upkeep");
+    upkeep = platform.newBackgroundLoop("upkeep");
     storage = new Storage(platform, config, Directories.unheard(config), upkeep);
     Identity identity = storage.identity();
     roster = new Roster(config.self(), identity.getDirectory(), identity.getLossesMap());
     gossip = new Gossip(control, platform.network(), roster, new Self());
-    Loop reader = platform.newDiskLoop("snapshots");
+    Loop reader = platform.newBackgroundLoop("snapshots");
     site = new Site(config.tuning(), roster, storage, reader, withDirectory(machines));
     groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
     services = new Services(platform.newLoop("services"), platform.network(), roster);
@@ -82,8 +82,8 @@ public final class Node implements Cluster {
   }
 
   /**
-   * Reads the disk, which blocks, and joins in. Machines are opened on their loops, perhaps before
-   * this returns. Throws if the disk is another server's or another version's.
+   * Reads the disk, which blocks, and joins in. Machines are opened later, perhaps before this
+   * returns. Throws if the disk is another server's or another version's.
    */
   public static Node start(Platform platform, NodeConfig config, Machine.Factory machines)
       throws IOException {

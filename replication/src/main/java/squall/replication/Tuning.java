@@ -29,7 +29,7 @@ public record Tuning(
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   public static final Tuning DEFAULT =
-      new Tuning(30_000, 90_000, 90_000, 64L << 20, 8L << 30, 4 << 20, 50L << 20);
+      new Tuning(30_000, 90_000, 90_000, 64L << 20, 8L << 30, 4 << 20, 32L << 20);
 
   /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
   public static final Tuning TINY =

@@ -69,6 +69,13 @@ public final class RealPlatform implements Platform, AutoCloseable {
   }
 
   @Override
+  public Loop newBackgroundLoop(String name) {
+    Loop loop = newLoop(name);
+    loop.execute(Niceness::lowerThisThread);
+    return loop;
+  }
+
+  @Override
   public int cores() {
     return Runtime.getRuntime().availableProcessors();
   }

@@ -92,7 +92,12 @@ public final class Steward {
         kept.stream().filter(server -> !server.getLeaving()).map(Listing::getName).toList();
     List<String> steady = staying.stream().filter(this::steady).toList();
     Layout layout = new Layout(directory);
-    groups().forEach(group -> repair(layout, group, staying, steady));
+    long moving = groups().filter(this::awaitsReplica).count();
+    for (int group = 0; group <= directory.getPartitions(); group++) {
+      List<String> before = layout.servers(group);
+      repair(layout, group, staying, moving < MOVES_AT_ONCE ? steady : List.of());
+      moving += before.containsAll(layout.servers(group)) ? 0 : 1;
+    }
     if (layout.placements().equals(directory.getPlacementsList())) {
       evenReplicas(layout, steady);
     }
@@ -122,6 +127,16 @@ public final class Steward {
     if (layout.servers(group).size() > wanted) {
       layout.remove(group, layout.servers(group).getLast());
     }
+  }
+
+  /** Whether a server is being sent a replica of the group. */
+  private boolean awaitsReplica(int group) {
+    Report leader = roster.leaderReport(group);
+    return leader != null
+        && roster.placement(group).getServersList().stream()
+            .anyMatch(
+                server ->
+                    steady(server) && !leader.getMembership().getVotersList().contains(server));
   }
 
   private void evenReplicas(Layout layout, List<String> steady) {

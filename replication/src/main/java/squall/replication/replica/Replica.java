@@ -73,8 +73,9 @@ public final class Replica {
   public void start() {
     seat.drawStart();
     log.onSynced(this::synced);
-    openMachine();
     if (!log.blank()) {
+      applier = new Applier(seat, origin);
+      applier.wake();
       beginPolling();
     }
   }
@@ -294,25 +295,23 @@ public final class Replica {
                 ? List.of(StoreKeys.writeSaved(seat.group, saved))
                 : List.of(StoreKeys.writeSaved(seat.group, saved), old.deleteAll()));
     seat.site.store.flush();
+    // Reading a machine's state would hold up the other groups on this loop.
     seat.site.store.then(
-        seat.loop,
+        seat.site.snapshotReader,
         () -> {
-          origin = saved;
-          log.reset(saved);
-          openMachine();
-          then.run();
+          Applier opened = saved.getIndex() > 0 ? new Applier(seat, saved) : null;
+          seat.loop.execute(
+              () -> {
+                origin = saved;
+                log.reset(saved);
+                applier = opened;
+                then.run();
+              });
         });
   }
 
   private StoreKeys keys() {
     return new StoreKeys(seat.group, origin.getSlot());
-  }
-
-  private void openMachine() {
-    if (!log.blank()) {
-      applier = new Applier(seat, origin);
-      applier.wake();
-    }
   }
 
   private void leave() {

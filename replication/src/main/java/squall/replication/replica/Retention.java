@@ -18,6 +18,11 @@ public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
   private static final long CHECK_MS = 250;
 
+  /** A round is spread over this fraction of the time for which entries are kept. */
+  private static final int ROUNDS_IN_KEEP = 6;
+
+  private static final int DROPS_IN_KEEP = 1_500;
+
   /** The log shrinks to leave this much of the disk free, or a quarter of a small one. */
   private static final long SPARE_BYTES = 2L << 30;
 
@@ -49,7 +54,7 @@ public final class Retention {
   public void tick() {
     freeBytes = disk.freeBytes();
     // A round starts past the age or near the cap, and goes well below, so that rounds are few.
-    if (!trimming && lastSegmentPast(1.4, 0.9) > 0) {
+    if (!trimming && lastSegmentPast(1.3, 0.8) > 0) {
       trimming = true;
       release(0, lastSegmentOfRound());
     }
@@ -57,7 +62,7 @@ public final class Retention {
   }
 
   private long lastSegmentOfRound() {
-    return lastSegmentPast(0.8, 0.6);
+    return lastSegmentPast(0.7, 0.45);
   }
 
   /** The newest segment beyond a share of the age or of the cap, or 0. */
@@ -101,22 +106,32 @@ public final class Retention {
 
   private void released(int replica, long through, boolean done) {
     if (done) {
-      release(replica + 1, through);
+      // Saves that came back to back would delay more than the slowest hundredth of all commands.
+      long usualMs = tuning.logKeepMs() / ROUNDS_IN_KEEP / replicas.size();
+      loop.schedule(pauseMs(usualMs), () -> release(replica + 1, through));
     } else {
       trimming = false;
     }
   }
 
+  /** One segment at a time, since a disk that frees gigabytes at once holds up the log's syncs. */
   private void drop(long released) {
     // A snapshot may have begun to read some of them during the round.
-    long through = Math.min(released, lastSegmentOfRound());
+    trimming = site.log.segments().getFirst().number() <= Math.min(released, lastSegmentOfRound());
+    if (!trimming) {
+      return;
+    }
     try {
-      while (site.log.segments().getFirst().number() <= through) {
-        site.log.dropOldest();
-      }
+      site.log.dropOldest();
+      loop.schedule(pauseMs(tuning.logKeepMs() / DROPS_IN_KEEP), () -> drop(released));
     } catch (IOException e) {
       LOG.warn("An old part of the log cannot be deleted ({}). Trying again.", e.toString());
+      trimming = false;
     }
-    trimming = false;
+  }
+
+  /** There are no pauses while the log is over its cap. */
+  private long pauseMs(long usualMs) {
+    return lastSegmentPast(Double.MAX_VALUE, 1) > 0 ? 0 : usualMs;
   }
 }

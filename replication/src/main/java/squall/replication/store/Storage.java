@@ -78,7 +78,7 @@ public final class Storage {
     }
     log = opened.log();
     groups = opened.groups();
-    store = new SharedStore(opened.store(), platform.newDiskLoop("store"), quarantine::stop);
+    store = new SharedStore(opened.store(), platform.newBackgroundLoop("store"), quarantine::stop);
   }
 
   /** As it was at the start. */
