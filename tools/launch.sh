@@ -38,10 +38,14 @@ choose_flags() {
   local cache=$1/squall.aot
   classpath=$1/lib/squall.jar
   flags=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-    -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError)
+    -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError
+    # Netty would look for a network card, and warn on a host that has none.
+    -Dio.netty.machineId=00:00:00:00:00:00)
   case $2 in
     server | rig)
-      flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5
+      flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxNewSize=512m -XX:+UseTransparentHugePages
+        # Asking for short pointers keeps the heap under 32 GiB on any machine.
+        -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5 -XX:+UseCompressedOops
         -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
         # Deep inlining gains little here, and keeps a new server slow for twice as long.
         -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800)
