@@ -1,18 +1,24 @@
-"""python3 -m audit run [--seed N] [--seconds N], or python3 -m audit check RECORD."""
+"""python3 -m audit run|check|all. Each has --help."""
 
 import argparse
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+from audit.check.evidence import evidence
 from audit.check.history import History
-from audit.check.verdict import CHECKS, breaches, evidence
-from audit.load.faults import FAULTS
-from audit.load.run import run
+from audit.check.verdict import CHECKS, breaches
+from audit.clusters.founded import SHAPES
+from audit.faults.catalogue import FAULTS
 from audit.record import Record
+from audit.run import Plan, run
 
 _EXAMPLES_SHOWN = 3
+
+# Short leases make expiry common. Only at the default is a healthy worker sure to lose none.
+_CONFIGURATIONS = (("three", 5), ("four-tls", 5), ("five", 5), ("three", 30))
 
 
 def _parse() -> argparse.Namespace:
@@ -20,40 +26,64 @@ def _parse() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     runner = commands.add_parser("run", help="record a cluster under faults, and check the record")
     runner.add_argument("--seed", type=int, default=1)
+    runner.add_argument("--cluster", choices=SHAPES, default="three")
     runner.add_argument("--seconds", type=float, default=0, help="default: each fault once")
     runner.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     runner.add_argument("--lease-seconds", type=int, default=5)
     runner.add_argument("--dir", type=Path, help="a new folder, in which to keep record and logs")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
+    everything = commands.add_parser("all", help="all tests, and a run in each configuration")
+    everything.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
 
 
-def _judge(path: Path) -> int:
+def _judge(path: Path) -> bool:
     history = History(Record.read(path))
     for name, amount in evidence(history).items():
         print(f"{amount:>10,}  {name}")
     found = breaches(history)
     for name, examples in found.items():
         print(f"\nBROKEN {name}, {len(examples)} times:", *examples[:_EXAMPLES_SHOWN], sep="\n  ")
-    print(f"\n{len(CHECKS) - len(found)} of {len(CHECKS)} checks held.")
-    return 1 if found else 0
+    print(f"\n{len(CHECKS) - len(found)} of {len(CHECKS)} checks held.", flush=True)
+    return not found
+
+
+def _audit(plan: Plan, keep_in: Path | None = None) -> bool:
+    folder = (keep_in or Path(tempfile.mkdtemp(prefix="squall-audit-"))).resolve()
+    held = _judge(run(folder, plan))
+    if held and not keep_in:
+        shutil.rmtree(folder)
+    else:
+        print(f"The record and the logs are in {folder}.", file=sys.stderr)
+    return held
+
+
+def _audit_all(seed: int) -> bool:
+    held: dict[str, bool] = {}
+    here = Path(__file__).resolve().parent
+    for suite in ("tests", "conformance"):
+        command = [sys.executable, "-m", "unittest", "discover", "-s", f"audit/{suite}", "-t", "."]
+        held[suite] = subprocess.run(command, cwd=here.parent).returncode == 0
+    for shape, lease_s in _CONFIGURATIONS:
+        name = f"run --seed {seed} --cluster {shape} --lease-seconds {lease_s}"
+        print(f"\n{name}", flush=True)
+        held[name] = _audit(Plan(seed, SHAPES[shape], list(FAULTS), lease_s))
+    print("", *(f"{'held' if ok else 'BROKEN':<8}{name}" for name, ok in held.items()), sep="\n")
+    return all(held.values())
 
 
 def main() -> int:
     options = _parse()
     if options.command == "check":
-        return _judge(options.record)
-    folder = (options.dir or Path(tempfile.mkdtemp(prefix="squall-audit-"))).resolve()
-    if folder.exists() and any(folder.iterdir()):
-        print(f"{folder} is not empty. Name a new folder.", file=sys.stderr)
+        return 0 if _judge(options.record) else 1
+    if options.command == "all":
+        return 0 if _audit_all(options.seed) else 1
+    if options.dir and options.dir.exists() and any(options.dir.iterdir()):
+        print(f"{options.dir} is not empty. Name a new folder.", file=sys.stderr)
         return 2
-    record = run(folder, options.seed, options.seconds, options.faults, options.lease_seconds)
-    code = _judge(record)
-    if code or options.dir:
-        print(f"The record and the logs are in {folder}.", file=sys.stderr)
-    else:
-        shutil.rmtree(folder)
-    return code
+    shape = SHAPES[options.cluster]
+    plan = Plan(options.seed, shape, options.faults, options.lease_seconds, options.seconds)
+    return 0 if _audit(plan, options.dir) else 1
 
 
 if __name__ == "__main__":

@@ -1,10 +1,14 @@
 """The JSON API, as any outside program would call it."""
 
+import itertools
 import json
 import random
+import select
+import ssl
 import time
 from collections.abc import Callable, Iterator
-from http.client import HTTPConnection, HTTPException
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 from audit.record import NO_ANSWER, Call, Json, Recorder
@@ -16,6 +20,10 @@ def state_of(job: Json) -> str:
     return str(job.get("state", "")).rsplit("_", 1)[-1].lower()
 
 
+def is_idle(counts: Call) -> bool:
+    return counts.ok and not counts.reply.get("queued") and not counts.reply.get("running")
+
+
 def eventually(condition: Callable[[], object], within_s: float) -> bool:
     deadline = time.monotonic() + within_s
     while not condition():
@@ -25,18 +33,37 @@ def eventually(condition: Callable[[], object], within_s: float) -> bool:
     return True
 
 
+@dataclass(frozen=True)
+class Token:
+    name: str
+    secret: str
+
+
+@dataclass
+class Addresses:
+    """Every address that a server may come to have, and the numbers of those in use."""
+
+    urls: list[str]
+    members: list[int]
+    tls: ssl.SSLContext | None = None
+
+    def link(self, url: str, timeout_s: float) -> HTTPConnection:
+        if self.tls:
+            return HTTPSConnection(urlsplit(url).netloc, timeout=timeout_s, context=self.tls)
+        return HTTPConnection(urlsplit(url).netloc, timeout=timeout_s)
+
+
 class Api:
     """One thread's connections to all the servers. It records every call."""
 
     def __init__(
-        self, urls: list[str], token: str, recorder: Recorder, timeout_s: float = 30
+        self, addresses: Addresses, token: Token, recorder: Recorder, timeout_s: float = 30
     ) -> None:
-        self._links = [HTTPConnection(urlsplit(url).netloc, timeout=timeout_s) for url in urls]
-        self._headers = {"Content-Type": "application/json"}
-        if token:
-            self._headers["Authorization"] = f"Bearer {token}"
+        self.token = token
+        self._addresses = addresses
+        self._links = [addresses.link(url, timeout_s) for url in addresses.urls]
         self._recorder = recorder
-        self._next = random.randrange(len(urls))
+        self._turns = itertools.count(random.randrange(len(addresses.members)))
 
     def call(self, path: str, request: Json | None = None, server: int | None = None) -> Call:
         """Sends one request, by default to the server after the last one."""
@@ -47,18 +74,25 @@ class Api:
         self, path: str, body: bytes | None, request: Json | None = None, server: int | None = None
     ) -> Call:
         if server is None:
-            server = self._next = (self._next + 1) % len(self._links)
+            members = self._addresses.members
+            server = members[next(self._turns) % len(members)]
         link = self._links[server]
+        if _hung_up(link):
+            link.close()
+        headers = {"Content-Type": "application/json"}
+        if self.token.secret:
+            headers["Authorization"] = f"Bearer {self.token.secret}"
         start = self._recorder.now()
         try:
-            link.request("GET" if body is None else "POST", path, body, self._headers)
+            link.request("GET" if body is None else "POST", path, body, headers)
             response = link.getresponse()
             reply = _parse(response.read())
             status, hint = response.status, response.getheader("Retry-After")
         except (OSError, HTTPException) as failure:
             link.close()
             status, reply, hint = NO_ANSWER, {"message": repr(failure)}, None
-        call = Call(start, self._recorder.now(), server, path, request, status, reply, hint)
+        end = self._recorder.now()
+        call = Call(start, end, server, path, request, status, reply, hint, self.token.name)
         self._recorder.add(call)
         return call
 
@@ -70,10 +104,16 @@ class Api:
         return call
 
     def all_jobs(self) -> Iterator[Json]:
+        return self._pages("/v1/query/list", {"pageSize": 1000}, "jobs")
+
+    def all_actions(self) -> Iterator[Json]:
+        return self._pages("/v1/query/actions", {}, "actions")
+
+    def _pages(self, path: str, request: Json, field: str) -> Iterator[Json]:
         token = ""
         while True:
-            page = self.settle("/v1/query/list", {"pageSize": 1000, "pageToken": token})
-            yield from page.reply.get("jobs", [])
+            page = self.settle(path, request | {"pageToken": token})
+            yield from page.reply.get(field, [])
             token = page.reply.get("nextPageToken", "")
             if not token:
                 return
@@ -81,6 +121,15 @@ class Api:
     def close(self) -> None:
         for link in self._links:
             link.close()
+
+
+def _hung_up(link: HTTPConnection) -> bool:
+    """Or the first call to a server that has since restarted would count as its error."""
+    if link.sock is None:
+        return False
+    idle = select.poll()
+    idle.register(link.sock, select.POLLIN)
+    return bool(idle.poll(0))
 
 
 def _parse(body: bytes) -> Json:

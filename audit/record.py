@@ -14,6 +14,8 @@ Json = dict[str, Any]
 
 FORMAT = 1
 NO_ANSWER = 0
+# In place of a server's number: the `squall` command made the call, and chose servers by itself.
+BY_COMMAND = -1
 IN_DOUBT = (NO_ANSWER, 503, 504)
 
 # A large checkpoint is recorded as its hash, which compares just as well.
@@ -22,7 +24,10 @@ _LARGE_DATA = re.compile(r'(?<="data": ")[^"]{4096,}')
 
 @dataclass(frozen=True, slots=True)
 class Call:
-    """One HTTP request and its answer. A call with no request is a GET."""
+    """One HTTP request and its answer. A call with no request is a GET.
+
+    `caller` is the name of the token that it carried.
+    """
 
     start: float
     end: float
@@ -32,6 +37,7 @@ class Call:
     status: int
     reply: Json
     retry_after: str | None = None
+    caller: str = "admin"
 
     @property
     def ok(self) -> bool:
@@ -53,7 +59,7 @@ class Call:
     def __str__(self) -> str:
         asked, answered = json.dumps(self.request)[:200], json.dumps(self.reply)[:240]
         return (
-            f"[{self.start:.3f}..{self.end:.3f}] server {self.server} "
+            f"[{self.start:.3f}..{self.end:.3f}] {self.caller} at server {self.server} "
             f"{self.path} {asked} -> {self.status} {answered}"
         )
 

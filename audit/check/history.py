@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from audit.api import FINAL, state_of
+from audit.check.requests import Action, Submission, passes, queue_of, specs_in
 from audit.record import Call, Json, Record
 
 
@@ -33,10 +34,30 @@ class Job:
     completes: list[Call] = field(default_factory=list)
     releases: list[Call] = field(default_factory=list)
     cancels: list[Call] = field(default_factory=list)
+    actions: list[Action] = field(default_factory=list)
+
+    def acted(self, verb: str) -> list[Action]:
+        return [action for action in self.actions if action.verb == verb]
 
     @property
     def endings(self) -> list[tuple[Call, Json]]:
         return [(call, view) for call, view in self.views if state_of(view) in FINAL]
+
+    @property
+    def state(self) -> str:
+        """How it ended, or nothing if its end was never seen."""
+        return next((state_of(view) for _, view in self.endings), "")
+
+    @property
+    def needs_success(self) -> bool:
+        """If so, it is cancelled when what it waits for does not succeed."""
+        return bool(self.spec.get("after")) and not self.spec.get("afterAny")
+
+    @property
+    def cancelled_on_request(self) -> bool:
+        """Whether a cancel that was not refused was sent before its end was seen."""
+        seen, _ = self.endings[0]
+        return any(not call.refused and call.start < seen.end for call in self.cancels)
 
     @property
     def winner(self) -> int | None:
@@ -47,23 +68,6 @@ class Job:
     def on_real_workers(self) -> bool:
         """If so, its grants and reports are not in the record."""
         return bool(self.spec.get("require", {}).get("kind") == "real")
-
-
-@dataclass
-class Submission:
-    """Every call that sent these very jobs under this key."""
-
-    key: str
-    specs: list[Json]
-    calls: list[Call] = field(default_factory=list)
-
-    @property
-    def accepted(self) -> list[Call]:
-        return [call for call in self.calls if call.ok]
-
-    @property
-    def ids(self) -> list[str]:
-        return ids_in(self.accepted[0]) if self.accepted else []
 
 
 def epoch_of(fields: Json) -> int:
@@ -78,40 +82,34 @@ def mark_of(spec: Json) -> str:
     return str(spec["command"][-1])
 
 
-def ids_in(call: Call) -> list[str]:
-    if "id" in call.reply:
-        return [f"{call.reply['id']}:{index}" for index in _indexes(call.body)]
-    return list(call.reply.get("ids", []))
-
-
-def _indexes(sweep: Json) -> range:
-    first, last = sweep["indexes"].split("-")
-    return range(int(first), int(last) + 1)
-
-
-def _specs(request: Json) -> list[Json]:
-    if "job" not in request:
-        return list(request["jobs"])
-    job = request["job"]
-    return [
-        job | {"command": [word.replace("{index}", str(index)) for word in job["command"]]}
-        for index in _indexes(request)
-    ]
-
-
 class History:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.jobs: dict[str, Job] = {}
-        self.sweep_views: dict[str, list[Call]] = defaultdict(list)
-        self._sweep_cancels: dict[str, list[Call]] = defaultdict(list)
+        self.counts: list[tuple[Call, Json]] = []
+        self.tokens: dict[str, Json] = {}
+        self._actions: dict[object, Action] = {}
+        self._by_id: dict[str, list[Job]] = defaultdict(list)
+        self._by_queue: dict[str, list[Job]] = defaultdict(list)
         self._submissions: dict[str, Submission] = {}
         for call in sorted(record.calls, key=lambda call: call.end):
             self._sort(call)
         self.submissions = list(self._submissions.values())
+        self.actions = list(self._actions.values())
         self._describe_jobs()
+        self._deal_actions()
         census = record.noted("census")
         self.census: set[str] | None = set(census[0].facts["jobs"]) if census else None
+
+    def selected(self, selector: Json) -> list[Job]:
+        """Every job that it names, whenever that was submitted."""
+        if selector.get("id"):
+            jobs = self._by_id[selector["id"]]
+        elif selector.get("queue"):
+            jobs = self._by_queue[selector["queue"]]
+        else:
+            jobs = list(self.jobs.values())
+        return [job for job in jobs if passes(job.spec, selector)]
 
     def _job(self, job_id: str) -> Job:
         if job_id not in self.jobs:
@@ -124,10 +122,10 @@ class History:
                 content = json.dumps(call.request, sort_keys=True)
                 if content not in self._submissions:
                     key = call.body.get("key", "")
-                    self._submissions[content] = Submission(key, _specs(call.body))
+                    self._submissions[content] = Submission(key, specs_in(call.body))
                 self._submissions[content].calls.append(call)
-            case ["jobs", job_id, *verb]:
-                self._sort_by_verb(self._job(job_id), "".join(verb), call)
+            case ["jobs", job_id, *rest]:
+                self._sort_by_verb(self._job(job_id), "".join(rest), call)
             case ["leases"]:
                 for lease in call.reply.get("leases", []):
                     self._job(lease["jobId"]).grants.append((call, lease))
@@ -136,13 +134,24 @@ class History:
                 for one in call.body["leases"]:
                     renewal = Renewal(call, epoch_of(one), (one["jobId"], epoch_of(one)) in lost)
                     self._job(one["jobId"]).renewals.append(renewal)
-            case ["query", "list"]:
+            case ["query", "list" | "follow"]:
                 for view in call.reply.get("jobs", []):
                     self._job(view["id"]).views.append((call, view))
             case ["sweeps", sweep_id] if call.ok:
-                self.sweep_views[sweep_id].append(call)
-            case ["actions"]:
-                self._sweep_cancels[call.body["selector"]["id"]].append(call)
+                self.counts.append((call, {"id": sweep_id}))
+            case ["query", "count"] if call.ok:
+                self.counts.append((call, call.body))
+            case ["actions"] if not call.refused:
+                verb = call.body["verb"].removeprefix("VERB_").lower()
+                self._note_action(call, verb, call.body["selector"])
+            case ["queues"] if not call.refused:
+                self._note_action(call, "set queue", {"queue": call.body["name"]})
+            case ["tokens"] if call.ok:
+                self.tokens[call.body["name"]] = call.body
+
+    def _note_action(self, call: Call, verb: str, selector: Json) -> None:
+        key = call.body.get("key") or id(call)
+        self._actions.setdefault(key, Action(verb, selector)).calls.append(call)
 
     @staticmethod
     def _sort_by_verb(job: Job, verb: str, call: Call) -> None:
@@ -170,4 +179,14 @@ class History:
                 self._job(job_id).spec = spec
                 self._job(job_id).saves += submission.accepted
         for job in self.jobs.values():
-            job.cancels += self._sweep_cancels.get(job.id.partition(":")[0], [])
+            self._by_queue[queue_of(job.spec)].append(job)
+            for name in {job.id, job.id.partition(":")[0]}:
+                self._by_id[name].append(job)
+
+    def _deal_actions(self) -> None:
+        """The audit cancels a queue only once it has stopped submitting to it."""
+        for action in self.actions:
+            for job in self.selected(action.selector):
+                job.actions.append(action)
+                if action.verb == "cancel":
+                    job.cancels += action.calls

@@ -45,11 +45,11 @@ def one_result(history: History) -> Iterator[str]:
 
 
 def authorship(history: History) -> Iterator[str]:
-    """A job ends because its last holder, or a canceller, said so."""
+    """A job ends because its last holder or a canceller said so, or as `after` demands."""
     for job in history.jobs.values():
         for call, view in job.endings[:1]:
             if state_of(view) == "cancelled":
-                if not any(not one.refused and one.start < call.end for one in job.cancels):
+                if not job.cancelled_on_request and not job.needs_success:
                     yield f"{job.id} was cancelled by nobody: {call}"
             elif "result" in view and not _is_its_holders(job, call, view):
                 yield f"{job.id}: no accepted report of its last holder has the result in {view}"
@@ -81,7 +81,8 @@ def verdicts(history: History) -> Iterator[str]:
             continue
         retries = job.spec.get("retries", 0)
         others = [call for call in job.completes if epoch_of(call.body) != job.winner]
-        retried = {epoch_of(call.body) for call in others if call.ok}
+        excused = job.spec.get("retryOn", [])
+        retried = {epoch_of(c.body) for c in others if c.ok and c.body["exitCode"] not in excused}
         perhaps_retried = {epoch_of(call.body) for call in others if not call.refused}
         if len(retried) > retries or any(call.ok and not call.body["exitCode"] for call in others):
             yield f"{job.id}: an accepted result was dropped: {[str(c) for c in others if c.ok]}"

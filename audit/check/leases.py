@@ -4,43 +4,21 @@ Each takes the reading of the times that is kindest to the servers, so a slow cl
 a breach.
 """
 
-import math
 from collections.abc import Iterator
 
 from audit.check.history import History, Job, epoch_of
 from audit.check.order import life_of, place_of, running
-from audit.record import Call, Record
+from audit.check.outages import certain_outages, overlaps, possible_outages
+from audit.record import Call
 
 REQUEUE_S = 60
 
 # The lease clock may advance by one tick across an outage.
 _TICK_S = 1
 
-Span = tuple[float, float]
-
-
-def _without_majority(record: Record, leaves: str, returns: str) -> list[Span]:
-    spans: list[Span] = []
-    missing: set[int] = set()
-    for note in record.notes:
-        was_short = len(missing) > 1
-        if note.kind == leaves:
-            missing.update(note.facts["servers"])
-        elif note.kind == returns:
-            missing.difference_update(note.facts["servers"])
-        if len(missing) > 1 and not was_short:
-            spans.append((note.at, math.inf))
-        elif was_short and len(missing) <= 1:
-            spans[-1] = (spans[-1][0], note.at)
-    return spans
-
-
-def _overlaps(spans: list[Span], start: float, end: float) -> list[float]:
-    return [max(0, min(end, last) - max(start, first)) for first, last in spans]
-
 
 def full_term(history: History) -> Iterator[str]:
-    outages = _without_majority(history.record, "stopped", "waking")
+    outages = certain_outages(history.record)
     for job in history.jobs.values():
         life = life_of(job)
         for grant, lease in job.grants:
@@ -51,7 +29,7 @@ def full_term(history: History) -> Iterator[str]:
                 continue
             confirmed = [one.call for one in job.renewals if one.confirmed and one.epoch == epoch]
             last = max([grant, *confirmed], key=lambda call: call.start)
-            stood_still = sum(max(0, s - _TICK_S) for s in _overlaps(outages, last.end, over.end))
+            stood_still = sum(max(0, s - _TICK_S) for s in overlaps(outages, last.end, over.end))
             lasted = over.end - last.start - stood_still
             if lasted < ttl_s:
                 yield f"{job.id} lasted {lasted:.3f} s of {ttl_s}, from {last} to {over}"
@@ -64,7 +42,7 @@ def _given_up(job: Job, epoch: int, by: float) -> bool:
 
 def silences(history: History) -> Iterator[tuple[float, Call]]:
     """Each read of a running job, after how long its holder was silent while a majority served."""
-    outages = _without_majority(history.record, "away", "back")
+    outages = possible_outages(history.record)
     for job in history.jobs.values():
         for grant, lease in job.grants:
             epoch = epoch_of(lease)
@@ -72,7 +50,7 @@ def silences(history: History) -> Iterator[tuple[float, Call]]:
             for call, view in job.views:
                 if place_of(view) == running(epoch):
                     heard = max((c.end for c in contacts if c.start < call.end), default=call.end)
-                    yield call.start - heard - sum(_overlaps(outages, heard, call.start)), call
+                    yield call.start - heard - sum(overlaps(outages, heard, call.start)), call
 
 
 def requeue(history: History) -> Iterator[str]:

@@ -1,12 +1,11 @@
-"""Checks on submissions, keys and sweeps. Each yields a description of every breach."""
+"""Checks on submissions and keys. Each yields a description of every breach."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import combinations
 
-from audit.api import FINAL
-from audit.check.history import History, Submission, ids_in, mark_of
-from audit.check.order import Sighting, steps_back
+from audit.check.history import History, mark_of
+from audit.check.requests import Submission, ids_in
 from audit.record import Call
 
 
@@ -45,8 +44,13 @@ def whole(history: History) -> Iterator[str]:
 def refusals(history: History) -> Iterator[str]:
     copies = _copies(history)
     for one in history.submissions:
-        if all(call.refused for call in one.calls) and copies[mark_of(one.specs[0])]:
+        if all(map(_not_saved, one.calls)) and copies[mark_of(one.specs[0])]:
             yield f"saved although refused: {one.calls[0]}"
+
+
+def _not_saved(call: Call) -> bool:
+    """Some 503s say so too, and a user will believe them."""
+    return call.refused or "This call was not saved" in call.reply.get("message", "")
 
 
 def keys(history: History) -> Iterator[str]:
@@ -73,21 +77,6 @@ def _answers_to(
             yield f"refused, though no other jobs have its key: {call}"
         if call.status == 429 and any(first.end < call.start for first in one.accepted):
             yield f"a repeat of {one.accepted[0]} was refused: {call}"
-
-
-def sweep_counts(history: History) -> Iterator[str]:
-    for views in history.sweep_views.values():
-        for call in views:
-            if sum(_count(call, s) for s in ("queued", "running", *FINAL)) != _count(call, "total"):
-                yield f"the counts do not add up: {call}"
-        for state in FINAL:
-            counts = [Sighting(call, _count(call, state), _count(call, state)) for call in views]
-            for earlier, later in steps_back(counts):
-                yield f"fewer have {state} in {later.call} than in {earlier.call}"
-
-
-def _count(call: Call, state: str) -> int:
-    return int(call.reply.get(state, 0))
 
 
 def _copies(history: History) -> Counter[str]:

@@ -6,7 +6,7 @@ import json
 from xml.etree import ElementTree
 
 from audit.api import FINAL, state_of
-from audit.cluster import squall
+from audit.clusters.base import squall
 from audit.conformance.command_case import CommandCase
 
 NOWHERE = ("--require", "zone=nowhere")

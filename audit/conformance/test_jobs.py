@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 from audit.api import eventually, state_of
+from audit.clusters.process import Process, is_running
 from audit.conformance.command_case import CommandCase
-from audit.process import Process, is_running
 
 SAVE = (
     'save() { echo "$1" > "$SQUALL_CHECKPOINT.n"; mv "$SQUALL_CHECKPOINT.n" "$SQUALL_CHECKPOINT"; }'

@@ -5,9 +5,9 @@ import stat
 from pathlib import Path
 
 from audit.api import eventually, state_of
-from audit.cluster import squall
+from audit.clusters.base import squall
+from audit.clusters.process import is_running
 from audit.conformance.command_case import CommandCase
-from audit.process import is_running
 
 
 class LocalClusterTest(CommandCase):

@@ -1,16 +1,22 @@
 """The threads of a run, and the little that they tell each other."""
 
+import itertools
 import random
 import threading
 import traceback
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from typing import Protocol
 
-from audit.cluster import Cluster
+from audit.clusters.founded import FoundedCluster
+
+
+class Member(Protocol):
+    def step(self) -> None: ...
 
 
 class Crowd:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: FoundedCluster, seed: int) -> None:
         self.cluster = cluster
         self.submitted: list[str] = []
         self.granted: deque[str] = deque(maxlen=20)
@@ -19,6 +25,11 @@ class Crowd:
         self.finished = threading.Event()
         self._seed = seed
         self._threads: dict[threading.Event, list[threading.Thread]] = {}
+        self._numbers: dict[str, Iterator[int]] = defaultdict(itertools.count)
+
+    def name(self, member: object) -> str:
+        kind = type(member).__name__
+        return f"{kind}{next(self._numbers[kind])}"
 
     def dice(self, name: str) -> random.Random:
         return random.Random(f"{self._seed}/{name}")

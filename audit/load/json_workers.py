@@ -7,7 +7,7 @@ from collections import deque
 
 from audit.api import state_of
 from audit.load.crowd import Crowd
-from audit.load.users import JSON_WORKERS, TIMEOUT_S
+from audit.load.users import CAMPAIGN_WORKERS, JSON_WORKERS, TIMEOUT_S
 from audit.record import Call, Json
 
 # The rare large checkpoints grow the log until it is trimmed, so that repairs need snapshots.
@@ -16,9 +16,10 @@ _PADDING_WEIGHTS = (70, 25, 5)
 
 
 class JsonWorker:
-    """Holds one lease at a time. No two of its reports carry the same text."""
+    """Works on one lease at a time. No two of its reports carry the same text."""
 
-    def __init__(self, crowd: Crowd, name: str) -> None:
+    def __init__(self, crowd: Crowd) -> None:
+        name = crowd.name(self)
         self.crowd = crowd
         self.dice = crowd.dice(name)
         self.api = crowd.cluster.worker_api(TIMEOUT_S)
@@ -28,16 +29,20 @@ class JsonWorker:
         self.held: Json = {}
         self.sequence = 0
         self.ttl_s = 0.0
+        self._exits: list[str] = []
+
+    def offer(self) -> Json:
+        return {"slots": 1, "labels": JSON_WORKERS}
 
     def step(self) -> None:
-        request = {"worker": self._name, "slots": 1, "waitMs": 500, "labels": JSON_WORKERS}
-        call = self.api.call("/v1/leases", request)
+        call = self.api.call("/v1/leases", {"worker": self._name, "waitMs": 500} | self.offer())
         if not call.ok:
             time.sleep(0.1)
         for lease in call.reply.get("leases", []):
             self.held = {"jobId": lease["jobId"], "epoch": lease["epoch"]}
             self.sequence = int(lease.get("checkpoint", {}).get("sequence", 0))
             self.ttl_s = int(lease["ttlMs"]) / 1000
+            self._exits = lease.get("spec", {}).get("env", {}).get("EXITS", "0 0 0 1 2").split()
             self.crowd.granted.append(lease["jobId"])
             self.work()
             self._former.append(self.held)
@@ -63,7 +68,7 @@ class JsonWorker:
         return self._report("checkpoint", sequence=sequence, data=base64.b64encode(data).decode())
 
     def complete(self) -> Call:
-        code = self.dice.choice((0, 0, 0, 1, 2))
+        code = int(self.dice.choice(self._exits))
         return self._report("complete", exitCode=code, output=next(self._texts))
 
     def release(self) -> Call:
@@ -77,6 +82,21 @@ class JsonWorker:
     def _report(self, verb: str, **fields: object) -> Call:
         path = f"/v1/jobs/{self.held['jobId']}/{verb}"
         return self.api.call(path, {"epoch": self.held["epoch"], **fields})
+
+
+class CampaignWorker(JsonWorker):
+    """Takes several jobs at once, and holds them long enough to fill a cap. It forgets a few."""
+
+    def offer(self) -> Json:
+        return {"slots": self.dice.randint(1, 3), "labels": CAMPAIGN_WORKERS}
+
+    def work(self) -> None:
+        time.sleep(self.dice.uniform(0.05, 0.3))
+        roll = self.dice.random()
+        if roll > 0.01 or self.crowd.winding_down.is_set():
+            finish = self.release if roll > 0.9 else self.complete
+            if finish().in_doubt:
+                finish()
 
 
 class SteadyWorker(JsonWorker):

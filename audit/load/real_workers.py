@@ -28,7 +28,7 @@ echo "$0 $SQUALL_EPOCH"
 
 class RealFleet(User):
     def __init__(self, crowd: Crowd, lease_s: float) -> None:
-        super().__init__(crowd, "real")
+        super().__init__(crowd)
         options = ("--slots", "2", "--label", "kind=real")
         crowd.cluster.add_worker(STEADY_WORKER, *options)
         self._victim = crowd.cluster.add_worker("victim", *options)

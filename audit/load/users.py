@@ -5,23 +5,37 @@ import time
 from collections import deque
 
 from audit.load.crowd import Crowd
-from audit.record import Call, Json
+from audit.record import Json
 
 JSON_WORKERS = {"kind": "json"}
+CAMPAIGN_WORKERS = {"kind": "campaign"}
 
 # Short, so that calls to a frozen server are given up and land late.
 TIMEOUT_S = 1.5
 
+# Longer than any outage that a fault causes.
+_INSIST_S = 300
+
 
 class User:
-    def __init__(self, crowd: Crowd, name: str) -> None:
+    timeout_s = TIMEOUT_S
+
+    def __init__(self, crowd: Crowd) -> None:
+        name = crowd.name(self)
         self.crowd = crowd
         self.dice = crowd.dice(name)
-        self.api = crowd.cluster.api(timeout_s=TIMEOUT_S)
+        self.api = crowd.cluster.api(timeout_s=self.timeout_s)
         self._marks = (f"{name}-{number}" for number in itertools.count())
 
     def mark(self) -> str:
         return next(self._marks)
+
+    def insist(self, path: str, request: Json | None = None) -> Json:
+        """Repeats a call until it succeeds. One that cannot ends this user, and fails the run."""
+        call = self.api.settle(path, request, _INSIST_S)
+        if not call.ok:
+            raise RuntimeError(f"It never succeeded: {call}")
+        return call.reply
 
     def job(self, mark: str) -> Json:
         return {
@@ -35,8 +49,8 @@ class User:
 class Submitter(User):
     """Sends new submissions, repeats old ones, and fights other submitters for keys."""
 
-    def __init__(self, crowd: Crowd, name: str) -> None:
-        super().__init__(crowd, name)
+    def __init__(self, crowd: Crowd) -> None:
+        super().__init__(crowd)
         self._sent: list[Json] = []
         self._doubtful: deque[Json] = deque(maxlen=20)
 
@@ -74,18 +88,13 @@ class Sweeper(User):
     def step(self) -> None:
         key, size = self.mark(), self.dice.choice((5, 20, 40, 1100))
         job = self.job(key + "-{index}") | {"queue": "sweeps"}
-        call = self._insist("/v1/sweeps", {"key": key, "job": job, "indexes": f"1-{size}"})
-        if call.ok:
-            sweep = call.reply["id"]
-            self.crowd.sweeps.append(sweep)
+        sweep = self.insist("/v1/sweeps", {"key": key, "job": job, "indexes": f"1-{size}"})["id"]
+        self.crowd.sweeps.append(sweep)
+        self._sample(sweep, size)
+        if size > 1000:
+            self.insist("/v1/actions", {"verb": "VERB_CANCEL", "selector": {"id": sweep}})
             self._sample(sweep, size)
-            if size > 1000:
-                self._insist("/v1/actions", {"verb": "VERB_CANCEL", "selector": {"id": sweep}})
-                self._sample(sweep, size)
         self.crowd.winding_down.wait(self.dice.uniform(1, 4))
-
-    def _insist(self, path: str, request: Json) -> Call:
-        return self.api.settle(path, request, within_s=30)
 
     def _sample(self, sweep: str, size: int) -> None:
         for _ in range(5):
@@ -101,7 +110,7 @@ class Reader(User):
         if ids:
             self._twice(f"/v1/jobs/{self.dice.choice(ids)}")
         if crowd.sweeps and self.dice.random() < 0.1:
-            self._twice(f"/v1/sweeps/{self.dice.choice(crowd.sweeps[-2:])}")
+            self._twice(f"/v1/sweeps/{self.dice.choice(crowd.sweeps[-8:])}")
         time.sleep(0.03)
 
     def _twice(self, path: str) -> None:

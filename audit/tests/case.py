@@ -6,13 +6,13 @@ from pathlib import Path
 from typing import ClassVar
 
 from audit.api import Api
-from audit.cluster import Cluster
+from audit.clusters.local import LocalCluster
 from audit.record import Call, Json
 
 
 class ClusterCase(unittest.TestCase):
     options: ClassVar[tuple[str, ...]] = ("--workers", "0")
-    cluster: ClassVar[Cluster]
+    cluster: ClassVar[LocalCluster]
     user: ClassVar[Api]
     worker: ClassVar[Api]
 
@@ -20,7 +20,7 @@ class ClusterCase(unittest.TestCase):
     def setUpClass(cls) -> None:
         folder = tempfile.TemporaryDirectory(prefix="squall-audit-")
         cls.addClassCleanup(folder.cleanup)
-        cls.cluster = Cluster(Path(folder.name), *cls.options)
+        cls.cluster = LocalCluster(Path(folder.name), *cls.options)
         cls.addClassCleanup(cls.cluster.close)
         cls.user = cls.cluster.api()
         cls.worker = cls.cluster.worker_api()

@@ -1,22 +1,31 @@
-"""The audit itself, with two of its faults."""
+"""The audit itself, with TLS and three of its faults."""
 
 import tempfile
 import unittest
 from pathlib import Path
 
+from audit.check.evidence import evidence
 from audit.check.history import History
-from audit.check.verdict import breaches, evidence
-from audit.load.run import run
+from audit.check.verdict import breaches
+from audit.clusters.founded import Shape
 from audit.record import Record
+from audit.run import Plan, run
+
+_PLAN = Plan(seed=1, shape=Shape(3, 3, tls=True), faults=("freeze", "empty-disk", "add-and-remove"))
 
 
 class ShortRunTest(unittest.TestCase):
-    def test_every_promise_holds_through_a_freeze_and_an_empty_disk(self) -> None:
+    def test_every_promise_holds_through_a_freeze_an_empty_disk_and_a_new_server(self) -> None:
         with tempfile.TemporaryDirectory(prefix="squall-audit-") as folder:
-            record = run(Path(folder), seed=1, seconds=0, faults=("freeze", "empty-disk"))
-            history = History(Record.read(record))
+            history = History(Record.read(run(Path(folder), _PLAN)))
 
         self.assertEqual({}, {name: found[:3] for name, found in breaches(history).items()})
         seen = evidence(history)
-        for kind in ("key conflicts", "grants with a checkpoint", "results refused"):
+        for kind in (
+            "key conflicts",
+            "grants with a checkpoint",
+            "results refused",
+            "results followed",
+            "actions on record",
+        ):
             self.assertGreater(seen[kind], 0, kind)

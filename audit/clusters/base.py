@@ -1,22 +1,23 @@
-"""A cluster of `squall up`, known only through its cluster.json."""
+"""What the audit needs of a cluster, however it was made."""
 
-import json
 import os
 import random
 import socket
 import subprocess
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from audit.api import Api, eventually
-from audit.process import Process
-from audit.record import Json, Recorder
+from audit.api import Addresses, Api, Token, eventually
+from audit.clusters.process import Process
+from audit.record import Recorder
 
-LAUNCHER = Path(__file__).resolve().parent.parent / "squall"
+LAUNCHER = os.environ.get("AUDIT_SQUALL", str(Path(__file__).resolve().parents[2] / "squall"))
 
-# Below the range from which Linux picks the ports of outgoing connections.
-_PORT_BLOCKS = range(25100, 25500, 20)
+# By default, below the range from which Linux picks the ports of outgoing connections.
+_FIRST_PORT = int(os.environ.get("AUDIT_PORT", "25100"))
+_PORT_BLOCKS = range(_FIRST_PORT, _FIRST_PORT + 400, 20)
 
 
 def squall(
@@ -48,10 +49,14 @@ def free_ports() -> Iterator[int]:
     raise OSError(f"No 20 ports in a row are free in {_PORT_BLOCKS}")
 
 
-class Cluster:
-    """Starts three servers, and records in FOLDER/record.jsonl.gz. Call `close` at the end."""
+class Cluster(ABC):
+    """Starts its servers, and records in FOLDER/record.jsonl.gz. Call `close` at the end."""
 
-    def __init__(self, folder: Path, *options: str) -> None:
+    addresses: Addresses
+    admin_token: Token
+    worker_token: Token
+
+    def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder
         self.home = folder / "cluster"
@@ -64,64 +69,64 @@ class Cluster:
             self.recorder = Recorder(self.record_path)
             cleanup.callback(self.recorder.close)
             cleanup.callback(self._stop_all)
-            self.up("--port", str(self.port), *options)
+            self._start()
             self._cleanup = cleanup.pop_all()
 
-    def up(self, *options: str) -> None:
-        done = squall("up", "--dir", str(self.home), *options)
-        if done.returncode != 0:
-            squall("down", "--dir", str(self.home))
-            raise RuntimeError(f"squall up failed: {done.stderr}")
-        self.layout: Json = json.loads((self.home / "cluster.json").read_text())
-        self.urls = [str(server["url"]) for server in self.layout["servers"]]
-        self.disks = [Path(server["data"]) for server in self.layout["servers"]]
-        self.servers = self._adopt("servers")
-        self.workers = self._adopt("workers")
+    @abstractmethod
+    def _start(self) -> None:
+        """Starts the servers, and sets the addresses and the tokens."""
 
-    def api(self, token: str | None = None, timeout_s: float = 30) -> Api:
-        token = self.layout["token"] if token is None else token
-        api = Api(self.urls, token, self.recorder, timeout_s)
-        self._cleanup.callback(api.close)
-        return api
+    @property
+    def urls(self) -> list[str]:
+        return self.addresses.urls
+
+    def api(self, secret: str | None = None, timeout_s: float = 30) -> Api:
+        return self._api(self.admin_token if secret is None else Token("other", secret), timeout_s)
 
     def worker_api(self, timeout_s: float = 30) -> Api:
-        return self.api(self.layout["workerToken"], timeout_s)
+        return self._api(self.worker_token, timeout_s)
 
     def squall(self, *arguments: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
-        return squall(*arguments, env=self._environment("token"), stdin=stdin)
+        return squall(*arguments, env=self._environment(self.admin_token), stdin=stdin)
+
+    def spawn(self, name: str, *arguments: str) -> Process:
+        """Starts a command that runs on, and writes to FOLDER/NAME.log."""
+        process = Process([LAUNCHER, *arguments], self.folder / f"{name}.log")
+        self._cleanup.callback(process.stop)
+        process.start(self._environment(self.admin_token))
+        return process
 
     def add_worker(self, name: str, *options: str, env: dict[str, str] | None = None) -> Process:
-        command = [str(LAUNCHER), "worker", "--name", name, "--work-dir", str(self.folder / name)]
+        command = [LAUNCHER, "worker", "--name", name, "--work-dir", str(self.folder / name)]
         worker = Process([*command, *options], self.folder / f"{name}.log")
         self.workers.append(worker)
         self.start_worker(worker, env)
         return worker
 
     def start_worker(self, worker: Process, env: dict[str, str] | None = None) -> None:
-        worker.start(self._environment("workerToken") | (env or {}))
+        worker.start(self._environment(self.worker_token) | (env or {}))
 
-    def await_health(self, within_s: float) -> bool:
-        """Waits until every server says that it has caught up, and that all the others have."""
+    def await_health(self, within_s: float, quality: str = "healthy") -> bool:
+        """Waits until every server says that it has caught up, and that the cluster is so."""
         api = self.api(timeout_s=5)
 
         def whole(server: int) -> bool:
             return api.call("/healthz", server=server).ok and bool(
-                api.call("/v1/cluster", server=server).reply.get("healthy")
+                api.call("/v1/cluster", server=server).reply.get(quality)
             )
 
-        return eventually(lambda: all(map(whole, range(len(self.urls)))), within_s)
+        return eventually(lambda: all(map(whole, self.addresses.members)), within_s)
 
     def close(self) -> None:
         self._cleanup.close()
 
-    def _environment(self, token: str) -> dict[str, str]:
-        return {"SQUALL_SERVERS": ",".join(self.urls), "SQUALL_TOKEN": self.layout[token]}
+    def _api(self, token: Token, timeout_s: float) -> Api:
+        api = Api(self.addresses, token, self.recorder, timeout_s)
+        self._cleanup.callback(api.close)
+        return api
 
-    def _adopt(self, kind: str) -> list[Process]:
-        return [
-            Process(part["command"], self.folder / f"{kind}-{number}.log", part["pid"])
-            for number, part in enumerate(self.layout.get(kind, []))
-        ]
+    def _environment(self, token: Token) -> dict[str, str]:
+        return {"SQUALL_SERVERS": ",".join(self.urls), "SQUALL_TOKEN": token.secret}
 
     def _stop_all(self) -> None:
         for process in self.workers + self.servers:

@@ -1,0 +1,69 @@
+"""Checks on which calls may fail, and which must."""
+
+from collections.abc import Iterator
+
+from audit.check.history import History
+from audit.check.outages import absences, certain_outages, overlaps
+from audit.record import IN_DOUBT, NO_ANSWER, Call
+
+# A call that the audit gave up sooner than this says nothing about the servers.
+_LONGEST_WAIT_S = 5
+
+# A signal is not delivered at once.
+_SIGNAL_S = 0.2
+
+_MAY_CONFLICT = ("/v1/jobs", "/v1/sweeps")
+_NEED_A_PARTITION = (*_MAY_CONFLICT, "/v1/actions", "/v1/leases/renew")
+
+
+def statuses(history: History) -> Iterator[str]:
+    """The audit sends only valid calls, so few refusals can be right."""
+    for call in history.record.calls:
+        if call.status == 429:
+            if not (call.retry_after or "").isdigit():
+                yield f"no Retry-After: {call}"
+        elif call.status not in (200, *IN_DOUBT) and not _may_be_refused(history, call):
+            yield str(call)
+
+
+def _may_be_refused(history: History, call: Call) -> bool:
+    if call.status in (401, 403):
+        return call.caller in history.tokens
+    return call.status == 409 and bool(call.request) and call.path.startswith(_MAY_CONFLICT)
+
+
+def calls_without_a_majority(history: History) -> Iterator[Call]:
+    """Those that need a partition, and began and ended while none had a majority."""
+    outages = certain_outages(history.record)
+    for call in history.record.calls:
+        within = any(first + _SIGNAL_S < call.start and call.end < last for first, last in outages)
+        if within and call.path.startswith(_NEED_A_PARTITION):
+            yield call
+
+
+def no_majority(history: History) -> Iterator[str]:
+    for call in calls_without_a_majority(history):
+        if call.status in (200, 404, 409):
+            yield f"answered without a majority: {call}"
+
+
+def calls_during_a_roll(history: History) -> Iterator[Call]:
+    """Those to any server but the one that is restarting, and those of the `squall` command."""
+    record = history.record
+    away = {server: absences(record, server) for server in {call.server for call in record.calls}}
+    for begun, ended in zip(record.noted("rolling"), record.noted("rolled"), strict=False):
+        for call in record.calls:
+            within = begun.at < call.start and call.end < ended.at
+            if within and not any(overlaps(away[call.server], call.start, call.end)):
+                yield call
+
+
+def rolling_restart(history: History) -> Iterator[str]:
+    for call in calls_during_a_roll(history):
+        if (call.in_doubt or call.status == 429) and not _given_up_early(call):
+            yield f"an error during a rolling restart: {call}"
+
+
+def _given_up_early(call: Call) -> bool:
+    timed_out = call.status == NO_ANSWER and "timed out" in call.reply.get("message", "")
+    return timed_out and call.end - call.start < _LONGEST_WAIT_S

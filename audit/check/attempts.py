@@ -1,0 +1,68 @@
+"""Checks on the attempts that an ended job shows, and on the verdict that follows from them."""
+
+from collections.abc import Iterator
+
+from audit.check.history import History, Job, epoch_of
+from audit.record import Json
+
+_SHOWN = 20
+_DEFAULT_RETRY_ON_LIMIT = 10
+
+
+def _ended(history: History) -> Iterator[tuple[Job, Json]]:
+    for job in history.jobs.values():
+        if job.endings and not job.on_real_workers:
+            yield job, job.endings[-1][1]
+
+
+def attempts(history: History) -> Iterator[str]:
+    """Each attempt names its holder, and ended as that holder reported."""
+    for job, view in _ended(history):
+        shown = {epoch_of(attempt): attempt for attempt in view.get("attempts", [])}
+        if list(shown) != list(range(1, epoch_of(view) + 1))[-_SHOWN:]:
+            yield f"{job.id} ended at epoch {epoch_of(view)}, but shows the attempts {list(shown)}"
+        for call, lease in job.grants:
+            attempt = shown.get(epoch_of(lease))
+            if attempt and attempt.get("worker") != call.body.get("worker"):
+                yield f"{job.id} shows {attempt}, but see {call}"
+        for attempt in shown.values():
+            if not _as_reported(job, attempt):
+                yield f"{job.id} shows {attempt}, which is not what its holder reported"
+
+
+def _as_reported(job: Job, attempt: Json) -> bool:
+    completes, releases = (
+        [call for call in calls if epoch_of(call.body) == epoch_of(attempt) and not call.refused]
+        for calls in (job.completes, job.releases)
+    )
+    code = attempt.get("exitCode", 0)
+    match attempt.get("outcome", "").removeprefix("OUTCOME_"):
+        case "SUCCEEDED" | "FAILED" as outcome:
+            agrees = (code == 0) == (outcome == "SUCCEEDED")
+            return agrees and any(call.body["exitCode"] == code for call in completes)
+        case "RELEASED":
+            # A server takes back a lease whose caller hung up before it could be sent.
+            undelivered = all(epoch_of(lease) != epoch_of(attempt) for _, lease in job.grants)
+            return undelivered or (bool(releases) and not any(call.ok for call in completes))
+        case "LOST" | "CANCELLED":
+            return not any(call.ok for call in completes + releases)
+    return False
+
+
+def retries(history: History) -> Iterator[str]:
+    """A job fails with its last retry, no sooner or later, and is flaky after a real failure."""
+    for job, view in _ended(history):
+        if epoch_of(view) > _SHOWN:
+            continue
+        failures = _real_failures(job.spec, view.get("attempts", []))
+        allowed = job.spec.get("retries", 0)
+        if not (failures == allowed + 1 if job.state == "failed" else failures <= allowed):
+            yield f"{job.id} is {job.state} after {failures} failures, with {allowed} retries"
+        if bool(view.get("flaky")) != (job.state == "succeeded" and failures > 0):
+            yield f"{job.id} is {job.state} after {failures} failures; flaky is {view.get('flaky')}"
+
+
+def _real_failures(spec: Json, shown: list[Json]) -> int:
+    codes = [one["exitCode"] for one in shown if one.get("outcome") == "OUTCOME_FAILED"]
+    excusable = sum(code in spec.get("retryOn", []) for code in codes)
+    return len(codes) - min(excusable, int(spec.get("retryOnLimit", _DEFAULT_RETRY_ON_LIMIT)))

@@ -1,0 +1,71 @@
+"""How much the checks had to go on. A check with no evidence has shown nothing."""
+
+from collections import Counter
+
+from audit.check import answers, caps, leases, real_jobs
+from audit.check.history import History, sequence_of
+
+
+def evidence(history: History) -> dict[str, float]:
+    return _of_jobs(history) | _of_campaigns(history) | _of_servers(history)
+
+
+def _of_jobs(history: History) -> dict[str, float]:
+    calls, all_jobs = history.record.calls, history.jobs.values()
+    refused = Counter(call.path.rpartition("/")[2] for call in calls if call.status == 409)
+    grants = [lease for job in all_jobs for _, lease in job.grants]
+    starts = history.record.noted("start")
+    return {
+        "calls": len(calls),
+        "calls in doubt": sum(call.in_doubt for call in calls),
+        "calls refused with 429": sum(call.status == 429 for call in calls),
+        "jobs": len(history.census or ()),
+        "submissions repeated": sum(len(one.accepted) > 1 for one in history.submissions),
+        "key conflicts": refused["jobs"],
+        "grants": len(grants),
+        "grants with a checkpoint": sum(sequence_of(g.get("checkpoint", {})) > 0 for g in grants),
+        "checkpoints refused": refused["checkpoint"],
+        "results refused": refused["complete"],
+        "releases refused": refused["release"],
+        "renewals refused": sum(one.lost for job in all_jobs for one in job.renewals),
+        "real attempts": len(starts),
+        "real attempts resumed": sum(note.facts["step"] > 0 for note in starts),
+        "leases lost by the unharmed worker": len(real_jobs.healthy_losses(history, started=True)),
+        "grants that never reached it": len(real_jobs.healthy_losses(history, started=False)),
+        "longest requeue, s": round(max((s for s, _ in leases.silences(history)), default=0), 1),
+    }
+
+
+def _of_campaigns(history: History) -> dict[str, float]:
+    record, all_jobs = history.record, history.jobs.values()
+    waiters = [job for job in all_jobs if job.spec.get("after")]
+    ended = [job.endings[0][1] for job in all_jobs if job.endings]
+    statuses = Counter(call.status for call in record.calls)
+    full = [len(live) == cap for _, cap, live in caps.capped_moments(history)]
+    return {
+        "grants that filled a cap": sum(full),
+        "jobs seen held": sum(any(view.get("held") for _, view in job.views) for job in all_jobs),
+        "jobs started after another": sum(bool(job.grants) for job in waiters),
+        "jobs cancelled after another": sum(job.state == "cancelled" for job in waiters),
+        "cancels with where": sum(
+            action.verb == "cancel" and "where" in action.selector for action in history.actions
+        ),
+        "counts": len(history.counts),
+        "results followed": sum(len(note.facts["jobs"]) for note in record.noted("followed")),
+        "flaky jobs": sum(bool(view.get("flaky")) for view in ended),
+        "calls beyond a token's rights": statuses[403],
+        "calls with a revoked token": statuses[401],
+        "actions on record": sum(len(note.facts["actions"]) for note in record.noted("actions")),
+    }
+
+
+def _of_servers(history: History) -> dict[str, float]:
+    leaderless = {call.body.get("key") for call in answers.calls_without_a_majority(history)}
+    return {
+        "server faults": len(history.record.noted("fault")),
+        "servers replaced": len(history.record.noted("gone")),
+        "calls during a rolling restart": len(list(answers.calls_during_a_roll(history))),
+        "keys sent with no leader, and accepted": sum(
+            one.key in leaderless for one in history.submissions if one.key and one.accepted
+        ),
+    }

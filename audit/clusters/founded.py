@@ -1,0 +1,105 @@
+"""A cluster of `squall cluster init`, made and changed as docs/operations.md says."""
+
+import itertools
+import shutil
+import ssl
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from audit.api import Addresses, Token
+from audit.clusters.base import LAUNCHER, Cluster, squall
+from audit.clusters.process import Process
+
+_START_S = 120
+
+
+@dataclass(frozen=True)
+class Shape:
+    servers: int
+    replicas: int
+    tls: bool = False
+
+    @property
+    def minority(self) -> int:
+        """The most servers whose loss every partition survives."""
+        return self.replicas // 2
+
+    @property
+    def paralysing(self) -> int:
+        """The fewest servers without which no partition has a majority."""
+        return self.servers - self.minority
+
+
+SHAPES = {"three": Shape(3, 3), "four-tls": Shape(4, 3, tls=True), "five": Shape(5, 5)}
+
+
+class FoundedCluster(Cluster):
+    """Has one address more than servers, so that a new one can join before an old one leaves.
+
+    A server's number is that of its address. Its name is never used again.
+    """
+
+    def __init__(self, folder: Path, shape: Shape, lease_s: int) -> None:
+        self.shape = shape
+        self._lease_s = lease_s
+        self._new_names = (f"s{number}" for number in itertools.count())
+        self.names = [next(self._new_names) for _ in range(shape.servers + 1)]
+        super().__init__(folder)
+
+    def _start(self) -> None:
+        founders, numbers = list(range(self.shape.servers)), range(len(self.names))
+        squall(
+            *("cluster", "init", "--dir", str(self.home), "--lease", f"{self._lease_s}s"),
+            *("--replicas", str(self.shape.replicas), *(["--tls"] if self.shape.tls else [])),
+            *(word for server in founders for word in self._option(server)),
+        ).check_returncode()
+        tls = ssl.create_default_context(cafile=self.home / "ca.pem") if self.shape.tls else None
+        urls = [f"{'https' if tls else 'http'}://{self._address(server)}" for server in numbers]
+        self.addresses = Addresses(urls, founders, tls)
+        self.admin_token, self.worker_token = self._token("admin"), self._token("worker")
+        self.servers = [self._process(server) for server in numbers]
+        for server in founders:
+            self.servers[server].start()
+        if not self.await_health(_START_S):
+            raise RuntimeError(f"The cluster did not start; see the logs in {self.folder}")
+
+    @property
+    def vacancy(self) -> int:
+        return min(set(range(len(self.names))).difference(self.addresses.members))
+
+    def disk(self, server: int) -> Path:
+        return self.home / self.names[server] / "data"
+
+    def add(self, server: int) -> subprocess.CompletedProcess[str]:
+        """Admits the server and writes its folder. It is not started."""
+        return self.squall("cluster", "add", "--dir", str(self.home), *self._option(server))
+
+    def enlist(self, server: int) -> None:
+        """Has clients call it from now on."""
+        self.addresses.members = [*self.addresses.members, server]
+
+    def delist(self, server: int) -> None:
+        self.addresses.members = [other for other in self.addresses.members if other != server]
+
+    def erase(self, server: int) -> None:
+        shutil.rmtree(self.home / self.names[server])
+
+    def rename(self, server: int) -> None:
+        """Leaves its address to another server."""
+        self.names[server] = next(self._new_names)
+        self.servers[server] = self._process(server)
+
+    def _token(self, name: str) -> Token:
+        return Token(name, (self.home / f"{name}.token").read_text().strip())
+
+    def _address(self, server: int) -> str:
+        return f"127.0.0.1:{self.port + 2 * server}"
+
+    def _option(self, server: int) -> tuple[str, str]:
+        return "--server", f"{self.names[server]}={self._address(server)}"
+
+    def _process(self, server: int) -> Process:
+        name = self.names[server]
+        command = [LAUNCHER, "server", "--config", str(self.home / name / "server.toml")]
+        return Process(command, self.folder / f"{name}.log")

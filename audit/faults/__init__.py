@@ -1,0 +1,1 @@
+"""What a run does to the servers. Each fault starts from a whole cluster, which must mend."""

@@ -1,0 +1,39 @@
+"""Every fault, by the name that `--faults` takes."""
+
+from collections.abc import Callable
+
+from audit.faults import changes, crashes
+from audit.faults.hand import Hand
+
+FAULTS: dict[str, Callable[[Hand], None]] = {
+    fault.__name__.replace("_", "-"): fault
+    for fault in (
+        crashes.kill,
+        crashes.term,
+        crashes.freeze,
+        crashes.freeze_two,
+        crashes.freeze_all,
+        crashes.kill_all,
+        crashes.kill_while_starting,
+        crashes.no_leader,
+        crashes.empty_disk,
+        crashes.old_disk,
+        crashes.damaged_disk,
+        crashes.only_copy_away,
+        crashes.long_absence,
+        changes.rolling_restart,
+        changes.add_and_remove,
+        changes.move_under_fire,
+        changes.lost_for_good,
+        changes.new_machine,
+    )
+}
+
+
+def inflict(hand: Hand, name: str) -> bool:
+    """Returns whether the cluster became whole again."""
+    hand.note("fault", name=name)
+    FAULTS[name](hand)
+    whole = hand.expect_whole(f"all recover from {name}")
+    hand.pause(0.5, 2)
+    return whole

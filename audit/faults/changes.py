@@ -1,0 +1,126 @@
+"""What an operator does to a cluster under load, by the steps in docs/operations.md."""
+
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from audit.api import eventually
+from audit.faults.hand import RECOVERY_S, Hand
+from audit.load.bystanders import Commander, PatientSubmitter
+from audit.record import Json
+
+
+def rolling_restart(hand: Hand) -> None:
+    over = threading.Event()
+    hand.note("rolling")
+    for user in (Commander, Commander, PatientSubmitter, PatientSubmitter):
+        hand.crowd.repeat(user(hand.crowd).step, over)
+    for server in hand.pick():
+        hand.term(server)
+        hand.start(server)
+        hand.expect_serving("a restarted server serves", server)
+    hand.crowd.end(over)
+    hand.note("rolled")
+
+
+def add_and_remove(hand: Hand) -> None:
+    (leaver,) = hand.pick(1)
+    _add(hand, hand.cluster.vacancy)
+    _expect_even(hand)
+    _expect_success(hand, _remove(hand, leaver, "--wait"))
+    _retire(hand, leaver)
+    _expect_even(hand)
+
+
+def move_under_fire(hand: Hand) -> None:
+    """A server is added and another removed at once, and servers die while the replicas move."""
+    leaver, *stayers = hand.pick()
+    joiner = hand.cluster.vacancy
+    _add(hand, joiner)
+    hand.expect_serving("a new server serves", joiner)
+    with ThreadPoolExecutor() as background:
+        removal = background.submit(_remove, hand, leaver, "--wait")
+        # A removal may be refused while a server is down, so the kills wait until it has begun.
+        eventually(lambda: removal.done() or _state_of(hand, leaver) in ("leaving", ""), RECOVERY_S)
+        for victim in hand.dice.sample([joiner, *stayers], 2):
+            hand.pause(0, 1.5)
+            hand.kill(victim)
+            hand.start(victim)
+            hand.expect_serving("a server that died during a move serves again", victim)
+        _expect_success(hand, removal.result())
+    _retire(hand, leaver)
+    _expect_even(hand)
+
+
+def lost_for_good(hand: Hand) -> None:
+    (lost,) = hand.pick(1)
+    hand.kill(lost)
+    eventually(lambda: _state_of(hand, lost) == "unreachable", RECOVERY_S)
+    _expect_success(hand, _remove(hand, lost, "--lost"))
+    _add(hand, hand.cluster.vacancy)
+    _retire(hand, lost)
+    _expect_even(hand)
+
+
+def new_machine(hand: Hand) -> None:
+    """A server's whole folder is gone, and is written again under its old name and address."""
+    (server,) = hand.pick(1)
+    hand.kill(server)
+    hand.cluster.erase(server)
+    _expect_success(hand, hand.cluster.add(server))
+    hand.start(server)
+
+
+def _add(hand: Hand, server: int) -> None:
+    _expect_success(hand, hand.cluster.add(server))
+    hand.note("away", servers=[server])
+    hand.start(server)
+    hand.cluster.enlist(server)
+
+
+def _remove(hand: Hand, server: int, option: str) -> subprocess.CompletedProcess[str]:
+    return hand.cluster.squall("cluster", "remove", hand.cluster.names[server], option)
+
+
+def _retire(hand: Hand, server: int) -> None:
+    hand.cluster.delist(server)
+    hand.cluster.servers[server].stop()
+    hand.cluster.erase(server)
+    hand.cluster.rename(server)
+    hand.note("gone", servers=[server])
+
+
+def _expect_success(hand: Hand, done: subprocess.CompletedProcess[str]) -> None:
+    command = " ".join(done.args[1:])
+    hand.expect(f"'{command}' succeeds", done.returncode == 0, done.stderr)
+
+
+def _expect_even(hand: Hand) -> None:
+    """Counts for itself, rather than trust `balanced`."""
+    cluster = hand.cluster
+    names = {cluster.names[server] for server in cluster.addresses.members}
+    hand.expect_whole("all recover from a change of servers")
+    even = eventually(lambda: is_even(_view(hand), names, cluster.shape.replicas), RECOVERY_S)
+    hand.expect("replicas and leaders become even", even, "" if even else hand.status())
+
+
+def is_even(status: Json, names: set[str], replicas: int) -> bool:
+    partitions = status.get("partitions", [])
+    voters = [one.get("voters", []) for one in partitions]
+    held = [sum(name in group for group in voters) for name in names]
+    led = [sum(one.get("leader") == name for one in partitions) for name in names]
+    return (
+        {server["name"] for server in status.get("servers", [])} == names
+        and all(len(names.intersection(group)) == len(group) == replicas for group in voters)
+        and sum(led) == len(partitions)
+        and all(max(shares) - min(shares) <= 1 for shares in (held, led))
+    )
+
+
+def _view(hand: Hand) -> Json:
+    return hand.api.settle("/v1/cluster").reply
+
+
+def _state_of(hand: Hand, server: int) -> str:
+    states = {one["name"]: str(one["state"]) for one in _view(hand).get("servers", [])}
+    return states.get(hand.cluster.names[server], "")

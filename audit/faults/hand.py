@@ -1,0 +1,88 @@
+"""The steps that faults are made of."""
+
+import signal
+import time
+
+from audit.api import eventually
+from audit.load.crowd import Crowd
+
+# Many times what a recovery takes, so that a slow machine is not taken for a stuck cluster.
+RECOVERY_S = 120
+
+
+class Hand:
+    """Harms servers, and notes what it knows of each.
+
+    A server may be missing from `away` until `back`. It is certainly missing from `stopped` until
+    `waking`. Once it is `gone`, the cluster no longer counts it.
+    """
+
+    def __init__(self, crowd: Crowd, lease_s: float) -> None:
+        self.crowd = crowd
+        self.cluster = crowd.cluster
+        self.note = crowd.cluster.recorder.note
+        self.api = crowd.cluster.api(timeout_s=10)
+        self.dice = crowd.dice("faults")
+        self.lease_s = lease_s
+
+    def pick(self, count: int | None = None) -> list[int]:
+        """Some of the servers, or by default all, in a random order."""
+        members = self.cluster.addresses.members
+        return self.dice.sample(members, count or len(members))
+
+    def kill(self, *servers: int) -> None:
+        self._signal(signal.SIGKILL, servers)
+        for server in servers:
+            self.cluster.servers[server].wait()
+
+    def term(self, server: int) -> None:
+        self.note("away", servers=[server])
+        code = self.cluster.servers[server].stop(signal.SIGTERM)
+        self.expect("a server exits with 0 on TERM", code == 0, f"exit code {code}")
+
+    def start(self, *servers: int) -> None:
+        self.note("waking", servers=servers)
+        for server in servers:
+            self.cluster.servers[server].start()
+
+    def freeze(self, *servers: int) -> None:
+        self._signal(signal.SIGSTOP, servers)
+
+    def thaw(self, *servers: int) -> None:
+        self.note("waking", servers=servers)
+        for server in servers:
+            self.cluster.servers[server].send(signal.SIGCONT)
+
+    def pause(self, least_s: float, most_s: float) -> None:
+        time.sleep(self.dice.uniform(least_s, most_s))
+
+    def expect(self, what: str, met: bool, detail: str = "") -> bool:
+        self.note("outcome", what=what, met=met, detail=detail)
+        return met
+
+    def expect_serving(self, what: str, server: int) -> None:
+        serving = eventually(lambda: self.api.call("/healthz", server=server).ok, RECOVERY_S)
+        if self.expect(what, serving):
+            self.note("back", servers=[server])
+
+    def expect_answers(self, what: str) -> None:
+        counted = self.api.settle("/v1/query/count", {}, within_s=60)
+        self.expect(what, counted.ok, str(counted))
+
+    def expect_whole(self, what: str, quality: str = "healthy") -> bool:
+        whole = self.cluster.await_health(RECOVERY_S, quality)
+        if whole:
+            self.note("back", servers=self.cluster.addresses.members)
+        return self.expect(what, whole, "" if whole else self.status())
+
+    def status(self) -> str:
+        return self.cluster.squall("cluster", "status").stdout
+
+    def _signal(self, number: signal.Signals, servers: tuple[int, ...]) -> None:
+        self.note("away", servers=servers)
+        for server in servers:
+            process = self.cluster.servers[server]
+            if not process.running:
+                self.expect("a server runs until it is stopped", False, f"see {process.log}")
+            process.send(number)
+        self.note("stopped", servers=servers)

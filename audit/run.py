@@ -1,0 +1,113 @@
+"""One audited run: load and faults, then calm until every job has ended, then a census."""
+
+import sys
+import time
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from audit.api import eventually, is_idle
+from audit.clusters.founded import FoundedCluster, Shape
+from audit.faults.catalogue import inflict
+from audit.faults.hand import Hand
+from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
+from audit.load.crowd import Crowd, Member
+from audit.load.followers import CommandFollower, Follower
+from audit.load.json_workers import CampaignWorker, JsonWorker, SteadyWorker, Zombie
+from audit.load.real_workers import RealFleet
+from audit.load.tenants import Tenant
+from audit.load.users import Canceller, Reader, Submitter, Sweeper
+
+_DRAIN_S = 240
+
+_Kinds = dict[Callable[[Crowd], Member], int]
+
+_UNTIL_THE_FAULTS_END: _Kinds = {
+    Submitter: 4,
+    Sweeper: 1,
+    Reader: 3,
+    Canceller: 1,
+    Tenant: 1,
+    Capper: 3,
+    Holder: 2,
+    Chainer: 2,
+    Triager: 1,
+    Retrier: 1,
+    SteadyWorker: 4,
+}
+_UNTIL_THE_JOBS_END: _Kinds = {JsonWorker: 12, Zombie: 8, CampaignWorker: 16}
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Each fault is inflicted once, and then more at random until `seconds` have passed."""
+
+    seed: int
+    shape: Shape
+    faults: Sequence[str]
+    lease_s: int = 5
+    seconds: float = 0
+
+
+def run(folder: Path, plan: Plan) -> Path:
+    """Returns the record."""
+    with closing(FoundedCluster(folder, plan.shape, plan.lease_s)) as cluster:
+        cluster.recorder.note("run", unix_s=time.time(), **asdict(plan))
+        crowd = Crowd(cluster, plan.seed)
+        try:
+            fleet, followers = _gather(crowd, plan.lease_s), _follow(crowd)
+            whole = _inflict(Hand(crowd, plan.lease_s), plan)
+            crowd.end(crowd.winding_down)
+            if whole:
+                _take_census(crowd)
+                for follower in followers:
+                    follower.catch_up()
+            fleet.note_starts()
+        finally:
+            crowd.end(crowd.winding_down)
+            crowd.end(crowd.finished)
+        return cluster.record_path
+
+
+def _gather(crowd: Crowd, lease_s: int) -> RealFleet:
+    for kinds, until in (
+        (_UNTIL_THE_FAULTS_END, crowd.winding_down),
+        (_UNTIL_THE_JOBS_END, crowd.finished),
+    ):
+        for kind, count in kinds.items():
+            for _ in range(count):
+                crowd.repeat(kind(crowd).step, until)
+    fleet = RealFleet(crowd, lease_s)
+    crowd.repeat(fleet.feed, crowd.winding_down)
+    crowd.repeat(fleet.harm, crowd.winding_down)
+    return fleet
+
+
+def _follow(crowd: Crowd) -> list[Follower | CommandFollower]:
+    followers = [Follower(crowd, {}), Follower(crowd, {"queue": "a"})]
+    for follower in followers:
+        crowd.repeat(follower.step, crowd.winding_down)
+    return [*followers, CommandFollower(crowd, "b")]
+
+
+def _inflict(hand: Hand, plan: Plan) -> bool:
+    dice = hand.crowd.dice("order")
+    deadline = time.monotonic() + plan.seconds
+    waiting = dice.sample(plan.faults, len(plan.faults))
+    time.sleep(3)
+    while waiting or time.monotonic() < deadline:
+        name = waiting.pop() if waiting else dice.choice(plan.faults)
+        print(f"{hand.cluster.recorder.now():6.1f} s  {name}", file=sys.stderr, flush=True)
+        if not inflict(hand, name):
+            return False
+    return True
+
+
+def _take_census(crowd: Crowd) -> None:
+    api, note = crowd.cluster.api(), crowd.cluster.recorder.note
+    eventually(lambda: is_idle(api.settle("/v1/query/count", {})), _DRAIN_S)
+    note("census", jobs=[job["id"] for job in api.all_jobs()])
+    note("actions", actions=list(api.all_actions()))
+    for sweep in crowd.sweeps:
+        api.settle(f"/v1/sweeps/{sweep}")

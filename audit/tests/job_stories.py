@@ -1,0 +1,165 @@
+"""Records that break the five promises, and some that only look as if they did."""
+
+from audit.tests.story import JOB, Story, ended, spec, success, view
+
+
+def queued() -> Story:
+    return Story().submit()
+
+
+def held() -> Story:
+    return queued().grant(1)
+
+
+def orphaned() -> Story:
+    return held().checkpoint(1, 1, "one").checkpoint(1, 2, "two").wait(6)
+
+
+def moved() -> Story:
+    return orphaned().grant(2, 2, "two")
+
+
+def through_an_outage(seconds: float) -> Story:
+    story = held().note("away", servers=[0, 1]).note("stopped", servers=[0, 1]).wait(seconds)
+    return story.note("waking", servers=[0, 1]).note("back", servers=[0, 1])
+
+
+def sweep(story: Story, **counts: int) -> Story:
+    return story.call("/v1/sweeps/s1", None, 200, total=3, **counts)
+
+
+LOST_ATTEMPT = {"epoch": 1, "worker": "steady", "outcome": "OUTCOME_LOST"}
+TWO_JOBS = {"jobs": [spec(), spec("second")]}
+OTHER = spec("second")
+
+PLANTED: dict[str, dict[str, Story]] = {
+    "saved": {"an accepted job is gone": queued().census()},
+    "ended": {"a job is left waiting": queued().census(view("queued", 0))},
+    "intact": {
+        "an ID is used again": queued().submit(key="other", job=OTHER),
+        "a command changes": queued().read(view("queued", 0, mark="second")),
+    },
+    "whole": {
+        "half is saved": Story().call("/v1/jobs", TWO_JOBS, 503).census(view("queued", 0)),
+        "it is saved twice": queued().census(view("queued", 0), view("queued", 0, "j2")),
+    },
+    "refusals": {
+        "a refused job exists": Story().submit(429).census(view("queued", 0)),
+        "a 503 says wrongly that it saved nothing": Story()
+        .call("/v1/jobs", {"jobs": [spec()]}, 503, message="This call was not saved.")
+        .census(view("queued", 0)),
+    },
+    "keys": {
+        "a repeat gets a new ID": queued().submit(job_id="j2"),
+        "other jobs get in": queued().submit(job_id="j2", job=OTHER),
+        "a repeat gets 409": queued().submit(409).census(view("queued", 0)),
+        "a repeat gets 429": queued().submit(429),
+    },
+    "counts": {
+        "more are held than wait": sweep(Story(), queued=1, running=2, held=2),
+        "a job is not counted": sweep(Story(), queued=2),
+        "a success is undone": sweep(sweep(Story(), succeeded=3), succeeded=2, running=1),
+    },
+    "order": {
+        "a submission is not seen": queued().call(f"/v1/jobs/{JOB}", None, 404),
+        "a grant is not seen": held().read(view("queued", 0)),
+        "a cancel is not seen": held().cancel(view("cancelled", 1)).read(view("running", 1)),
+        "a cancel does nothing": held().cancel(view("running", 1)),
+        "a cancelled job is granted": queued().cancel(view("cancelled", 0)).grant(1),
+        "an ended job is opened": held().complete(1).read(success(1)).read(view("queued", 1)),
+        "an expired lease revives": orphaned().read(view("queued", 1)).renew(1),
+        "a stale renewal counts": moved().renew(1),
+        "a stale checkpoint counts": moved().checkpoint(1, 3, "stale"),
+        "a stale result counts": moved().complete(1),
+        "a stale release counts": moved().release(1),
+        "a live lease is called lost": held().wait(6).renew(1, lost=True).renew(1),
+        "a holder is refused": held().complete(1, 409).read(view("running", 1)),
+    },
+    "one-holder": {
+        "two hold one epoch": held().grant(1),
+        "a repeated release counts": held().release(1).release(1).cancel(view("cancelled", 1)),
+    },
+    "one-result": {
+        "a result changes": held().complete(1).read(success(1)).read(success(1, "other")),
+        "a success has no result": held().complete(1).read(view("succeeded", 1)),
+    },
+    "authorship": {
+        "nobody reported": held().read(success(1)),
+        "nobody cancelled": held().read(view("cancelled", 1)),
+        "a refused result stands": held().complete(1, 409).read(success(1)),
+        "a repeat wins": held().complete(1).complete(1, output="2").read(success(1, "2")),
+    },
+    "verdicts": {
+        "a success is dropped": held().complete(1).grant(2).complete(2).read(success(2)),
+        "the winner is refused": held().complete(1).complete(1, 409).read(success(1)),
+    },
+    "checkpoint-order": {
+        "a lower one counts": held().checkpoint(1, 2, "two").checkpoint(1, 1, "one"),
+        "a read lacks it": held().checkpoint(1, 1, "one").read(view("running", 1)),
+    },
+    "resumption": {
+        "from an older one": orphaned().grant(2, 1, "one"),
+        "from nothing": orphaned().grant(2),
+        "from other bytes": orphaned().grant(2, 2, "twp"),
+        "from a repeat": orphaned().checkpoint(1, 2, "again").grant(2, 2, "again"),
+        "from a refused one": orphaned().checkpoint(1, 3, "late", 409).grant(2, 3, "late"),
+    },
+    "real-resumption": {
+        "step 3 after step 7": queued()
+        .call(f"/v1/jobs/{JOB}/checkpoint", None, data="MSA3")
+        .note("start", job=JOB, epoch=2, step=3),
+        "another job's bytes": queued()
+        .call(f"/v1/jobs/{JOB}/checkpoint", None, data="b3RoZXI=")
+        .note("start", job=JOB, epoch=1, step=0),
+    },
+    "calm-workers": {
+        "a healthy worker loses a lease": queued()
+        .note("run", lease_s=30)
+        .note("start", job=JOB, epoch=1, step=0)
+        .read(view("queued", 1, attempts=[LOST_ATTEMPT]))
+    },
+    "full-term": {
+        "it ends early": held().wait(4).read(view("queued", 1)),
+        "a renewal is forgotten": held().wait(4).renew(1).wait(2).renew(1, lost=True),
+        "an outage counts": through_an_outage(20).wait(1).renew(1, lost=True),
+    },
+    "requeue": {"an orphan is stuck": held().wait(61).read(view("running", 1))},
+    "statuses": {
+        "a 500": Story().submit(500),
+        "a good token gets 401": Story().submit(401),
+        "a 429 has no hint": Story().submit(429),
+    },
+    "outcomes": {"no recovery": Story().note("outcome", what="all recover", met=False, detail="")},
+    "finished": {
+        "no census": queued(),
+        "a client died": Story().note("crash", trace="KeyError").census(),
+    },
+}
+
+LAWFUL: dict[str, Story] = {
+    "a zombie is refused": moved()
+    .renew(1, lost=True)
+    .checkpoint(1, 3, "stale", 409)
+    .release(1, 409)
+    .complete(2)
+    .complete(1, 409)
+    .complete(2, output="again")
+    .census(success(2)),
+    "calls in doubt land late": held()
+    .checkpoint(1, 1, "one", 503)
+    .release(1, 504)
+    .read(view("running", 1))
+    .grant(2, 1, "one")
+    .complete(2, 503)
+    .census(ended("released", 0)),
+    "a key is repeated and contested": Story()
+    .submit(503)
+    .submit(409, job=OTHER)
+    .submit()
+    .cancel(view("cancelled", 0))
+    .census(view("cancelled", 0)),
+    "an outage stops the clock": through_an_outage(100)
+    .read(view("running", 1))
+    .complete(1)
+    .census(success(1)),
+}

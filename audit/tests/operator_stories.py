@@ -1,0 +1,96 @@
+"""Records that break what is promised of tokens, the record of actions, outages and restarts."""
+
+from dataclasses import asdict
+
+from audit.clusters.founded import SHAPES
+from audit.record import NO_ANSWER, Json
+from audit.tests.job_stories import held, queued
+from audit.tests.story import JOB, Story, spec, view
+
+ONE = {"id": JOB}
+TEAM = {"name": "ci", "role": "ROLE_USER", "queuePrefix": "team-", "maxPriority": 5}
+
+
+def minted(story: Story, **rights: object) -> Story:
+    return story.call("/v1/tokens", TEAM | rights).by("ci")
+
+
+def revoked(story: Story) -> Story:
+    return minted(story).by("admin").call("/v1/tokens/revoke", {"name": "ci"}).by("ci")
+
+
+def cancelled() -> Story:
+    story = Story().note("run", unix_s=1000, lease_s=5).submit()
+    return story.act("CANCEL", ONE, status=503).act("CANCEL", ONE).census(view("cancelled", 0))
+
+
+def entry(**fields: object) -> Json:
+    return {"atMs": "1000040", "by": "admin", "what": "cancel", "selector": ONE} | fields
+
+
+def without(shape: str, *servers: int) -> Story:
+    story = Story().note("run", lease_s=5, shape=asdict(SHAPES[shape]))
+    return story.note("away", servers=servers).note("stopped", servers=servers).wait(1)
+
+
+def roll(status: int, restarting: int = 2, message: str = "") -> Story:
+    """A story's first call goes to server 0."""
+    story = Story().note("rolling").note("away", servers=[restarting]).wait(1)
+    return story.call("/v1/jobs", {"jobs": [spec()]}, status, message=message).note("rolled")
+
+
+PLANTED: dict[str, dict[str, Story]] = {
+    "tokens": {
+        "another queue is entered": minted(Story()).submit(job=spec(queue="release")),
+        "the top priority is passed": minted(Story()).submit(job=spec(queue="team-x", priority=6)),
+        "another's job is cancelled": minted(queued()).cancel(view("cancelled", 0)),
+        "another's queue is held": minted(Story()).act("HOLD", {"queue": "release"}),
+        "a job is raised too high": minted(Story().submit(job=spec(queue="team-x"))).act(
+            "PRIORITIZE", ONE, priority=6
+        ),
+        "it makes a token": minted(Story()).call("/v1/tokens", {"name": "root"}),
+        "a reader submits": minted(Story(), role="ROLE_READ_ONLY").submit(job=spec(queue="team-x")),
+        "its own queue is refused": minted(Story()).submit(403, job=spec(queue="team-x")),
+    },
+    "revocation": {
+        "a new token is not known": minted(Story()).submit(401),
+        "a revoked one works": revoked(queued()).read(view("queued", 0)),
+    },
+    "action-record": {
+        "a cancel is missing": cancelled().note("actions", actions=[]),
+        "a repeat is there too": cancelled().note("actions", actions=[entry(), entry()]),
+        "another token is named": cancelled().note("actions", actions=[entry(by="ci")]),
+        "the time is wrong": cancelled().note("actions", actions=[entry(atMs="1009000")]),
+        "nobody did it": cancelled().note("actions", actions=[entry(), entry(what="hold")]),
+        "a single cancel is missing": held()
+        .note("run", unix_s=1000, lease_s=5)
+        .cancel(view("cancelled", 1))
+        .note("actions", actions=[]),
+        "another submitter is named": queued().read(view("queued", 0, submittedBy="ci")),
+    },
+    "no-majority": {
+        "one of three accepts a key": without("three", 1, 2).submit(),
+        "two of five accept a key": without("five", 2, 3, 4).submit(),
+        "one of four calls a key taken": without("four-tls", 1, 2, 3).submit(409),
+    },
+    "rolling-restart": {
+        "another server says 503": roll(503),
+        "another server hangs up": roll(NO_ANSWER, message="ConnectionResetError"),
+    },
+}
+
+LAWFUL: dict[str, Story] = {
+    "a token keeps to its limits": minted(Story())
+    .submit(403, key="other", job=spec("second", queue="release"))
+    .submit(job=spec(queue="team-x"))
+    .cancel(view("cancelled", 0, submittedBy="ci"))
+    .by("admin")
+    .census(view("cancelled", 0, submittedBy="ci")),
+    "a revoked token is refused": revoked(Story()).submit(401).by("admin").census(),
+    "a repeated cancel is on record once": cancelled().note("actions", actions=[entry()]),
+    "three of five go on": without("five", 3, 4)
+    .submit()
+    .cancel(view("cancelled", 0))
+    .census(view("cancelled", 0)),
+    "the restarting server says 503": roll(503, restarting=0).census(),
+}
