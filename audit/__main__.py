@@ -1,7 +1,9 @@
 """python3 -m audit run|check|all. Each has --help."""
 
 import argparse
+import gc
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -38,7 +40,11 @@ def _parse() -> argparse.Namespace:
 
 
 def _judge(path: Path) -> bool:
+    # A record is millions of objects and no garbage, which the collector would scan many times.
+    gc.disable()
     history = History(Record.read(path))
+    gc.freeze()
+    gc.enable()
     for name, amount in evidence(history).items():
         print(f"{amount:>10,}  {name}")
     found = breaches(history)
@@ -74,6 +80,8 @@ def _audit_all(seed: int) -> bool:
 
 def main() -> int:
     options = _parse()
+    # So that TERM, like Ctrl-C, stops the servers too.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if options.command == "check":
         return 0 if _judge(options.record) else 1
     if options.command == "all":

@@ -11,8 +11,8 @@ from audit.record import Json
 
 FIRMWARES = ("a", "b", "c")
 
-# The larger are dealt over all partitions, and are cancelled rather than run to their end.
-_SEEDS = (4, 20, 400)
+# Seeds for each firmware. A large sweep is dealt over all partitions, and is cancelled early.
+_SMALL, _MEDIUM, _LARGE = 4, 20, 360
 
 
 class Engineer(User, ABC):
@@ -72,6 +72,9 @@ class Engineer(User, ABC):
             self.api.call("/v1/query/list", {"selector": selector, "pageSize": 5})
             time.sleep(0.3)
 
+    def some_size(self) -> int:
+        return _LARGE if self.dice.random() < 0.2 else _MEDIUM
+
     def some_firmware(self) -> Json:
         return {"where": {"fw": self.dice.choice(FIRMWARES)}}
 
@@ -82,12 +85,12 @@ class Capper(Engineer):
     def campaign(self) -> None:
         cap, whole = self.dice.randint(1, 3), {"queue": self.queue}
         if self.dice.random() < 0.5:
-            self.sweep(self.dice.choice(_SEEDS[1:]), cap)
+            self.sweep(self.some_size(), cap)
         else:
             self.insist("/v1/queues", {"name": self.queue, "maxRunning": cap + 3})
             for _ in range(6):
                 self.submit(5)
-            self.sweep(self.dice.choice(_SEEDS))
+            self.sweep(self.some_size())
             self.watch(whole, 1, 3)
             self.insist("/v1/queues", {"name": self.queue, "maxRunning": cap})
         self.watch(whole, 3, 8)
@@ -98,7 +101,7 @@ class Holder(Engineer):
     """Holds and releases twice, and each time repeats the key of the action before."""
 
     def campaign(self) -> None:
-        sweep, whole = self.sweep(self.dice.choice(_SEEDS[1:])), {"queue": self.queue}
+        sweep, whole = self.sweep(self.some_size()), {"queue": self.queue}
         part = self.dice.choice(({}, self.some_firmware(), {"indexes": "10-50"}))
         selector = self.dice.choice((whole, {"id": sweep} | part))
         before: Json | None = None
@@ -122,7 +125,7 @@ class Chainer(Engineer):
             exits = self.dice.choice(("0", "0", "0", "0 1"))
             fields = link | {"priority": priority, "env": {"EXITS": exits}}
             if self.dice.random() < 0.5:
-                target = self.sweep(_SEEDS[0], **fields)
+                target = self.sweep(_SMALL, **fields)
             else:
                 (target,) = self.submit(1, **fields)
             link = {"after": target, "afterAny": self.dice.random() < 0.3}
@@ -132,8 +135,7 @@ class Triager(Engineer):
     """Finds one firmware bad and another urgent, and follows the results of the bad one."""
 
     def campaign(self) -> None:
-        seeds = self.dice.choice(_SEEDS)
-        sweep = {"id": self.sweep(seeds)}
+        sweep = {"id": self.sweep(self.some_size())}
         self.submit(6)
         bad = self.dice.choice((sweep, {"queue": self.queue})) | self.some_firmware()
         follower = Follower(self.crowd, bad)
@@ -145,8 +147,7 @@ class Triager(Engineer):
         follower.catch_up()
         self.watch(sweep | self.some_firmware(), 0.5, 2)
         self.api.call(f"/v1/sweeps/{sweep['id']}")
-        if seeds == _SEEDS[-1]:
-            self.act("CANCEL", sweep)
+        self.act("CANCEL", sweep)
 
 
 class Retrier(Engineer):
@@ -155,4 +156,4 @@ class Retrier(Engineer):
     def campaign(self) -> None:
         policy = {"retryOn": [75], "retryOnLimit": 2, "env": {"EXITS": "0 1 75"}}
         self.submit(4, retries=self.dice.randint(0, 2), **policy)
-        self.sweep(_SEEDS[0], 0, retries=self.dice.randint(0, 2), **policy)
+        self.sweep(_SMALL, 0, retries=self.dice.randint(0, 2), **policy)
