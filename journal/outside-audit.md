@@ -18,10 +18,16 @@ Only the last was built.
 Checks on time take the reading that is kindest to the servers: a lease is counted from the start of its last confirmed
 renewal to the end of the first call that found it lost. Runs at a load average near 100 on 32 cores raised no false alarm.
 
+The same bounds judge campaigns. A lease was certainly live from its grant to the start of the last call that it survived, so a
+cap is broken only where such spans overlap. A count must lie between the jobs that had certainly ended and those that may have.
+
 ## Does it see anything?
 
 Hand-written records plant breaches for every check. We also restored all three servers from copies a few seconds old,
-which no cluster can survive: 13 of the 21 checks failed.
+which no cluster can survive: 13 of the 21 checks of that time failed.
+
+The first run that steered campaigns found a real fault: a repeated key on the hold or release of a whole queue did no harm, but
+was answered with a fresh count instead of its first answer.
 
 ## What we got wrong
 
@@ -29,3 +35,5 @@ which no cluster can survive: 13 of the 21 checks failed.
 - The first runs never grew the log to where it is trimmed, so no repair needed a snapshot. One checkpoint in 20 is now 400 kB.
 - We counted every expired lease of the unharmed worker against the servers. Both cases at the default lease were grants
   made during an outage that never reached it. No protocol can rule that out, so they are now counted apart.
+- We took every released attempt for a worker's release. A server also takes back a lease whose caller hung up before it was
+  sent, so that is now allowed, but only for a lease that no worker received.

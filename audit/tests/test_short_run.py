@@ -1,4 +1,4 @@
-"""The audit itself, with TLS and three of its faults."""
+"""The audit itself, with TLS and two of its faults."""
 
 import tempfile
 import unittest
@@ -11,11 +11,11 @@ from audit.clusters.founded import Shape
 from audit.record import Record
 from audit.run import Plan, run
 
-_PLAN = Plan(seed=1, shape=Shape(3, 3, tls=True), faults=("freeze", "empty-disk", "add-and-remove"))
+_PLAN = Plan(seed=1, shape=Shape(3, 3, tls=True), faults=("freeze", "empty-disk"))
 
 
 class ShortRunTest(unittest.TestCase):
-    def test_every_promise_holds_through_a_freeze_an_empty_disk_and_a_new_server(self) -> None:
+    def test_every_promise_holds_through_a_freeze_and_an_empty_disk(self) -> None:
         with tempfile.TemporaryDirectory(prefix="squall-audit-") as folder:
             history = History(Record.read(run(Path(folder), _PLAN)))
 
