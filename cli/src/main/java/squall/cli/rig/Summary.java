@@ -30,7 +30,9 @@ final class Summary {
   static String of(Report report) {
     List<String> lines = new ArrayList<>(List.of(figures(report).toString(), ""));
     report.gatesMissed().forEach(gate -> lines.add("Gate missed: " + gate));
-    if (report.gatesMissed().isEmpty() && report.troubles().isEmpty()) {
+    if (report.endedS() <= report.warmupS()) {
+      lines.add("The run ended during its warm-up, so no gate was measured.");
+    } else if (report.gatesMissed().isEmpty() && report.troubles().isEmpty()) {
       lines.add("Every gate was met.");
     }
     if (!report.rig().keptUp()) {

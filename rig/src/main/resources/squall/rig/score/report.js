@@ -114,7 +114,7 @@ function verdict() {
   );
   for (const text of report.troubles) add(document.body, "div", `Not a full run: ${text}`, "bad");
   for (const text of report.gatesMissed) add(document.body, "div", `Gate missed: ${text}`, "bad");
-  if (report.gatesMissed.length + report.troubles.length === 0) {
+  if (report.gatesMissed.length + report.troubles.length === 0 && report.endedS > report.warmupS) {
     add(document.body, "div", "Every gate was met.", "good");
   }
   if (!report.rig.keptUp) add(document.body, "div", "The rig itself fell behind.", "bad");
