@@ -62,6 +62,8 @@ final class RocksSettings {
               .setFilterPolicy(filter)
               .setIndexType(IndexType.kTwoLevelIndexSearch)
               .setPartitionFilters(true)
+              // Every new key is looked up in each level, and small pages are slow to find.
+              .setMetadataBlockSize(64 << 10)
               .setCacheIndexAndFilterBlocks(true)
               .setCacheIndexAndFilterBlocksWithHighPriority(true)
               .setPinTopLevelIndexAndFilter(true)

@@ -17,6 +17,8 @@ import squall.rig.servers.Mechanic;
 final class Subject implements AutoCloseable {
   private static final String STOCK_FILE = "stock.json";
   private static final int WARM_UP_PASSES = 4;
+  private static final int CALM_WITHIN_S = 15;
+  private static final int CALM_CPU_MS = 500;
 
   final Stock stock;
   final Users users;
@@ -60,19 +62,31 @@ final class Subject implements AutoCloseable {
     stock.write(folder.resolve(STOCK_FILE));
   }
 
-  /** Warms the servers up, and then measures each kind of call for so long. */
+  /**
+   * Warms the servers up, and then measures each kind of call for so long. Submissions come last,
+   * because the compaction that they leave behind would be charged to the others.
+   */
   Speed speed(Duration each) throws InterruptedException {
+    Duration brief = each.dividedBy(WARM_UP_PASSES);
     for (int pass = 0; pass < WARM_UP_PASSES; pass++) {
-      var _ = pass(each.dividedBy(WARM_UP_PASSES));
+      var _ = users.submit(Fill.MAX_RECORDS, brief);
+      var _ = users.finish(Fill.MAX_RECORDS, brief);
+      var _ = users.read(Fill.MAX_RECORDS, brief);
     }
-    return pass(each);
+    awaitCalm();
+    long status = Math.round(users.read(Fill.MAX_RECORDS, each));
+    long grant = Math.round(users.finish(Fill.MAX_RECORDS, each));
+    return new Speed(Math.round(users.submit(Fill.MAX_RECORDS, each)), grant, status);
   }
 
-  private Speed pass(Duration each) throws InterruptedException {
-    return new Speed(
-        Math.round(users.submit(Fill.MAX_RECORDS, each)),
-        Math.round(users.finish(Fill.MAX_RECORDS, each)),
-        Math.round(users.read(Fill.MAX_RECORDS, each)));
+  private void awaitCalm() throws InterruptedException {
+    for (int second = 0; second < CALM_WITHIN_S; second++) {
+      long before = cluster.cpuMs();
+      Thread.sleep(1_000);
+      if (cluster.cpuMs() - before < CALM_CPU_MS) {
+        return;
+      }
+    }
   }
 
   Size size() {
