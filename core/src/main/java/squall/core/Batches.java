@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
+import squall.api.Limits;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
 
@@ -107,17 +108,27 @@ final class Batches {
     store.delete(Keys.header(batch.id));
     store.delete(Keys.progress(batch.id));
     store.delete(inQueue(batch));
-    for (byte[] prefix : Keys.prefixesOf(batch.id)) {
-      List<byte[]> keys = new ArrayList<>();
-      store.scan(
-          prefix,
-          Keys.after(prefix),
-          (key, _) -> keys.add(key) && keys.size() < KEYS_DELETED_ONE_BY_ONE);
-      if (keys.size() < KEYS_DELETED_ONE_BY_ONE) {
-        keys.forEach(store::delete);
-      } else {
-        store.deleteRange(prefix, Keys.after(prefix));
-      }
+    // A scan costs more than all the rest, and a queue may have a million batches to delete.
+    int pages = batch.header.hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);
+    for (int page = 0; page < pages; page++) {
+      store.delete(Keys.commands(batch.id, page));
+    }
+    deleteAll(Keys.allEnded(batch.id));
+    if (batch.spec().getKeepCheckpoint()) {
+      deleteAll(Keys.allCheckpoints(batch.id));
+    }
+  }
+
+  private void deleteAll(byte[] prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(
+        prefix,
+        Keys.after(prefix),
+        (key, _) -> keys.add(key) && keys.size() < KEYS_DELETED_ONE_BY_ONE);
+    if (keys.size() < KEYS_DELETED_ONE_BY_ONE) {
+      keys.forEach(store::delete);
+    } else {
+      store.deleteRange(prefix, Keys.after(prefix));
     }
   }
 

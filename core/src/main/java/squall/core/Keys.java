@@ -43,9 +43,14 @@ final class Keys {
     return table('X', 12).putLong(batch).putInt(index).array();
   }
 
-  /** The start of the keys that a batch has in each table of many. */
-  static byte[][] prefixesOf(long batch) {
-    return new byte[][] {numbered('C', batch), numbered('E', batch), numbered('X', batch)};
+  /** The start of the keys of a batch's records. */
+  static byte[] allEnded(long batch) {
+    return numbered('E', batch);
+  }
+
+  /** The start of the keys of its checkpoints. */
+  static byte[] allCheckpoints(long batch) {
+    return numbered('X', batch);
   }
 
   /** Lists a batch under its queue. The value says whether all its jobs have ended. */
