@@ -2,6 +2,7 @@ package squall.rig.run;
 
 import java.time.Duration;
 import java.util.List;
+import squall.api.Forecast;
 import squall.api.JobsGrpc;
 import squall.api.ListSweepsRequest;
 import squall.api.Sweep;
@@ -55,13 +56,21 @@ final class ForecastReader implements AutoCloseable {
       for (Sweep sweep :
           client.call(JobsGrpc.getListSweepsMethod(), request.build()).getSweepsList()) {
         if (sweep.hasForecast()) {
-          long finishMs = sweep.getForecast().getFinishMs() - script.clock().startUnixMs();
-          forecasts.add(source.name(), script.clock().nowMs(), finishMs);
+          forecasts.add(source.name(), said(sweep.getForecast()));
         }
       }
     } catch (SquallException _) {
       // An outage is for the other clients to judge. Here it only leaves a gap.
     }
+  }
+
+  private Forecasts.Said said(Forecast forecast) {
+    long startMs = script.clock().startUnixMs();
+    return new Forecasts.Said(
+        script.clock().nowMs(),
+        forecast.getFinishMs() - startMs,
+        forecast.getEarliestMs() - startMs,
+        forecast.getLatestMs() - startMs);
   }
 
   @Override

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class Forecasts {
   private final Map<String, List<Said>> bySource = new TreeMap<>();
 
-  private record Said(long atMs, long finishMs) {}
+  /** What the servers said. Times are the run's. */
+  public record Said(long atMs, long finishMs, long earliestMs, long latestMs) {}
 
   /**
    * One forecast.
@@ -18,11 +19,12 @@ public final class Forecasts {
    * @param error as a share of the sweep's whole duration, and above 0 if it ended sooner than
    *     foretold; null if it did not end
    */
-  public record Point(double atS, double finishS, @Nullable Double error) {}
+  public record Point(
+      double atS, double finishS, double earliestS, double latestS, @Nullable Double error) {}
 
-  /** Any thread may call this. Times are the run's. */
-  public synchronized void add(String source, long atMs, long finishMs) {
-    bySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(new Said(atMs, finishMs));
+  /** Any thread may call this. */
+  public synchronized void add(String source, Said said) {
+    bySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(said);
   }
 
   synchronized Map<String, List<Point>> report(List<SourceTally> sources) {
@@ -42,6 +44,8 @@ public final class Forecasts {
     return new Point(
         said.atMs / 1000.0,
         said.finishMs / 1000.0,
+        said.earliestMs / 1000.0,
+        said.latestMs / 1000.0,
         ended ? (said.finishMs - tally.lastResultMs) / durationMs : null);
   }
 }
