@@ -19,7 +19,7 @@ every 2 ms. One run each, on a busy 32-core VM with a fast shared disk.
 
 The plan was simply to switch collection on. But it copies the oldest quarter of the values that a compaction meets,
 dead or not, and with interleaved prefixes every compaction meets all partitions. So `SpaceReclaimer` switches it on for
-one pass when a third of the blob bytes are dead, and compacts deleted ranges of 16 MiB or more.
+one pass when a third of the blob bytes are dead, and compacts deleted ranges that add up to 16 MiB.
 
 The gain from steady write-back is within this machine's noise. It is kept because it bounds what an fsync can wait behind,
 which should matter on a slow disk; that was not measured.

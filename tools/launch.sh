@@ -66,7 +66,7 @@ choose_flags() {
       ;;
     # These may pass millions of jobs, which repays the optimising compiler.
     submit | results | export)
-      flags+=(-XX:CICompilerCount=3 -Xms128m -Xmn96m -XX:SurvivorRatio=2 -Xmx1g)
+      flags+=(-XX:CICompilerCount=3 -Xms128m -Xmn96m -XX:SurvivorRatio=2 -XX:TargetSurvivorRatio=90 -Xmx512m)
       ;;
     *) flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms48m -Xmn32m -Xmx1g) ;;
   esac

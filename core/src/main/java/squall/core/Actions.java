@@ -108,6 +108,7 @@ final class Actions {
       return 0;
     }
     submissions.delete(batch);
+    state.deletedSinceSave += batch.total;
     return batch.total;
   }
 }

@@ -15,6 +15,9 @@ final class State {
 
   private static final int DIRTY_BATCH_BYTES = 512;
 
+  /** A deleted job's disk is freed only after a save, which an idle partition would never make. */
+  private static final int DELETED_JOB_BYTES = 4_096;
+
   final Store store;
   final Now now;
   final Tallies tallies;
@@ -39,6 +42,8 @@ final class State {
 
   /** The length of the record of actions. */
   long actions;
+
+  long deletedSinceSave;
 
   private int imageBytes;
 
@@ -75,10 +80,12 @@ final class State {
 
   boolean wantsSave() {
     long unsaved = records.unsavedBytes() + (long) DIRTY_BATCH_BYTES * batches.dirtyCount();
+    unsaved += DELETED_JOB_BYTES * deletedSinceSave;
     return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * (imageBytes + started.bytes()));
   }
 
   void save(long releaseThrough) {
+    deletedSinceSave = 0;
     records.save();
     journal.save();
     batches.save();

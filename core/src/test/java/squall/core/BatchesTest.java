@@ -206,6 +206,17 @@ class BatchesTest {
   }
 
   @Test
+  void aLargeDeletionAsksForTheSaveThatFreesItsDisk() {
+    long sweep = submitRows(2_000);
+    shard.act(sweep, act(Verb.VERB_CANCEL, ""));
+    assertThat(shard.steady.wantsSave()).isFalse();
+
+    shard.act(sweep, act(Verb.VERB_DELETE, ""));
+
+    assertThat(shard.steady.wantsSave()).isTrue();
+  }
+
+  @Test
   void aStoreOfALaterFormatIsRefusedByName() {
     MemoryStore store = new MemoryStore();
     store.put(Keys.IMAGE, Image.newBuilder().setFormat(2).build().toByteArray());

@@ -53,7 +53,7 @@ final class Shard {
   static final int LEASE_MS = 30_000;
 
   final Replica restless;
-  private final Replica steady;
+  final Replica steady;
   private final Replica follower;
   private final int number;
   private final int partitions;
@@ -75,6 +75,10 @@ final class Shard {
     void restart(long releaseThrough) {
       save(releaseThrough);
       reopen();
+    }
+
+    boolean wantsSave() {
+      return partition.wantsSave();
     }
 
     void reopen() {

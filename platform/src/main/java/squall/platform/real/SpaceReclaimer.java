@@ -34,6 +34,7 @@ import squall.platform.KeyValueStore.DeleteRange;
 final class SpaceReclaimer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
   private static final Duration PERIOD = Duration.ofSeconds(5);
+  private static final long SMALL_BYTES = 1 << 20;
   private static final long LARGE_BYTES = 16 << 20;
   private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
 
@@ -86,8 +87,10 @@ final class SpaceReclaimer implements AutoCloseable {
   private void compactLargeDeletedRanges() throws RocksDBException {
     List<DeleteRange> ranges = new ArrayList<>();
     deleted.drainTo(ranges);
-    for (DeleteRange range : ranges) {
-      if (bytesIn(range) >= LARGE_BYTES) {
+    // One deleted sweep is a range or two in every partition, so their sizes count together.
+    ranges.removeIf(range -> bytesIn(range) < SMALL_BYTES);
+    if (ranges.stream().mapToLong(this::bytesIn).sum() >= LARGE_BYTES) {
+      for (DeleteRange range : ranges) {
         db.compactRange(range.from(), range.to());
       }
     }
