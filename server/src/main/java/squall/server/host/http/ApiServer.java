@@ -51,7 +51,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.server.dashboard.Dashboard;
-import squall.server.host.security.Rights;
+import squall.server.host.security.Access;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
 
@@ -254,7 +254,7 @@ public final class ApiServer implements AutoCloseable {
         (call, _) ->
             options.openMetrics()
                 ? HttpResponse.of(scrape())
-                : door.guard(call, Rights.METRICS, JsonReplies::refusal, this::scrape));
+                : door.guard(call, Access.METRICS, JsonReplies::refusal, this::scrape));
   }
 
   private CompletableFuture<HttpResponse> scrape() {

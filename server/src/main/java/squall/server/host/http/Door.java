@@ -30,7 +30,7 @@ import squall.api.Token;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.host.security.Rights;
+import squall.server.host.security.Access;
 import squall.server.host.security.Tokens;
 
 /**
@@ -69,28 +69,28 @@ final class Door implements ServerInterceptor {
 
   /** A service for a method that takes one message. */
   HttpService unary(MethodDescriptor<?, ?> method, Dialect dialect) {
-    Rights rights = Rights.of(method);
+    Access access = Access.of(method);
     Bodies bodies = new Bodies(budgetOf(method));
     return (call, _) -> {
-      meters.watch(call, rights.action(), true);
-      return guard(call, rights, dialect::refuse, () -> bodies.read(call, dialect));
+      meters.watch(call, access.action(), true);
+      return guard(call, access, dialect::refuse, () -> bodies.read(call, dialect));
     };
   }
 
   /** A service for a method that takes a stream. */
   HttpService streaming(MethodDescriptor<?, ?> method, GrpcDialect dialect) {
-    Rights rights = Rights.of(method);
+    Access access = Access.of(method);
     return (call, _) -> {
-      meters.watch(call, rights.action(), false);
+      meters.watch(call, access.action(), false);
       return guard(
-          call, rights, dialect::refuse, () -> openStream(call, budgetOf(method), dialect));
+          call, access, dialect::refuse, () -> openStream(call, budgetOf(method), dialect));
     };
   }
 
-  /** Runs {@code serve} if the call's token has the rights. */
+  /** Runs {@code serve} if the call's token has access. */
   HttpResponse guard(
       ServiceRequestContext call,
-      Rights rights,
+      Access access,
       BiFunction<ServiceRequestContext, StatusRuntimeException, HttpResponse> refuse,
       Supplier<CompletableFuture<HttpResponse>> serve) {
     if (shut) {
@@ -105,7 +105,7 @@ final class Door implements ServerInterceptor {
             .recognise(header, call.eventLoop())
             .thenCompose(
                 pass -> {
-                  rights.check(pass.token());
+                  access.check(pass.token());
                   enter(call, pass);
                   return serve.get();
                 })

@@ -84,9 +84,9 @@ class TokenTableTest {
             FleetsGrpc.getServiceDescriptor(),
             AdminGrpc.getServiceDescriptor())
         .flatMap(service -> service.getMethods().stream())
-        .map(Rights::of)
-        .filter(rights -> rights.roles().contains(role))
-        .map(Rights::action)
+        .map(Access::of)
+        .filter(access -> access.roles().contains(role))
+        .map(Access::action)
         .toList();
   }
 

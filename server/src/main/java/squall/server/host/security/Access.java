@@ -12,9 +12,9 @@ import squall.api.Token;
 import squall.server.call.Refusal;
 
 /** Which roles may make one kind of call. A method that is not named here changes something. */
-public record Rights(String action, Set<Role> roles) {
-  public static final Rights METRICS =
-      new Rights("/metrics", Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY));
+public record Access(String action, Set<Role> roles) {
+  public static final Access METRICS =
+      new Access("/metrics", Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY));
 
   private static final Set<String> READS =
       Set.of(
@@ -39,7 +39,7 @@ public record Rights(String action, Set<Role> roles) {
   private static final Set<String> FOR_WORKERS =
       Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet");
 
-  public static Rights of(MethodDescriptor<?, ?> method) {
+  public static Access of(MethodDescriptor<?, ?> method) {
     String name = String.valueOf(method.getBareMethodName());
     Set<Role> roles = EnumSet.of(Role.ROLE_ADMIN);
     if (READS.contains(name)) {
@@ -53,7 +53,7 @@ public record Rights(String action, Set<Role> roles) {
     if (LeasesGrpc.SERVICE_NAME.equals(method.getServiceName()) || FOR_WORKERS.contains(name)) {
       roles.add(Role.ROLE_WORKER);
     }
-    return new Rights(name, roles);
+    return new Access(name, roles);
   }
 
   /** Throws a refusal unless the token has the right. */
