@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,10 @@ public final class RealPlatform implements Platform, AutoCloseable {
   private final FileChannel lock;
   private final PeerNetwork network;
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+
+  /** The new process gets this thread's priority, and not that of a background loop. */
+  private final Loop restarter;
+
   private volatile @Nullable RocksStore store;
   private volatile boolean closed;
 
@@ -53,6 +58,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
       lock.close();
       throw e;
     }
+    restarter = newLoop("restart");
   }
 
   @Override
@@ -136,11 +142,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   public void restart(String reason, Throwable cause) {
     if (!closed) {
       LOG.error("{}. Starting again.", reason, cause);
-      try {
-        Rebirth.exec();
-      } catch (IOException e) {
-        halt("It must be started again from outside", e);
-      }
+      CompletableFuture.runAsync(this::exec, restarter).join();
     }
   }
 
@@ -161,6 +163,14 @@ public final class RealPlatform implements Platform, AutoCloseable {
     loops.forEach(ThreadLoop::close);
     store().ifPresent(RocksStore::close);
     lock.close();
+  }
+
+  private void exec() {
+    try {
+      Rebirth.exec();
+    } catch (IOException e) {
+      halt("It must be started again from outside", e);
+    }
   }
 
   private void deleteDiscarded() {
