@@ -32,15 +32,25 @@ public final class Channels implements AutoCloseable {
   private static final int WINDOW_BYTES = 8 << 20;
 
   private final ConnectionSettings settings;
+  private final SslProvider provider;
   private final @Nullable SslContext tls;
   private final EventLoopGroup loops;
 
   /** Starts {@code threads} daemon threads, each when it is first needed. */
+  public Channels(ConnectionSettings settings, int threads) {
+    this(settings, threads, SslProvider.JDK);
+  }
+
+  /** Native TLS is slow to load, but repays that over thousands of connections. */
   // Outside this build gRPC brings Netty 4.1, which lacks the successor of NioEventLoopGroup.
   @SuppressWarnings("deprecation")
-  public Channels(ConnectionSettings settings, int threads) {
+  public Channels(ConnectionSettings settings, int threads, SslProvider provider) {
     this.settings = settings;
-    this.tls = settings.servers().stream().anyMatch(ServerUrl::tls) ? tlsContext(settings) : null;
+    this.provider = provider;
+    this.tls =
+        settings.servers().stream().anyMatch(ServerUrl::tls)
+            ? tlsContext(settings, provider)
+            : null;
     this.loops = new NioEventLoopGroup(threads, new DefaultThreadFactory("squall-io", true));
   }
 
@@ -84,10 +94,10 @@ public final class Channels implements AutoCloseable {
     if (!server.tls()) {
       return builder.usePlaintext();
     }
-    return builder.sslContext(tls != null ? tls : tlsContext(settings));
+    return builder.sslContext(tls != null ? tls : tlsContext(settings, provider));
   }
 
-  private static SslContext tlsContext(ConnectionSettings settings) {
+  private static SslContext tlsContext(ConnectionSettings settings, SslProvider provider) {
     SslContextBuilder builder = SslContextBuilder.forClient();
     String pin = settings.token().pin();
     try {
@@ -96,7 +106,7 @@ public final class Channels implements AutoCloseable {
       } else if (settings.caFile() != null) {
         builder.trustManager(settings.caFile().toFile());
       }
-      return GrpcSslContexts.configure(builder, SslProvider.JDK).build();
+      return GrpcSslContexts.configure(builder, provider).build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new IllegalArgumentException("TLS cannot be set up: " + e.getMessage(), e);
     }

@@ -1,6 +1,7 @@
 package squall.rig.fleet;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslProvider;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,7 +24,7 @@ final class SimulatedMachines implements Machine.Maker {
   SimulatedMachines(Script script, int sharedPerLoop) {
     this.script = script;
     this.sharedPerLoop = sharedPerLoop;
-    channels = new Channels(script.cluster(), 1);
+    channels = new Channels(script.cluster(), 1, SslProvider.OPENSSL);
   }
 
   @Override
