@@ -17,6 +17,10 @@ against a stand-in server, on a lightly loaded machine.
 
 picocli's classes are Java 5 bytecode, which the cache leaves out. They cost about 0.1 s, the largest part left.
 
+A later profile found a fifth of the main thread's time in its first logger, which opens all 111 jars in search of a back
+end. That, protobuf's descriptors and the formatters now start on other threads: 0.37 and 0.34 s became 0.33 and 0.33 s (means
+of 12, on a busy machine, so the gain is near the noise). Mapping the cache at a fixed address, and compiling later, gained nothing.
+
 A wrong turn: training at first ran its stand-in server in the same JVM. Every cached class is linked at every start, so
 once the stand-in made certificates, each command verified Bouncy Castle's signed jar, for about 0.1 s. It now has a JVM of
 its own.
@@ -27,9 +31,22 @@ Three million jobs as JSON Lines first took 31 s of the client's CPU and 1.1 GB,
 outlived young collections. Keeping a page as bytes and parsing each job in its turn, and caching what the JSON writer asks
 of descriptors, gave 15 s and 235 MB.
 
-Formatting batches on other threads showed no gain that could be told from noise on a busy machine (18.1 and 10.3 s for
-1.5 million jobs before, 13.1 and 10.7 s after), so it was left out. About a third of the profile is still protobuf's
-reflection, which a writer made for `Job` alone would save, at the cost of stating the schema twice.
+That left about 190,000 jobs a second. We blamed the client twice before profiling the server:
+
+| Change | JUnit, 3 million jobs |
+|---|---|
+| Three stripes, one page ahead | 14.7 to 15.9 s |
+| Six stripes, three pages ahead | 13.2 to 14.3 s |
+| Jobs laid out on three threads | 14.7 to 15.8 s |
+| Jobs cross the front as bytes | 9.4 to 10.5 s |
+
+The front's one loop had parsed every job, only to sort it by its index. Pages that wait also outlive young collections, and the
+serial collector then lets garbage fill the whole heap: 1.1 GB, until the survivor spaces were made large enough for them.
+
+## Reruns
+
+The client used to fold a sweep and its reruns, which meant listing every job of each rerun: 2.4 s with one of 250,000. A rerun is
+laid out like its original, so each partition now folds its own part with a few operations on bitmaps, in 0.3 s for the whole command.
 
 ## Rows
 
@@ -37,4 +54,5 @@ Servers need a table's digest before its first row. Reading the file twice would
 between, so checked rows wait in a temporary file instead.
 
 Nothing about a file is guessed. 117 variants of two samples, as spreadsheets and people save them, showed two silent
-surprises, a row of totals and a row of units. The first now gets a warning; the second cannot be told from a job.
+surprises, a row of totals and a row of units. 201 variants of four more showed stray spaces and error cells such as `#N/A`.
+Each may be meant, so each gets a warning and is kept.

@@ -1,4 +1,4 @@
-# The forecast counts the jobs that are still running
+# The forecast counts the jobs that are still running, and says how unsure it is
 
 ## The problem
 
@@ -8,27 +8,33 @@ of 5 minutes, the ended jobs average under one. Work divided by slots also misse
 ## What we chose
 
 Each partition keeps a histogram of ended jobs' run times, and gives one of its running jobs' ages. A Kaplan-Meier estimate
-joins them. Past the oldest job we assume the rate of endings seen over the later half of its age. Waiting jobs start at the
-rate that the sweep's slots allow, and the finish is when fewer than half a job is expected to be left.
+joins them. Waiting jobs start at the rate that the sweep's slots allow, and the finish is when fewer than half a job is
+expected to be left.
 
-The table gives the error in the sweep's whole duration, by how much of it had passed. The sweeps are those of
-`ForecasterTest`: simulated, one seed each, on a fixed number of slots that never idle.
+Past the oldest job nothing is known, and nearly all of the error comes from there. We compared guesses on 24 simulated sweeps
+(eight distributions of run time on 200, 2,400 and 30,000 slots, one seed each), at nine moments from 2% to 90% of their duration.
+The settings were chosen on these same sweeps, so the gain is flattered.
 
-| Run times | 2% | 5% | 10% | 25% | 50% | 90% |
-|---|---|---|---|---|---|---|
-| All 5 min | none yet | +4% | +3% | +3% | +3% | +3% |
-| Uniform, 1 to 9 min | +92% | +46% | 0% | -1% | 0% | 0% |
-| Exponential, mean 5 min | -8% | -2% | -2% | -1% | 0% | +1% |
-| Pareto 1.2, cut at 40 min | -15% | +7% | +33% | 0% | 0% | 0% |
+| Guess past the oldest job | Mean error | Worst | Over 5% early, of 210 |
+|---|---|---|---|
+| None lasts longer | 24% | -80% | most |
+| Endings go on at the rate last seen (the first version) | 21% | +172% | 51 |
+| That rate keeps its trend, drawn towards none | 16% | +128% | 76 |
+| It keeps a rise that exceeds two standard errors | 15% | +138% | 59 |
+| A heavy tail | 40% | +306% | 26 |
 
-Until the longest jobs have ended once, nothing shows that run times have a ceiling, so the forecast tends to be late. We prefer
-that to a false "on track". The steady 3% is the width of a histogram's bucket.
+We took the fourth. It helps where run times have a ceiling and many jobs run at once: uniform times on 30,000 slots, at 5% of the
+duration, went from +71% to +6%. In the rig, on 2,400 slots, the mean error hardly moved: 2.3, 5.1, 5.2 and 5.8% on four sweeps before,
+and 2.1, 4.1, 4.6 and 5.9% after.
 
-On a local cluster, one sweep of 300 real commands of 1 to 4 s on 20 slots ended after 40.0 s. Its forecasts at 7, 15 and 24 s
-were 39.1, 39.6 and 39.4 s.
+No guess can be right for all. Early on, uniform times from 1 to 9 minutes look like a minute plus an exponential, whose mean
+is nearly twice theirs. So the larger change is that the first and last rows became a range, and the verdict says "probably" while the
+deadline lies inside it. [Campaign speed](../docs/campaign-speed.md#the-forecast) has the rig's figures.
 
 ## What we got wrong
 
-We first left a running job out of its own bucket, so that equal run times would give a clean end. But in the first wave all
-running jobs are in the last bucket, so the estimate fell to zero there: the exponential sweep was forecast at a quarter of its
-length. A running job now counts for half its bucket, and the last bucket is a wall only if most jobs that reached it ended there.
+- We first left a running job out of its own bucket, so that equal run times would give a clean end. But in the first wave all
+  running jobs are in the last bucket, so the estimate fell to zero there: the exponential sweep was forecast at a quarter of its
+  length. A running job now counts for half its bucket, and the last bucket is a wall only if most jobs that reached it ended there.
+- Following any trend of one standard error read noise as a ceiling, and forecast that same sweep at 54% of its length.
+- We thought that the forecast only ever ran late. On Pareto run times the rig's first forecasts were 28 to 40% early.

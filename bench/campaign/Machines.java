@@ -16,12 +16,14 @@ import squall.worker.grpc.GrpcLink;
 
 /**
  * Real workers whose jobs are timers, so that one host can end millions. It makes results up: use
- * it only on a cluster that was started for a measurement. Takes MACHINES SLOTS [MILLISECONDS].
+ * it only on a cluster that was started for a measurement. Takes MACHINES SLOTS, and perhaps the
+ * shortest and the longest job in milliseconds.
  */
 void main(String[] args) throws InterruptedException {
   int machines = Integer.parseInt(args[0]);
   int slots = Integer.parseInt(args[1]);
-  long runMs = args.length > 2 ? Long.parseLong(args[2]) : 0;
+  long shortestMs = args.length > 2 ? Long.parseLong(args[2]) : 0;
+  long longestMs = args.length > 3 ? Long.parseLong(args[3]) : shortestMs;
   Channels channels = new Channels(ConnectionSettings.fromEnvironment(), 2);
   for (int i = 0; i < machines; i++) {
     Scheduler scheduler =
@@ -30,7 +32,9 @@ void main(String[] args) throws InterruptedException {
     GrpcLink link = new GrpcLink(channels, scheduler);
     String name = "timer-" + ProcessHandle.current().pid() + "-" + i;
     Settings settings = new Settings(name, slots, 0, Map.of(), List.of(), Duration.ZERO);
-    Runner runner = (lease, events) -> start(scheduler, runMs, lease, events);
+    Runner runner =
+        (lease, events) ->
+            start(scheduler, scheduler.random().nextLong(shortestMs, longestMs + 1), lease, events);
     scheduler.execute(new Worker(settings, scheduler, link, runner, link, IO::println)::start);
   }
   Thread.currentThread().join();

@@ -88,7 +88,7 @@ ended() {
   timed export export "$sweep" --out "$scratch/record.jsonl.gz"
 }
 
-# Queues of plain jobs, submitted 100 at a time.
+# Queues of plain jobs, submitted 100 at a time, or as many as BATCH says.
 batches() {
   local run
   for run in 1 2 3; do
@@ -99,11 +99,11 @@ batches() {
   timed 'delete a queue of batches' delete --queue qRUN
 }
 
-# Counts of a sweep whose jobs take 20 s, on 100,000 slots.
+# Counts of a sweep on 100,000 slots. With SPREAD_MS=0 all its jobs end together, every 20 s.
 watchers() {
-  local sweep
+  local sweep spread=${SPREAD_MS:-10000}
   sweep=$(squall submit --array "1-$count" --deadline 8h -- run-test 2>/dev/null)
-  program Machines 50 2000 20000 &
+  program Machines 50 2000 $((20000 - spread)) $((20000 + spread)) &
   sleep 25
   for _ in 1 2 3; do
     (program Watchers "$sweep" 500 15)
