@@ -49,6 +49,8 @@ choose_flags() {
         -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
         # Deep inlining gains little here, and keeps a new server slow for twice as long.
         -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800)
+      # A heap fills with garbage to whatever size it is given.
+      [[ $2 == rig ]] || flags+=(-XX:ErgoHeapSizeLimit=6g)
       return
       ;;
     worker)
