@@ -25,3 +25,27 @@ the largest single method, at 6%, was the timer heap.
 | A timer wheel in place of the loop's own timers | Side by side at scale 0.25, one run each: 84 s of CPU against 90 s. The guess that it would shorten GC pauses was wrong: 5.8 s against 5.2 s. |
 | Four loops in a fleet process, where there are 8 cores | Halves what each loop must do. Not yet measured at scale 1. |
 | Peer proxies on platform threads | On virtual threads they took 240 s of CPU in 11 minutes of `zombies.toml` at scale 0.1. Not measured since. |
+
+## The checker at ten times the load
+
+The figures at the top left out sorting and scoring. A made-up history through the whole referee (10 million running
+jobs, 460,000 records a second) took 7 to 9 s of its thread for every 10 s. Nearly all of that was cache misses: a
+job is four dependent reads away. Histograms and sorting, the first suspects, were under 5% together.
+
+| Option | Result |
+|---|---|
+| Send only a lease's last checkpoint | Not built. A lost host would hide all its saves. |
+| Several threads, by job | Not built. Machines, orphans and the backlog span jobs. |
+| Fetch 64 jobs a step at a time, so that their misses overlap, with huge pages | 4 to 5 s for every 10 s. While 330,000 jobs start each second it only just keeps up. |
+
+With 1,000 parts, of which 150 were frozen, it used 0.3 cores and 400 MB.
+
+## One core for 40 real workers
+
+The first try took 130 s to start them and then used 80% of the core. The guess was the JVMs. A profile of the whole core
+showed the disk's driver instead: ext4 writes a file out when it is renamed over another, which is how every job saves.
+With the jobs' folders in memory, two processes for each save in place of three, and the servers' pace for a large fleet,
+it is about 35%.
+
+Simulated machines have no hot spot left: 6,000 take half a core, much of it in the kernel. With TLS, BoringSSL in place
+of the JDK's took 3,000 machines' first 40 s from 48 s of CPU to 34 s, in one run each.
