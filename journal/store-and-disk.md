@@ -29,3 +29,30 @@ which should matter on a slow disk; that was not measured.
 RocksDB's Java binding has no call to resume after an error. It turned out to need none. On a 400 MB volume, filled twice,
 writes and flushes failed as "disk full" while reads went on; about 3 s after room returned the store carried on, and
 all 6,688 accepted writes were there after reopening.
+
+## A whole window
+
+`squall rig fill` put 147 million records into three servers; [performance](../docs/performance.md) has the figures. Disk and
+restarts were well inside their targets from the start. These were not:
+
+| What | Cause | Outcome |
+|---|---|---|
+| `squall status` took 56 s at 46 million records, on a busy machine | A count read every batch | `Tallies` keeps each queue's counts, updated at a save: under 0.1 s at 147 million |
+| Reading commands took 11% of a server's CPU | One page was cached, while 100 queues took turns | `PageCache` holds 2 MiB of pages for each partition: about 1% |
+| A server was 8.3 GiB resident at 29 million | G1 had committed 23 GB, of which 1.3 were in use | Not the store. With a heap of 1.5 GB it stays at 2.3 GiB |
+| Grants and single reads run at about two thirds of a new cluster's speed | A new cluster's keys are all in memory. In a full one a batch takes three look-ups through the levels | Still so |
+
+A partition that Squall 0.1.0 stored batches in has no tallies, and is counted by a scan as before.
+
+Ideas for the last row that failed:
+
+- **Blaming compaction.** It took 24% of the CPU while we measured, as submissions had run just before. But with a pause for it to end,
+  grants went from 74% of a new cluster's speed to 66%, and reads from 61% to 62%.
+- **Compacting after 8 flushes instead of 4.** Compaction's share fell from 16% to 13%, but look-ups had more files to try, and the
+  fill was no faster.
+- **Universal compaction, whole filters and the clock cache,** in a model of our keys on a busy machine. None took more than a
+  fifth off a look-up. Filter pages of 64 KiB seemed to take a little, and were kept.
+- **Cutting files at each table's edge** saved 40% of compaction together with the later trigger, but made 391 files for 100 million
+  records, and the store may keep only 512 open.
+
+What is left to try is a new layout, with a batch's header and progress under one key and a lane's entries in blocks.
