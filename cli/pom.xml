@@ -23,6 +23,21 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <!-- A test that must keep up with the clock waits until the others have left the cores. -->
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration><excludedGroups>alone</excludedGroups></configuration>
+          </execution>
+          <execution>
+            <id>alone</id>
+            <goals><goal>test</goal></goals>
+            <configuration><groups>alone</groups><forkCount>1</forkCount></configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <archive>

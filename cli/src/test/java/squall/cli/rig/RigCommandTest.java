@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ class RigCommandTest {
   private static final String SMOKE = "../scenarios/smoke.toml";
 
   @Test
+  @Tag("alone")
   void theSmokeScenarioKeepsEveryPromise(@TempDir Path dir) throws IOException {
     Path file = dir.resolve("smoke.json");
     String port = "--port=" + Ports.reserve();
