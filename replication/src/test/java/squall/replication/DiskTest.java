@@ -22,7 +22,7 @@ class DiskTest {
   void aBitFlippedMidLogIsSetAsideAndRebuiltBeforeTheReplicaLeads() {
     cluster.write(a, 30);
     b.kill();
-    String segment = segments(b).getFirst();
+    String segment = b.segments().getFirst();
     disk.flipBit(segment, disk.size(segment) / 2);
 
     b.start();
@@ -37,7 +37,7 @@ class DiskTest {
   void aZeroedBlockBeforeGoodRecordsIsRepairedFromPeersAndNeverTrimmed() {
     cluster.write(a, 30);
     b.kill();
-    String segment = segments(b).getFirst();
+    String segment = b.segments().getFirst();
     disk.zero(segment, disk.size(segment) / 4, 512);
 
     b.start();
@@ -66,7 +66,7 @@ class DiskTest {
     cluster.write(a, 30);
     a.losePower();
     b.kill();
-    String segment = segments(b).getFirst();
+    String segment = b.segments().getFirst();
     disk.flipBit(segment, disk.size(segment) / 2);
 
     b.start();
@@ -84,7 +84,7 @@ class DiskTest {
     cluster.write(a, 1);
     cluster.world.runFor(50);
     b.kill();
-    String segment = segments(b).getLast();
+    String segment = b.segments().getLast();
     disk.zero(segment, disk.size(segment) - 20, 20);
 
     b.start();
@@ -111,7 +111,7 @@ class DiskTest {
     List<World.Halt> halts = new ArrayList<>();
     cluster.world.onHalt(halts::add);
     cluster.write(a, 20);
-    segments(b).forEach(name -> disk.zero(name, 0, (int) disk.size(name)));
+    b.segments().forEach(name -> disk.zero(name, 0, (int) disk.size(name)));
 
     cluster.world.runFor(10_000);
 
@@ -138,7 +138,7 @@ class DiskTest {
     Box only = alone.box("a");
     alone.write(only, 5);
     only.kill();
-    only.host.disk().flipBit(segments(only).getFirst(), 60);
+    only.host.disk().flipBit(only.segments().getFirst(), 60);
     List<String> files = only.host.disk().fileNames();
 
     only.start();
@@ -244,6 +244,18 @@ class DiskTest {
   }
 
   @Test
+  void theLogKeepsToItsCapHoweverLongItsEntriesMayStay() {
+    Tuning forADay = Tuning.TINY.withLog(86_400_000, 1 << 20);
+    var patient = SimCluster.of(3, 1, 3, forADay);
+    Box leader = patient.leader(0);
+
+    for (int i = 0; i < 2000; i++) {
+      patient.<Answer>await(done -> patient.propose(leader, 0, 2000, done));
+      assertThat(leader.node().counters().logBytes()).isLessThan(forADay.logCapBytes() * 5 / 4);
+    }
+  }
+
+  @Test
   void aSnapshotSlowerThanTheLogIsKeptStillArrivesOnce() {
     var slow =
         SimCluster.of(3, 1, 3, new Tuning(6000, 12_000, 1000, 8 << 10, 1 << 20, 4 << 10, 2000));
@@ -258,9 +270,5 @@ class DiskTest {
     assertThat(emptied.node().counters().snapshotsInstalled()).isEqualTo(2);
     load.stop();
     slow.settle();
-  }
-
-  private static List<String> segments(Box box) {
-    return box.host.disk().fileNames().stream().filter(name -> name.startsWith("log-")).toList();
   }
 }

@@ -73,6 +73,11 @@ final class SimCluster {
       start();
     }
 
+    /** The log's files, oldest first. */
+    List<String> segments() {
+      return host.disk().fileNames().stream().filter(name -> name.startsWith("log-")).toList();
+    }
+
     NodeConfig config() {
       List<Server> seeds = new ArrayList<>(founders);
       if (!seeds.contains(server)) {

@@ -108,7 +108,7 @@ public final class Retention {
     if (done) {
       // Saves that came back to back would delay more than the slowest hundredth of all commands.
       long usualMs = tuning.logKeepMs() / ROUNDS_IN_KEEP / replicas.size();
-      loop.schedule(pauseMs(usualMs), () -> release(replica + 1, through));
+      pause(usualMs, () -> release(replica + 1, through));
     } else {
       trimming = false;
     }
@@ -123,15 +123,19 @@ public final class Retention {
     }
     try {
       site.log.dropOldest();
-      loop.schedule(pauseMs(tuning.logKeepMs() / DROPS_IN_KEEP), () -> drop(released));
+      pause(tuning.logKeepMs() / DROPS_IN_KEEP, () -> drop(released));
     } catch (IOException e) {
       LOG.warn("An old part of the log cannot be deleted ({}). Trying again.", e.toString());
       trimming = false;
     }
   }
 
-  /** There are no pauses while the log is over its cap. */
-  private long pauseMs(long usualMs) {
-    return lastSegmentPast(Double.MAX_VALUE, 1) > 0 ? 0 : usualMs;
+  /** A pause ends once the log is over its cap, since a long time to keep makes it last hours. */
+  private void pause(long ms, Runnable next) {
+    if (ms <= 0 || lastSegmentPast(Double.MAX_VALUE, 1) > 0) {
+      loop.execute(next);
+    } else {
+      loop.schedule(Math.min(ms, CHECK_MS), () -> pause(ms - CHECK_MS, next));
+    }
   }
 }
