@@ -77,6 +77,31 @@ class MembershipTest {
   }
 
   @Test
+  void aLostServersReplicasAreRebuiltThreeAtATimeEvenIfAnHeirDiesMeanwhile() {
+    var slowSnapshots = new Tuning(6000, 12_000, 4000, 8 << 10, 1 << 20, 4 << 10, 4000);
+    var cluster = SimCluster.of(6, 24, 3, slowSnapshots);
+    Box a = cluster.box("a");
+    cluster.write(a, 50);
+    cluster.box("f").losePower();
+    cluster.world.runFor(3000);
+    assertThat(cluster.remove(a, cluster.box("f"), true)).isInstanceOf(Answer.Value.class);
+
+    for (int look = 0; look < 20; look++) {
+      cluster.world.runFor(100);
+      assertThat(learners(a)).hasSizeLessThanOrEqualTo(3);
+      assertThat(a.view().healthy()).isFalse();
+    }
+    cluster.within(5000, () -> !List.of("a").containsAll(learners(a)));
+    String heir = learners(a).stream().filter(name -> !name.equals("a")).findFirst().orElseThrow();
+    cluster.box(heir).kill();
+    cluster.world.runFor(3000);
+    cluster.box(heir).start();
+
+    assertThat(cluster.settle().partitions())
+        .allMatch(p -> p.voters().size() == 3 && !p.voters().contains("f"));
+  }
+
+  @Test
   void anUnsafeRemovalIsRefusedWithTheReason() {
     var cluster = SimCluster.of(3, 2, 3);
     Box a = cluster.box("a");
@@ -195,6 +220,10 @@ class MembershipTest {
     box.start();
     assertThat(cluster.add(cluster.box("a"), box)).isInstanceOf(Answer.Value.class);
     return box;
+  }
+
+  private static List<String> learners(Box via) {
+    return via.view().partitions().stream().flatMap(p -> p.catchingUp().stream()).toList();
   }
 
   private static long zones(SimCluster cluster, PartitionView partition) {

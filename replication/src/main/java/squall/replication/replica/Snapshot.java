@@ -1,10 +1,14 @@
 package squall.replication.replica;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.platform.KeyValueStore;
@@ -14,8 +18,9 @@ import squall.replication.wire.Chunk;
 import squall.replication.wire.Saved;
 
 /**
- * A replica's state as of one save: its keys, from a view of the store, and then what the machine
- * adds so that they need no log. The replica's loop fills it, and then a disk loop reads it.
+ * A replica's state as of one save: what the machine supplies in place of the log, and then the
+ * other keys, from a view of the store. In that order, the old log is needed only at the start of a
+ * long transfer. The replica's loop fills it, and then a disk loop reads it.
  */
 final class Snapshot {
   private static final int BYTES_FOR_A_KEY = 16;
@@ -23,8 +28,9 @@ final class Snapshot {
   private final Site site;
   private final Saved saved;
   private final StoreKeys keys;
-  private final long firstSegment;
   private final Queue<Map.Entry<byte[], Supplier<byte[]>>> supplement = new ArrayDeque<>();
+  private final Set<ByteString> supplied = new HashSet<>();
+  private volatile long firstSegment;
 
   /** The next key to read from the view, or null after the last. */
   private byte @Nullable [] cursor;
@@ -44,7 +50,7 @@ final class Snapshot {
     return saved.getIndex();
   }
 
-  /** The oldest segment of the log that the supplement may be read from. */
+  /** The oldest segment of the log that the supplement may yet be read from. */
   long firstSegment() {
     return firstSegment;
   }
@@ -57,39 +63,49 @@ final class Snapshot {
   Chunk.@Nullable Builder read(KeyValueStore.Snapshot view, int bytes) {
     Chunk.Builder chunk = Chunk.newBuilder();
     room = bytes;
-    readKeys(view, chunk);
     try {
-      while (cursor == null && room > 0 && !supplement.isEmpty()) {
-        var next = supplement.remove();
-        add(chunk, next.getKey(), next.getValue().get());
-      }
+      readSupplement(chunk);
     } catch (TrimmedException _) {
       return null;
     }
-    return cursor == null && supplement.isEmpty() ? chunk.setSaved(saved) : chunk;
+    if (supplement.isEmpty()) {
+      firstSegment = Long.MAX_VALUE;
+      readKeys(view, chunk);
+    }
+    return cursor == null ? chunk.setSaved(saved) : chunk;
   }
 
-  private void readKeys(KeyValueStore.Snapshot view, Chunk.Builder chunk) {
-    byte[] from = cursor;
-    cursor = null;
-    if (from != null) {
-      site.store.scan(
-          view,
-          from,
-          keys.end(),
-          (key, value) -> {
-            if (room <= 0) {
-              cursor = key;
-              return false;
-            }
-            add(chunk, keys.unwrap(key), value);
-            return true;
-          });
+  private void readSupplement(Chunk.Builder chunk) {
+    while (room > 0 && !supplement.isEmpty()) {
+      var next = supplement.remove();
+      ByteString key = unsafeWrap(next.getKey());
+      supplied.add(key);
+      add(chunk, key, next.getValue().get());
     }
   }
 
-  private void add(Chunk.Builder chunk, byte[] key, byte[] value) {
-    chunk.addKeys(unsafeWrap(key)).addValues(unsafeWrap(value));
-    room -= BYTES_FOR_A_KEY + key.length + value.length;
+  private void readKeys(KeyValueStore.Snapshot view, Chunk.Builder chunk) {
+    byte[] from = requireNonNull(cursor);
+    cursor = null;
+    site.store.scan(
+        view,
+        from,
+        keys.end(),
+        (stored, value) -> {
+          if (room <= 0) {
+            cursor = stored;
+            return false;
+          }
+          ByteString key = unsafeWrap(keys.unwrap(stored));
+          if (!supplied.contains(key)) {
+            add(chunk, key, value);
+          }
+          return true;
+        });
+  }
+
+  private void add(Chunk.Builder chunk, ByteString key, byte[] value) {
+    chunk.addKeys(key).addValues(unsafeWrap(value));
+    room -= BYTES_FOR_A_KEY + key.size() + value.length;
   }
 }

@@ -1,0 +1,111 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.platform.sim.SimDisk;
+import squall.platform.sim.World;
+import squall.replication.SimCluster.Box;
+import squall.replication.wire.Chunk;
+
+/** What happens to a leader while its snapshot of partition 0 is held up half way. */
+class SnapshotTest {
+  private static final long KEEP_MS = 10_000;
+
+  private final SimCluster cluster = SimCluster.of(5, 2, 5, Tuning.TINY.withLog(KEEP_MS, 1 << 20));
+  private final Wires wires = new Wires(cluster.world);
+  private final Box leader = cluster.leader(0);
+  private final Box emptied = cluster.others(leader).getFirst();
+
+  @Test
+  void itIsTheStateAtItsIndexWhateverIsAppliedAndSavedMeanwhile() {
+    write(0, 60, 2_000);
+    int transfer = holdUpSnapshot();
+
+    write(0, 40, 2_000);
+    cluster.world.runFor(2 * KEEP_MS);
+    wires.open();
+
+    cluster.settle();
+    assertThat(finishedTransfers()).containsExactly(transfer);
+  }
+
+  @Test
+  void ifTheLogIsCutUnderItThenAnotherIsSentAndNothingIsTakenForDamage() {
+    write(0, 60, 2_000);
+    int transfer = holdUpSnapshot();
+
+    write(1, 250, 20_000);
+    cluster.world.runFor(1_000);
+    assertThat(leader.node().counters().logBytes()).isLessThan(4 << 20);
+    wires.open();
+
+    assertThat(cluster.within(30_000, emptied.node()::caughtUp)).isLessThan(5_000);
+    cluster.settle();
+    assertThat(finishedTransfers()).hasSize(1).doesNotContain(transfer);
+  }
+
+  @Test
+  void aDamagedCheckpointInTheLogStopsTheSenderAndReachesNobody() {
+    List<World.Halt> halts = new ArrayList<>();
+    cluster.world.onHalt(halts::add);
+    write(0, 60, 2_000);
+    holdUpSnapshot();
+
+    SimDisk disk = leader.host.disk();
+    String segment = leader.segments().reversed().get(3);
+    disk.flipBit(segment, disk.size(segment) - 1_000);
+    wires.open();
+    cluster.world.runFor(1_000);
+
+    assertThat(halts).singleElement().satisfies(h -> assertThat(h.reason()).contains(segment));
+    assertThat(finishedTransfers()).isEmpty();
+    leader.start();
+    cluster.settle();
+  }
+
+  @Test
+  void whileTheStoredKeysAreSentTheLogBeforeItIsTrimmedAsUsual() {
+    write(0, 60, 2_000);
+    cluster.world.runFor(2 * KEEP_MS);
+    write(0, 1, 2_000);
+    write(1, 25, 20_000);
+    int transfer = holdUpSnapshot();
+
+    cluster.world.runFor(2 * KEEP_MS);
+
+    assertThat(leader.node().counters().logBytes()).isLessThan(100_000);
+    wires.open();
+    cluster.settle();
+    assertThat(finishedTransfers()).containsExactly(transfer);
+  }
+
+  private void write(int partition, int commands, int bytes) {
+    for (int i = 0; i < commands; i++) {
+      Answer answer = cluster.await(done -> cluster.propose(leader, partition, bytes, done));
+      assertThat(answer).isInstanceOf(Answer.Value.class);
+    }
+  }
+
+  /** Returns the transfer's number, once it has filled its window. */
+  private int holdUpSnapshot() {
+    wires.block(sent -> sent.message().hasChunkAck());
+    emptied.restartEmpty();
+    Chunk first = wires.await(sent -> sent.message().hasChunk()).message().getChunk();
+    cluster.world.runFor(500);
+    assertThat(finishedTransfers()).isEmpty();
+    return first.getTransfer();
+  }
+
+  private List<Integer> finishedTransfers() {
+    return wires.seen.stream()
+        .filter(sent -> sent.from(leader))
+        .map(sent -> sent.message().getChunk())
+        .filter(Chunk::hasSaved)
+        .map(Chunk::getTransfer)
+        .distinct()
+        .toList();
+  }
+}
