@@ -41,7 +41,12 @@ final class Checkpoints {
     return checkpoint(sequence, Objects.requireNonNull(store.get(Keys.checkpoint(batch, index))));
   }
 
-  /** Copies the job's checkpoint to the store if it is in an entry up to this one. */
+  /** For a job that ends. The bytes are copied at once, so that they bring on the next save. */
+  void keep(Started job) {
+    move(job, (key, data) -> store.put(key, data.get()));
+  }
+
+  /** In a save: copies the job's checkpoint to the store if it is in an entry up to this one. */
   void moveToStore(Started job, long throughEntry) {
     if (job.checkpointEntry <= throughEntry) {
       move(job, store::putLater);

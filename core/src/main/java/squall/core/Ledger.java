@@ -219,7 +219,7 @@ final class Ledger {
           .setTookMs(now.wallMs - job.startedWallMs);
     }
     if (keepCheckpoint && job.checkpointSequence != 0) {
-      checkpoints.moveToStore(job, now.index);
+      checkpoints.keep(job);
       record.setCheckpoint(job.checkpointInfo());
     } else {
       checkpoints.drop(job);

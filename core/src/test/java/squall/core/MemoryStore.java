@@ -3,7 +3,9 @@ package squall.core;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class MemoryStore implements Store {
   final TreeMap<byte[], byte[]> keys = new TreeMap<>(Arrays::compareUnsigned);
   final TreeMap<Long, ByteString> log = new TreeMap<>();
+  private final List<Runnable> promised = new ArrayList<>();
+  private boolean saving;
 
   @Override
   public byte @Nullable [] get(byte[] key) {
@@ -32,6 +36,23 @@ final class MemoryStore implements Store {
   @Override
   public void put(byte[] key, byte[] value) {
     keys.put(key, value);
+  }
+
+  @Override
+  public void putLater(byte[] key, Supplier<byte[]> value) {
+    checkState(saving, "A value of unknown size was put outside a save");
+    byte[] now = value.get();
+    promised.add(() -> checkState(Arrays.equals(now, value.get()), "A saved value has changed"));
+    put(key, now);
+  }
+
+  /** Runs a save, once what the last one left for later is seen not to have changed since. */
+  void inSave(Runnable save) {
+    promised.forEach(Runnable::run);
+    promised.clear();
+    saving = true;
+    save.run();
+    saving = false;
   }
 
   @Override

@@ -86,7 +86,7 @@ final class Shard {
     }
 
     private void save(long releaseThrough) {
-      partition.save(releaseThrough);
+      store.inSave(() -> partition.save(releaseThrough));
       store.log.headMap(releaseThrough, true).clear();
     }
 
@@ -100,8 +100,8 @@ final class Shard {
     }
 
     private void becomeSnapshot() {
-      partition.save(0);
-      partition.supplement(store::putLater);
+      save(0);
+      store.inSave(() -> partition.supplement(store::putLater));
       store.log.clear();
       partition = Partition.open(number, partitions, store);
     }

@@ -11,7 +11,10 @@ import squall.platform.OrderedReads;
 public interface Keyspace extends OrderedReads {
   void put(byte[] key, byte[] value);
 
-  /** Puts a value that is made when it is needed: on any thread, and perhaps more than once. */
+  /**
+   * Puts a value that is made when it is needed: on any thread, and perhaps more than once. Only a
+   * save may, since the value's size counts toward no limit.
+   */
   default void putLater(byte[] key, Supplier<byte[]> value) {
     put(key, value.get());
   }
