@@ -66,6 +66,29 @@ class CampaignTest {
   }
 
   @Test
+  void newestRerunAtEachIndexDecides() {
+    String first =
+        cluster
+            .squall("submit --product fw=0 --product need=0..2 -- test {need} -le {fw}".split(" "))
+            .ok();
+    cluster.squall("wait", first);
+    String second = cluster.squall("rerun", first, "--set", "fw=1").ok();
+
+    Launcher.Result oneLeft = cluster.squall("wait", first, "--with-reruns");
+    assertThat(oneLeft.out()).isEqualTo(first + ": 3 jobs: 2 succeeded, 1 failed\n");
+    assertThat(oneLeft.err()).contains("squall failures " + first + " --with-reruns");
+
+    String third = cluster.squall("rerun", second, "--set", "fw=2").ok();
+    cluster.squall("wait", first, "--with-reruns").ok();
+    assertThat(cluster.squall("wait", first).exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(
+            cluster.squall("results", first, "--with-reruns", "--format=csv").ok().lines().skip(1))
+        .map(row -> row.substring(0, row.indexOf(',')))
+        .containsExactly(first + ":1", second + ":2", third + ":3");
+    assertThat(cluster.squall("results", first, "--with-reruns", "--state=failed").ok()).isEmpty();
+  }
+
+  @Test
   void jobsThatWereSubmittedTogetherAreDeletedOnlyWhenAllAreNamed() {
     JobSpec job = JobSpec.newBuilder().addCommand("true").build();
     SubmitRequest pair = SubmitRequest.newBuilder().addJobs(job).addJobs(job).build();

@@ -4,10 +4,13 @@ import static io.grpc.Status.Code.FAILED_PRECONDITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobSpec;
+import squall.api.JobState;
 import squall.api.SubmitReply;
 import squall.platform.sim.Host.Crash;
 import squall.platform.sim.SimDisk;
@@ -71,6 +74,7 @@ final class DisksTest {
 
     disks.forEach(disk -> disk.setCapacity(1L << 40));
     lab.sim.<Receipt>awaitAnswer(done -> lab.sim.submitter().submit(first, done));
+    lab.submit(20, BRIEF);
     lab.servers().forEach(server -> server.crash(Crash.KILL, 0));
     lab.worker(64);
     lab.finish();
@@ -168,5 +172,34 @@ final class DisksTest {
 
     survivor.disk().setStalled(false);
     lab.sim.await("the new era", () -> lab.truth.submitted() == 1);
+  }
+
+  /** Smaller than {@link LogGrowthTest}, but with every replica held against its reference. */
+  @Test
+  void theLogLevelsOffWhileOneJobHoldsItsCheckpointAndAnotherKeepsFailing() {
+    Lab lab = new Lab(TINY_LOG);
+    lab.worker(200);
+    String holder = lab.submit(new Script(Integer.MAX_VALUE, 20_000, 0));
+    int number = lab.sim.submitter().nextNumber();
+    JobSpec failing = new Script(10, 0, 100).job(number, "0").setRetries(1_000).build();
+    Receipt retried =
+        lab.sim.awaitAnswer(
+            done -> lab.sim.submitter().submit(Submission.plain(number, List.of(failing)), done));
+
+    List<Long> logBytes = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      lab.submit(400, Script.lasting(50));
+      lab.sim.runFor(1_000);
+      logBytes.add(Lab.node(lab.servers().getFirst()).counters().logBytes());
+    }
+
+    long early = logBytes.subList(0, 20).stream().reduce(0L, Math::max);
+    assertThat(logBytes.subList(40, 60)).allMatch(bytes -> bytes < early * 1.2);
+    assertThat(Lab.node(lab.servers().getFirst()).counters().logBytesWritten())
+        .isGreaterThan(8 * early);
+    assertThat(lab.job(holder).getCheckpoint().getSequence()).isEqualTo(3);
+    assertThat(lab.job(retried.ids().getFirst()).getEpoch()).isGreaterThan(4);
+    assertThat(lab.job(retried.ids().getFirst()).getState())
+        .isNotEqualTo(JobState.JOB_STATE_FAILED);
   }
 }
