@@ -1,0 +1,116 @@
+package squall.cli.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.cli.testing.Launcher;
+import squall.cli.testing.Ports;
+
+/** The archives are made by tools/record_release.py. */
+class StoredByReleasesTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @AutoClose
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final int port = Ports.reserve();
+  private final Path dir;
+
+  StoredByReleasesTest(@TempDir Path dir) {
+    this.dir = dir;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release) throws Exception {
+    unpack(Path.of("src/test/resources/releases", release + ".zip"));
+    JsonNode calls = JSON.readTree(dir.resolve("calls.json").toFile());
+    assertThat(calls).isNotEmpty();
+
+    Process server = start();
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .failFast("the server has exited", () -> !server.isAlive())
+          .ignoreExceptions()
+          .until(() -> send("/healthz", JSON.nullNode()).statusCode() == 200);
+      for (JsonNode call : calls) {
+        String path = call.get("path").asText();
+        HttpResponse<String> response = send(path, call.get("body"));
+        assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(200);
+        assertHoldsAllOf(call.get("reply"), JSON.readTree(response.body()), path);
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  /** A later version may add fields. */
+  private static void assertHoldsAllOf(JsonNode then, JsonNode now, String where) {
+    if (then.isObject()) {
+      then.forEachEntry((key, value) -> assertHoldsAllOf(value, now.path(key), where + " " + key));
+    } else if (then.isArray()) {
+      assertThat(now).as(where).hasSameSizeAs(then);
+      for (int i = 0; i < then.size(); i++) {
+        assertHoldsAllOf(then.get(i), now.get(i), where + " " + i);
+      }
+    } else {
+      assertThat(now.toString()).as(where).isEqualTo(then.toString());
+    }
+  }
+
+  private void unpack(Path archive) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive);
+        Stream<Path> paths = Files.walk(zip.getPath(""))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Path copy = dir.resolve(file.toString());
+        Files.createDirectories(copy.resolveSibling(""));
+        Files.copy(file, copy);
+      }
+    }
+  }
+
+  private Process start() throws IOException {
+    List<String> command =
+        List.of(
+            Launcher.script().toString(),
+            "server",
+            "--config=" + dir.resolve("a/server.toml"),
+            "--listen=127.0.0.1:" + port,
+            "--peer-listen=127.0.0.1:" + (port + 1));
+    return Processes.start(command, dir.resolve("a.log"), Launcher.environment(Map.of()));
+  }
+
+  private HttpResponse<String> send(String path, JsonNode body)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .header(
+                "Authorization", "Bearer " + Files.readString(dir.resolve("admin.token")).strip());
+    if (!body.isNull()) {
+      request.POST(BodyPublishers.ofString(body.toString()));
+    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
