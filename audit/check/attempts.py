@@ -43,7 +43,7 @@ def _as_reported(job: Job, attempt: Json) -> bool:
         case "RELEASED":
             # A server takes back a lease whose caller hung up before it could be sent.
             undelivered = all(epoch_of(lease) != epoch_of(attempt) for _, lease in job.grants)
-            return undelivered or (bool(releases) and not any(call.ok for call in completes))
+            return (undelivered or bool(releases)) and not any(call.ok for call in completes)
         case "LOST" | "CANCELLED":
             return not any(call.ok for call in completes + releases)
     return False
