@@ -26,22 +26,22 @@ Three servers had 4 cores to themselves, and shared a busy disk.
 | Submissions' p99, ms | 62; 39; 71 | 78; 122; 102 |
 | Restart, s | 6.8; 5.6; 7.1 | 7.8; 7.3; 8.6 |
 
-`rig bench --checkpoints 4` ran on 4 cores that other programs also used, so trust its CPU more than its rate.
+`rig bench --checkpoints 4` gave the servers 8 cores, and measured for 10 s.
 
 | Three runs each | In the log | Through to blob files |
 |---|---|---|
-| Lifecycles a second | 24,391; 29,420; 33,728 | 5,464; 15,242; 15,177 |
-| CPU seconds for 1,000 | 0.121; 0.119; 0.106 | 0.287; 0.183; 0.173 |
-| Bytes written for each byte received | 1.08; 1.11; 1.10 | 1.09; 1.10; 1.09 |
+| Lifecycles a second | 69,589; 69,971; 73,434 | 59,697; 63,027; 66,389 |
+| CPU seconds for 1,000 | 0.099; 0.096; 0.093 | 0.117; 0.110; 0.105 |
+| Bytes written for each byte received | 1.10; 1.10; 1.10 | 1.13; 1.13; 1.13 |
 
 ## Why the log
 
 Once the log is being cut, writing through takes 3.0 bytes for each byte logged, against 1.6. It gains nothing that we could
-measure: memory is the same, and a restart is slower.
+measure: memory is about the same, and restarts and the benchmark are slower.
 
 ## What surprised us
 
-- The benchmark shows no difference in bytes. Its jobs end within a second, so their checkpoints are deleted in the buffer and
+- The benchmark shows hardly any difference in bytes. Its jobs end within a second, so their checkpoints are deleted in the buffer and
   never reach RocksDB. Only jobs of a realistic length show the cost.
 - We expected the log's side to be near 1, and it is so only at saturation. The likely cause is that each small sync writes its
   last page again; we did not separate that from the saves.

@@ -38,7 +38,7 @@ restarts were well inside their targets from the start. These were not:
 | What | Cause | Outcome |
 |---|---|---|
 | `squall status` took 56 s at 46 million records, on a busy machine | A count read every batch | `Tallies` keeps each queue's counts, updated at a save: under 0.1 s at 147 million |
-| Reading commands took 11% of a server's CPU | One page was cached, while 100 queues took turns | `PageCache` holds 2 MiB of pages for each partition: about 1% |
+| Reading commands took half of a grant's time in the partition | One page was cached, while 100 queues took turns | `PageCache` holds 2 MiB of pages for each partition: about a seventh |
 | A server was 8.3 GiB resident at 29 million | G1 had committed 23 GB, of which 1.3 were in use | Not the store. With a heap of 1.5 GB it stays at 2.3 GiB |
 | Grants and single reads run at about two thirds of a new cluster's speed | A new cluster's keys are all in memory. In a full one a batch takes three look-ups through the levels | Still so |
 
