@@ -24,6 +24,10 @@ import squall.server.call.Refusal;
  */
 final class Link {
   private static final int MAX_IN_FLIGHT = 2;
+
+  /** The beat already gathers commands, so a submission need not wait for earlier answers too. */
+  private static final int CROWDED_MAX_IN_FLIGHT = 6;
+
   private static final int ENTRY_TIMEOUT_MS = 3_000;
 
   /** Long enough to outlast an election. A command that has waited this long is not sent. */
@@ -169,7 +173,7 @@ final class Link {
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
   private void plan(Line line, long now) {
-    if (line.waiting.isEmpty() || inFlight.size() >= MAX_IN_FLIGHT) {
+    if (line.waiting.isEmpty() || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
       return;
     }
     long linger =

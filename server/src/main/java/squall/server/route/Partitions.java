@@ -21,7 +21,7 @@ import squall.server.call.Refusal;
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
   private static final int REVIEW_MS = 100;
-  private static final int BEAT_MS = 20;
+  private static final int BEAT_MS = 10;
 
   /** A query is small, but its answer need not be. */
   private static final int MAX_QUERIES = 50_000;
