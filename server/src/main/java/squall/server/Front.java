@@ -38,7 +38,7 @@ public final class Front {
     FrontParts parts = FrontParts.start(loop, cluster, config);
     partitions = parts.partitions();
     Courier courier = new Courier(parts);
-    var _ = new PermitBroker(parts, courier);
+    new PermitBroker(parts, courier).start();
     sessions = new Sessions(parts);
     new Shepherd(parts, sessions).start();
     Machines machines = new SurveyedMachines(parts, sessions);

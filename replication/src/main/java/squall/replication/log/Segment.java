@@ -12,7 +12,7 @@ import squall.platform.Disk;
  * loop writes it; any loop may read what has been written.
  */
 public final class Segment {
-  static final String PREFIX = "log-";
+  public static final String PREFIX = "log-";
   static final int FORMAT = 1;
   static final int MAGIC = 0x53514c47;
   static final int HEADER_BYTES = 36;

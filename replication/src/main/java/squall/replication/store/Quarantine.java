@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import squall.platform.Disk;
 import squall.platform.Platform;
 import squall.replication.log.DamageException;
+import squall.replication.log.Segment;
 import squall.replication.log.SharedLog;
 
 /**
@@ -79,7 +80,7 @@ final class Quarantine {
 
   void deleteSetAside() throws IOException {
     for (String name : disk.list()) {
-      if (name.startsWith(SET_ASIDE + "log-")) {
+      if (name.startsWith(SET_ASIDE + Segment.PREFIX)) {
         disk.delete(name);
       }
     }

@@ -41,6 +41,9 @@ public final class PermitBroker {
   public PermitBroker(FrontParts parts, Courier courier) {
     this.parts = parts;
     this.courier = courier;
+  }
+
+  public void start() {
     parts.board().onHints(this::heard);
   }
 

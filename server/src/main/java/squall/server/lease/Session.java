@@ -4,14 +4,12 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
-import squall.api.Rejection;
 import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
@@ -19,29 +17,17 @@ import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 import squall.core.EncodedLeases;
-import squall.core.proto.Ruling;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
-import squall.server.route.Reply;
 
 /**
  * One worker's stream at this server. It holds the worker's pull and what it last said of itself,
  * but no leases: those live in the partitions, and outlast it. The front's loop owns it.
  */
 public final class Session implements Pull.Taker {
-  private static final int TRY_AGAIN_MS = 200;
-
-  /** Keeps a message under the limit for a reply, to which one entry's leases may add half. */
-  private static final int MAX_LEASE_BYTES = 4 << 20;
-
-  /** With this many answers still to come, a message waits a moment for some of them. */
-  private static final int BUSY_REPORTS = 64;
-
-  private static final int BUSY_GATHER_MS = 5;
-
+  final Answers answers;
   private final Sessions sessions;
   private final Hello hello;
-  private final StreamObserver<ServerMessage> worker;
   private final Pull pull;
 
   long id;
@@ -58,22 +44,12 @@ public final class Session implements Pull.Taker {
   private boolean owesQuiet;
   private Order standingOrder = Order.ORDER_RESUME;
   private boolean closed;
-  private ServerMessage.@Nullable Builder unsent;
-  private List<ByteString> unsentLeases = new ArrayList<>();
-  private long unsentLeaseBytes;
-  private boolean flushQueued;
-
-  /** Reports and renewals that are not yet answered. */
-  private int awaited;
-
-  /** It is among the sessions whose answers wait for company. */
-  boolean gathering;
 
   Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
     this.sessions = sessions;
     this.hello = hello;
-    this.worker = worker;
     pull = Pull.standing(hello, this);
+    answers = new Answers(sessions.loop, worker, pull::awaitsGrants);
   }
 
   void hear(WorkerMessage message, Renewer.@Nullable Renewal renewal) {
@@ -87,8 +63,8 @@ public final class Session implements Pull.Taker {
     }
     if (renewal != null) {
       long renewalId = message.getRenewal().getId();
-      awaited++;
-      renewal.send(true, answer -> answerOut(false).addRenewals(answer.setId(renewalId)));
+      answers.expect();
+      renewal.send(true, answer -> answers.answer(false).addRenewals(answer.setId(renewalId)));
     }
     if (message.hasStatus()) {
       hear(message.getStatus());
@@ -133,7 +109,7 @@ public final class Session implements Pull.Taker {
       int restMs =
           sessions.allowance.charge(queue, report.getCheckpoint().getData().size(), heardMs);
       if (restMs > 0) {
-        unsent().addRestsBuilder().setQueue(queue).setForMs(restMs);
+        answers.next().addRestsBuilder().setQueue(queue).setForMs(restMs);
       }
     }
   }
@@ -142,7 +118,8 @@ public final class Session implements Pull.Taker {
     if (sessions.renewEveryMs() != renewEveryMs || sessions.gatherMs() != gatherMs) {
       renewEveryMs = sessions.renewEveryMs();
       gatherMs = sessions.gatherMs();
-      out().setRenewEveryMs(renewEveryMs).setGatherMs(gatherMs);
+      answers.gathers = gatherMs > 0;
+      answers.soon().setRenewEveryMs(renewEveryMs).setGatherMs(gatherMs);
     }
   }
 
@@ -166,21 +143,14 @@ public final class Session implements Pull.Taker {
       EncodedLeases.decode(leases).forEach(sessions.reports::handBack);
       return;
     }
-    var _ = out();
-    for (ByteString lease : leases) {
-      unsentLeases.add(lease);
-      unsentLeaseBytes += lease.size();
-    }
-    if (unsentLeaseBytes > MAX_LEASE_BYTES) {
-      flush();
-    }
+    answers.add(leases);
   }
 
   @Override
   public void settled() {
     if (owesQuiet && !pull.awaitsGrants()) {
       owesQuiet = false;
-      out().setQuiet(true);
+      answers.soon().setQuiet(true);
     }
   }
 
@@ -189,71 +159,23 @@ public final class Session implements Pull.Taker {
     boolean isFinal = standingOrder == Order.ORDER_LEAVE || standingOrder == Order.ORDER_MOVE;
     if (order != standingOrder && (!isFinal || order == Order.ORDER_MOVE)) {
       standingOrder = order;
-      out().setOrder(order);
+      answers.soon().setOrder(order);
       updatePull();
     }
   }
 
   void askTail(Tail question) {
-    out().addTails(question);
+    answers.soon().addTails(question);
   }
 
   void close(@Nullable Refusal cause) {
     if (closed) {
       return;
     }
-    flush();
     closed = true;
+    answers.close(cause);
     updatePull();
     sessions.remove(this);
-    if (cause == null) {
-      worker.onCompleted();
-    } else {
-      worker.onError(cause.toStatus());
-    }
-  }
-
-  /** The next message, which leaves once the loop has done what else is waiting. */
-  private ServerMessage.Builder out() {
-    if (!flushQueued) {
-      flushQueued = true;
-      if (awaited < BUSY_REPORTS) {
-        sessions.loop.execute(this::flush);
-      } else {
-        sessions.loop.schedule(BUSY_GATHER_MS, this::flush);
-      }
-    }
-    return unsent();
-  }
-
-  /** Answers come from many partitions. Unless one is urgent, it waits a little for the others. */
-  private ServerMessage.Builder answerOut(boolean urgent) {
-    awaited--;
-    if (urgent || gatherMs == 0 || (awaited == 0 && !pull.awaitsGrants())) {
-      return out();
-    }
-    sessions.flushLater(this);
-    return unsent();
-  }
-
-  private ServerMessage.Builder unsent() {
-    if (unsent == null) {
-      unsent = ServerMessage.newBuilder();
-    }
-    return unsent;
-  }
-
-  void flush() {
-    if (unsent != null && !closed) {
-      if (!unsentLeases.isEmpty()) {
-        EncodedLeases.attach(unsentLeases, unsent);
-        unsentLeases = new ArrayList<>();
-      }
-      worker.onNext(unsent.build());
-    }
-    unsent = null;
-    unsentLeaseBytes = 0;
-    flushQueued = false;
   }
 
   public long id() {
@@ -290,45 +212,5 @@ public final class Session implements Pull.Taker {
 
   public boolean isSafeToStop() {
     return isDraining() && !offering && !pull.awaitsGrants() && status.getEmptied();
-  }
-
-  /** Tells the worker what became of one report. */
-  final class Receipt implements Reply<Ruling> {
-    private final long reportId;
-
-    Receipt(long reportId) {
-      this.reportId = reportId;
-    }
-
-    /** Counts the report among those that await an answer. */
-    Receipt expect() {
-      awaited++;
-      return this;
-    }
-
-    @Override
-    public void answered(Ruling ruling) {
-      switch (ruling) {
-        case RULING_ACCEPTED -> answerOut(false).addAccepted(reportId);
-        case RULING_CANCELLED -> reject(Rejection.Kind.KIND_CANCELLED);
-        case RULING_OLD_SEQUENCE -> reject(Rejection.Kind.KIND_OLD_SEQUENCE);
-        default -> reject(Rejection.Kind.KIND_STALE);
-      }
-    }
-
-    @Override
-    public void failed(Refusal refusal) {
-      switch (refusal.kind()) {
-        case NOT_FOUND -> reject(Rejection.Kind.KIND_STALE);
-        case OVERLOADED, UNAVAILABLE ->
-            reject(Rejection.Kind.KIND_TRY_AGAIN)
-                .setRetryAfterMs(Math.max(TRY_AGAIN_MS, refusal.retryAfterMs()));
-        default -> reject(Rejection.Kind.KIND_INVALID).setMessage(refusal.getMessage());
-      }
-    }
-
-    private Rejection.Builder reject(Rejection.Kind kind) {
-      return answerOut(true).addRejectedBuilder().setId(reportId).setKind(kind);
-    }
   }
 }

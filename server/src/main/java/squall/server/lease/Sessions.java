@@ -1,6 +1,5 @@
 package squall.server.lease;
 
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,6 @@ public final class Sessions {
   /** Leaves a second of the three within which a save is to be accepted. */
   private static final int LONGEST_GATHER_MS = 2_000;
 
-  private static final int ANSWERS_GATHER_MS = 150;
   private static final int SWEEP_MS = 1_000;
 
   final Loop loop;
@@ -50,15 +48,12 @@ public final class Sessions {
   private final Partitions partitions;
   private final int leaseMs;
   private final Map<Long, Session> open = new LinkedHashMap<>();
-  private final ArrayDeque<Gathering> gathering = new ArrayDeque<>();
   private Consumer<Session> onJoin = _ -> {};
   private volatile int count;
   private long lastId;
   private long slots;
   private long joins;
   private boolean stopping;
-
-  private record Gathering(Session session, long untilMs) {}
 
   public Sessions(FrontParts parts) {
     loop = parts.loop();
@@ -104,29 +99,6 @@ public final class Sessions {
 
   int gatherMs() {
     return partitions.isCrowded() ? Math.min(LONGEST_GATHER_MS, leaseMs / 15) : 0;
-  }
-
-  /** Sends a session's gathered answers within a moment, if nothing else has by then. */
-  void flushLater(Session session) {
-    if (!session.gathering) {
-      session.gathering = true;
-      if (gathering.isEmpty()) {
-        loop.schedule(ANSWERS_GATHER_MS, this::flushGathered);
-      }
-      gathering.add(new Gathering(session, loop.nowMs() + ANSWERS_GATHER_MS));
-    }
-  }
-
-  private void flushGathered() {
-    long now = loop.nowMs();
-    while (!gathering.isEmpty() && gathering.getFirst().untilMs <= now) {
-      Session session = gathering.removeFirst().session;
-      session.gathering = false;
-      session.flush();
-    }
-    if (!gathering.isEmpty()) {
-      loop.schedule(Math.max(10, gathering.getFirst().untilMs - now), this::flushGathered);
-    }
   }
 
   /** Sends every worker to another server, now and from now on. */

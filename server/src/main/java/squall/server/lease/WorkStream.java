@@ -117,7 +117,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
 
   /** Returns what the loop is to do with a report. */
   private Runnable check(Report report, Session to) {
-    Session.Receipt receipt = to.new Receipt(report.getId());
+    long id = report.getId();
     Reports reports = sessions.reports;
     try {
       Reports.Checked checked =
@@ -127,9 +127,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
             case RELEASE -> reports.release(report.getRelease());
             case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
           };
-      return () -> reports.send(checked, receipt.expect());
+      return () -> reports.send(checked, to.answers.receipt(id));
     } catch (Refusal refusal) {
-      return () -> receipt.expect().failed(refusal);
+      return () -> to.answers.receipt(id).failed(refusal);
     }
   }
 

@@ -52,7 +52,7 @@ final class Link {
   private final Loop loop;
   private final FrontConfig config;
   private final HintListener hints;
-  private final List<Line> lines;
+  private final List<Waitlist> lines;
   private final List<Shipment> inFlight = new ArrayList<>();
 
   /** See {@link Partitions#setCrowded}. */
@@ -68,13 +68,13 @@ final class Link {
   private Loop.@Nullable Timer sendTimer;
 
   /** The waiting commands of one kind. */
-  private static final class Line {
+  private static final class Waitlist {
     final Traffic traffic;
     final long limitBytes;
     final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     long bytes;
 
-    Line(Traffic traffic, long limitBytes) {
+    Waitlist(Traffic traffic, long limitBytes) {
       this.traffic = traffic;
       this.limitBytes = limitBytes;
     }
@@ -94,11 +94,13 @@ final class Link {
     this.hints = hints;
     long percent = config.bufferBytes() / cluster.partitions() / 100;
     lines =
-        Arrays.stream(Traffic.values()).map(t -> new Line(t, percent * t.memoryPercent)).toList();
+        Arrays.stream(Traffic.values())
+            .map(t -> new Waitlist(t, percent * t.memoryPercent))
+            .toList();
   }
 
   void send(Command command) {
-    Line line = line(command.traffic());
+    Waitlist line = line(command.traffic());
     if (line.bytes > line.limitBytes) {
       String cause =
           "Partition %d has too many %s waiting.".formatted(partition, line.traffic.label);
@@ -113,7 +115,7 @@ final class Link {
 
   /** From 0 when submissions flow freely, to 1 when no more should be taken. */
   double submitPressure() {
-    Line line = line(Traffic.SUBMISSIONS);
+    Waitlist line = line(Traffic.SUBMISSIONS);
     Waiting first = line.waiting.peekFirst();
     if (first == null) {
       return 0;
@@ -129,7 +131,7 @@ final class Link {
     dropOverdue(now);
     if (stalled()) {
       hints.stalled(partition);
-      Line grants = line(Traffic.GRANTS);
+      Waitlist grants = line(Traffic.GRANTS);
       while (!grants.waiting.isEmpty()) {
         grants.take().giveUp("it is slow");
       }
@@ -141,7 +143,7 @@ final class Link {
   }
 
   private void dropOverdue(long now) {
-    for (Line line : lines) {
+    for (Waitlist line : lines) {
       while (!line.waiting.isEmpty() && isOverdue(line.waiting.getFirst(), now)) {
         line.take().giveUp("it has no leader, or is too far behind");
       }
@@ -159,7 +161,7 @@ final class Link {
   }
 
   @SuppressWarnings("EnumOrdinal") // The lines were made from Traffic.values().
-  private Line line(Traffic traffic) {
+  private Waitlist line(Traffic traffic) {
     return lines.get(traffic.ordinal());
   }
 
@@ -172,8 +174,9 @@ final class Link {
   }
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
-  private void plan(Line line, long now) {
-    if (line.waiting.isEmpty() || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
+  private void plan(Waitlist line, long now) {
+    if (line.waiting.isEmpty()
+        || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
       return;
     }
     long linger =
@@ -201,7 +204,7 @@ final class Link {
     sendTimer = null;
     sendAtMs = Long.MAX_VALUE;
     Shipment shipment = new Shipment(loop.nowMs(), loop.random().nextLong());
-    for (Line line : lines) {
+    for (Waitlist line : lines) {
       long leaveBytes = line.bytes - line.traffic.entryBytes;
       while (!line.waiting.isEmpty() && line.bytes > leaveBytes) {
         shipment.contents.add(line.take());
@@ -255,7 +258,7 @@ final class Link {
       if (isOverdue(waiting, now) || (waiting.maybeApplied && !command.repeatable())) {
         waiting.giveUp(reason);
       } else {
-        Line line = line(command.traffic());
+        Waitlist line = line(command.traffic());
         line.waiting.addFirst(waiting);
         line.bytes += waiting.bytes;
       }

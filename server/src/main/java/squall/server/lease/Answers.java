@@ -1,0 +1,171 @@
+package squall.server.lease;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.api.Rejection;
+import squall.api.ServerMessage;
+import squall.core.EncodedLeases;
+import squall.core.proto.Ruling;
+import squall.platform.Loop;
+import squall.server.call.Refusal;
+import squall.server.route.Reply;
+
+/** Gathers what one worker is to be told into few messages. The front's loop owns it. */
+final class Answers {
+  private static final int TRY_AGAIN_MS = 200;
+
+  /** Keeps a message under the limit for a reply, to which one entry's leases may add half. */
+  private static final int MAX_LEASE_BYTES = 4 << 20;
+
+  /** With this many answers still to come, a message waits a moment for some of them. */
+  private static final int BUSY_REPORTS = 64;
+
+  private static final int BUSY_GATHER_MS = 5;
+  private static final int GATHER_MS = 150;
+
+  private final Loop loop;
+  private final StreamObserver<ServerMessage> worker;
+  private final BooleanSupplier awaitsGrants;
+
+  /** Whether an answer may wait for those from other partitions. */
+  boolean gathers;
+
+  private ServerMessage.@Nullable Builder unsent;
+  private List<ByteString> leases = new ArrayList<>();
+  private long leaseBytes;
+
+  /** Reports and renewals that are not yet answered. */
+  private int awaited;
+
+  private boolean flushQueued;
+  private boolean gathering;
+  private boolean closed;
+
+  Answers(Loop loop, StreamObserver<ServerMessage> worker, BooleanSupplier awaitsGrants) {
+    this.loop = loop;
+    this.worker = worker;
+    this.awaitsGrants = awaitsGrants;
+  }
+
+  /** The next message, which now leaves once the loop has done what else is waiting. */
+  ServerMessage.Builder soon() {
+    if (!flushQueued) {
+      flushQueued = true;
+      if (awaited < BUSY_REPORTS) {
+        loop.execute(this::flush);
+      } else {
+        loop.schedule(BUSY_GATHER_MS, this::flush);
+      }
+    }
+    return next();
+  }
+
+  /** The next message, for what can ride on it whenever it leaves. */
+  ServerMessage.Builder next() {
+    if (unsent == null) {
+      unsent = ServerMessage.newBuilder();
+    }
+    return unsent;
+  }
+
+  void add(List<ByteString> granted) {
+    var _ = soon();
+    for (ByteString lease : granted) {
+      leases.add(lease);
+      leaseBytes += lease.size();
+    }
+    if (leaseBytes > MAX_LEASE_BYTES) {
+      flush();
+    }
+  }
+
+  /** Counts one more answer to come. */
+  void expect() {
+    awaited++;
+  }
+
+  /** The message for an expected answer. Unless it is urgent, it waits a little for the others. */
+  ServerMessage.Builder answer(boolean urgent) {
+    awaited--;
+    if (urgent || !gathers || (awaited == 0 && !awaitsGrants.getAsBoolean())) {
+      return soon();
+    }
+    if (!gathering) {
+      gathering = true;
+      loop.schedule(GATHER_MS, this::gathered);
+    }
+    return next();
+  }
+
+  /** Expects the answer to a report, and tells the worker what became of it. */
+  Reply<Ruling> receipt(long reportId) {
+    expect();
+    return new Receipt(reportId);
+  }
+
+  /** Sends what has gathered, and nothing after it. */
+  void close(@Nullable Refusal cause) {
+    flush();
+    closed = true;
+    if (cause == null) {
+      worker.onCompleted();
+    } else {
+      worker.onError(cause.toStatus());
+    }
+  }
+
+  private void gathered() {
+    gathering = false;
+    flush();
+  }
+
+  private void flush() {
+    if (unsent != null && !closed) {
+      if (!leases.isEmpty()) {
+        EncodedLeases.attach(leases, unsent);
+        leases = new ArrayList<>();
+      }
+      worker.onNext(unsent.build());
+    }
+    unsent = null;
+    leaseBytes = 0;
+    flushQueued = false;
+  }
+
+  private final class Receipt implements Reply<Ruling> {
+    private final long reportId;
+
+    Receipt(long reportId) {
+      this.reportId = reportId;
+    }
+
+    @Override
+    public void answered(Ruling ruling) {
+      switch (ruling) {
+        case RULING_ACCEPTED -> answer(false).addAccepted(reportId);
+        case RULING_CANCELLED -> reject(Rejection.Kind.KIND_CANCELLED);
+        case RULING_OLD_SEQUENCE -> reject(Rejection.Kind.KIND_OLD_SEQUENCE);
+        default -> reject(Rejection.Kind.KIND_STALE);
+      }
+    }
+
+    @Override
+    public void failed(Refusal refusal) {
+      switch (refusal.kind()) {
+        case NOT_FOUND -> reject(Rejection.Kind.KIND_STALE);
+        case OVERLOADED, UNAVAILABLE ->
+            reject(Rejection.Kind.KIND_TRY_AGAIN)
+                .setRetryAfterMs(Math.max(TRY_AGAIN_MS, refusal.retryAfterMs()));
+        default -> reject(Rejection.Kind.KIND_INVALID).setMessage(refusal.getMessage());
+      }
+    }
+
+    private Rejection.Builder reject(Rejection.Kind kind) {
+      return answer(true).addRejectedBuilder().setId(reportId).setKind(kind);
+    }
+  }
+}
