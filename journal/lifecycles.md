@@ -44,11 +44,13 @@ than 48, and 8 cores get 4 replica loops rather than 6. Together they took 241 t
 
 With 4 checkpoints the rate often fell from 90 to 30 after about 14 s. That was when the log was first trimmed, on a file system mounted
 with `discard`, so we blamed the deletions. **That was wrong.** The kernel counted no discards then, and the fall came just the same
-with nothing deleted. These VMs' disks take 1.3 to 2 GB/s for about 12 GB, and then 400 to 500 MB/s; `dd` shows it too. Three replicas
+with nothing deleted. That VM's disk took 1.3 to 2 GB/s for about 12 GB, and then 400 to 500 MB/s; `dd` showed it too. Three replicas
 write 14 KB for such a lifecycle, so that allows 30.
 
-The fall comes later or not at all if the log is small, presumably because the host never writes out what has been deleted. So raising the
-log's cap from 4 GiB to 8, for the full load, made this benchmark slower. `SQUALL_SERVER_RAFT_LOG_MIB=2048` avoids the fall.
+It depends on the host. On one VM the default log of 8 GiB gave 71, 52 and 53 over 20 s, with cores idle. That is behind the baseline
+commit, whose log is 4 GiB, at 69, 62 and 64. With `SQUALL_SERVER_RAFT_LOG_MIB=2048` it gave 90 and 79, and 18 in a run that the host
+disturbed. Presumably the host never writes out what is deleted soon. On the next VM there was no fall: 85, 86 and 72 by default, 90, 68
+and 77 with the small log, and 65, 63 and 50 for the baseline.
 
 ## Tried and left out
 
