@@ -14,6 +14,7 @@ class AllowanceTest {
 
   private final Allowance allowance = new Allowance(RATE);
   private final List<Worker> workers = new ArrayList<>();
+  private long mostBytesAhead;
 
   /** Sends a save as often as it has one and is not resting. */
   private static final class Worker {
@@ -64,6 +65,14 @@ class AllowanceTest {
     assertThat(rate("q7")).isCloseTo(RATE / 100, withinPercentage(5));
   }
 
+  @Test
+  void fromItsFirstInstantAFloodGetsOnlyOneSaveAMachineAheadOfTheRate() {
+    add(200, "flood", 1_000_000, 100);
+    run();
+
+    assertThat(mostBytesAhead).isLessThanOrEqualTo(200 * 1_000_000 + RATE);
+  }
+
   private void add(int count, String queue, int bytes, int everyMs) {
     for (long i = 0; i < count; i++) {
       workers.add(new Worker(queue, bytes, everyMs, everyMs * i / count - SETTLING_MS));
@@ -72,6 +81,7 @@ class AllowanceTest {
 
   /** Counts bytes once the debts have settled, since each worker's first save is on credit. */
   private void run() {
+    long total = 0;
     for (long nowMs = -SETTLING_MS; nowMs < SECONDS * 1000; nowMs += 10) {
       if (nowMs % 1000 == 0) {
         allowance.forgetIdle(nowMs);
@@ -81,6 +91,8 @@ class AllowanceTest {
           int restMs = allowance.charge(worker.queue, worker.bytes, nowMs);
           worker.sentBytes += nowMs < 0 ? 0 : worker.bytes;
           worker.restedMs += restMs;
+          total += worker.bytes;
+          mostBytesAhead = Math.max(mostBytesAhead, total - RATE * (SETTLING_MS + nowMs) / 1000);
           worker.nextMs = nowMs + Math.max(restMs, worker.everyMs);
         }
       }
