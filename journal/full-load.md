@@ -46,10 +46,62 @@ A wrong guess: a 2 GiB heap, touched in advance, with a fixed young generation. 
 stalled for seconds with every core busy, and were not verified. We did not keep their errors. Stalls that long cause elections, and
 a grant whose answer was lost in one then waited out its lease, which is why grants are now recalled.
 
+## The submissions' p99
+
+At x1 every gate but this one is met. [Saves and snapshots](saves-and-snapshots.md) were the first cause. The rest is on VMs of 4
+virtual cores whose network is a tunnel, which costs about 35 µs a packet and most of a core. Their speed changes by the minute, and by up
+to two times: one loop of Python took 0.37 to 0.74 s on idle VMs. Runs on different VMs cannot be compared, which cost us several
+before we switched designs every 10 s inside one run.
+
+| Tried, in turn within one run | Median of 2 s p99s, ms | Cores, of four servers |
+|---|---|---|
+| Commands leave when due | 122 | 7.31 |
+| On a beat of 10 ms | 149 | 7.39 |
+| On a beat of 20 ms | 97 | 6.84 |
+| No beat; 2 ms between syncs and between writes to a peer | 85 | 6.79 |
+| The same with 4 ms | 83 | 6.85 |
+
+A second cluster ranked them otherwise, so these are near the noise. We kept the beat, since it is off on a quiet server without
+any guessing. Then we timed the parts of a submission, on the slower and the quicker of two servers:
+
+| Beat, entries in flight | Wait for an entry, p99 | The whole call, p50 | p99 |
+|---|---|---|---|
+| 20 ms, 2 | 42; 21 | 30; 23 | 116; 88 |
+| 20 ms, 8 | 27; 28 | 31; 24 | 110; 77 |
+| None, 8 | 13; 6 | 25; 15 | 119; 85 |
+| **10 ms, 8** | 21; 10 | 24; 17 | 97; 72 |
+
+The limit of two entries in flight was a cost that we had not suspected. It is now six.
+
+A reply to a call was three packets, and is now one. Workers' messages are half of all the cost, at four packets an exchange, and
+cannot be much fewer while a save must be accepted within 3 s.
+
+## Collectors
+
+| At x1 | Result |
+|---|---|
+| G1 | Young pauses of 17 to 33 ms at the median and up to 150, every 1.3 s. Card refinement is 11% of the CPU. **Kept** |
+| G1, 96 MiB young | 16 to 19 ms, three times as often, and a worse p99 |
+| G1, cards of 128 bytes | No change seen |
+| Generational Shenandoah | No pauses, and the least CPU. Then a server died with a SIGSEGV in its marking, on JDK 25.0.3 |
+| Shenandoah with one generation | No pauses, but the worst window's p99 was 408 and 851 ms, against G1's 341 and 340 |
+| ZGC | 1,659 ms, in a run whose rig was starved. `rig bench` is 28% slower |
+
+Pauses looked like the whole tail, and removing them did not help: concurrent collectors take the cores that the load needs.
+
+## A collapse
+
+Three servers at x2.4 had lost one, and the host took a quarter of another's CPU for 25 s. The cluster did not come back in the 130 s
+that were left. Nothing accepted was lost, but nothing was requeued either, so promise 5 broke. The collector, generational
+Shenandoah, took 56% of the CPU.
+
+Two causes were plain in the code. Each worker sent all its unanswered checkpoints to every server that it tried, five times the usual
+bytes. And a waiting renewal was charged 16 bytes of memory, a tenth of what it takes. Both are mended, and the collector is G1. We have
+not yet starved a server at that load again, so the cure is unproven.
+
 ## Still open
 
-- **Rebuilding a lost server's replicas** took submissions to 1 s for several seconds. A snapshot first copies all of a partition's live
-  checkpoints out of the log, about 50 MB, in one step on the replica's loop, and four servers send at 100 MiB/s each. We suspect both.
-- **Young collections of 50 to 130 ms.** The live heap was 274 MB at the end, yet the old generation grew by 6 MB/s to over 4 GB before it was
-  collected. Saves' buffers are the likely source, and first use of a VM's memory is slow.
-- **A start of 40,000 TLS connections at once** took about 30 s to settle.
+- **The p99 at x1 on such VMs.** Servers are 65 to 75% busy after the loss of one, and every stage queues.
+- **A start of 40,000 TLS connections at once** takes 26 to 96 s to settle. In three of the seven starts whose figure we kept, 36,000 to 73,000 leases were lost on
+  healthy machines. The rig's hosts were saturated too, so whose fault it is remains unknown.
+- **`stampede.toml`** on five such VMs filled slots in 3.1 s at p99. The first wave met cold compilers on both sides, and the second took about 1 s.
