@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.Outcome;
 import squall.platform.sim.World;
 import squall.rig.check.Checker;
@@ -37,6 +38,7 @@ public final class History {
   private final Map<String, Long> cancelledAtMs = new HashMap<>();
   private final List<Consumer<String>> listeners = new ArrayList<>();
   private int machines;
+  private boolean deletionsBegun;
 
   public History(World world, Trace trace, Truth truth, int leaseMs) {
     this.world = world;
@@ -102,7 +104,18 @@ public final class History {
       read.getReadBuilder().setOwn(Read.Own.OWN_CANCEL);
     }
     trace.note("read of %d: %s@%d %s", sentMs, job.getId(), job.getEpoch(), job.getState());
-    record(read);
+    if (!(isMissing(job) && deletionsBegun && isMissing(truth.job(job.getId())))) {
+      record(read);
+    }
+  }
+
+  /** From now on a read may miss a job, if the log shows that it is indeed gone. */
+  public void beginDeletions() {
+    deletionsBegun = true;
+  }
+
+  private static boolean isMissing(Job job) {
+    return job.getState() == JobState.JOB_STATE_UNSPECIFIED;
   }
 
   /** Makes the checks that need the whole history. */

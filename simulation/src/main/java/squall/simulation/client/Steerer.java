@@ -67,6 +67,7 @@ public final class Steerer {
 
   /** Every job must have ended. */
   public void deleteAll() {
+    stage.history().beginDeletions();
     for (String queue : Campaign.QUEUES) {
       act(Verb.VERB_DELETE, Selector.newBuilder().setQueue(queue).build(), () -> {});
     }
