@@ -17,6 +17,7 @@ import squall.api.Ids;
 import squall.api.Job;
 import squall.api.Machine;
 import squall.api.Outcome;
+import squall.api.Sweep;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.TestCluster;
 import squall.client.SquallClient;
@@ -86,7 +87,11 @@ final class Yard implements AutoCloseable {
 
   /** Waits for a sweep whose indexes count from 1, and returns its jobs. */
   List<Job> endedSweep(String id) {
-    eventually(() -> client.sweep(id).getQueued() + client.sweep(id).getRunning() == 0);
+    eventually(
+        () -> {
+          Sweep sweep = client.sweep(id);
+          return sweep.getQueued() + sweep.getRunning() == 0;
+        });
     return jobs(id);
   }
 
