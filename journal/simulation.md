@@ -78,6 +78,7 @@ A model that wrote none of these changes reviewed them against the promises. No 
 | The same, with the change of `f7f9a25` | 25,001 to 50,000 | Two: a sole survivor applied entries before it had synced them, now mended; and a status that was 100 ms old misled the test |
 | `bdceb11` | 50,001 to 72,047 | Seed 57188, above |
 | `e8f4fe2` | 100,001 to 200,800 | None |
+| `01138a8` | 1,000,000 to 1,100,799 | Seed 1000795 read a job after its user had deleted it. The check was wrong, and is mended; a read of a deleted sweep could still raise the same false alarm |
 
 The third row held 5.7 million jobs, 114,000 crashes, 9,800 lost disks, 12,700 changes of servers, 220,000 elections and 99,000
 snapshots.
