@@ -48,7 +48,7 @@ a grant whose answer was lost in one then waited out its lease, which is why gra
 
 ## The submissions' p99
 
-At x1 every gate but this one is met. [Saves and snapshots](saves-and-snapshots.md) were the first cause. The rest is on VMs of 4
+On separate VMs at x1, every gate but this one is met. On one machine, with no tunnel, this one is met too. [Saves and snapshots](saves-and-snapshots.md) were the first cause. The rest is on VMs of 4
 virtual cores whose network is a tunnel, which costs about 35 µs a packet and most of a core. Their speed changes by the minute, and by up
 to two times: one loop of Python took 0.37 to 0.74 s on idle VMs. Runs on different VMs cannot be compared, which cost us several
 before we switched designs every 10 s inside one run.
