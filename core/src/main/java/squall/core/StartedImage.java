@@ -13,8 +13,7 @@ import squall.core.proto.StoredStarted;
 
 /**
  * The started jobs as the store holds them, in chunks that each save writes anew. A save only
- * copies the jobs. Encoding them takes ten times as long, so it is left to whoever writes the
- * store.
+ * copies the jobs. Encoding them takes longer, so it is left to whoever writes the store.
  */
 final class StartedImage {
   private static final int JOBS_IN_CHUNK = 2_048;

@@ -114,7 +114,7 @@ public final class Retention {
     }
   }
 
-  /** One segment at a time, since a disk that frees gigabytes at once holds up the log's syncs. */
+  /** One segment at a time, since freeing gigabytes at once takes a core for a second. */
   private void drop(long released) {
     // A snapshot may have begun to read some of them during the round.
     trimming = site.log.segments().getFirst().number() <= Math.min(released, lastSegmentOfRound());

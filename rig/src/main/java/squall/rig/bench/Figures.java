@@ -1,10 +1,6 @@
 package squall.rig.bench;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
@@ -35,15 +31,5 @@ public record Figures(
     List<String> firstErrors,
     long serverUnfinished,
     long serverResults,
-    boolean verified) {
-
-  public String toJson() {
-    try {
-      return new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .writeValueAsString(this);
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-}
+    boolean verified)
+    implements JsonLine {}

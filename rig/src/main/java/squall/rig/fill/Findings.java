@@ -1,11 +1,8 @@
 package squall.rig.fill;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import squall.rig.bench.JsonLine;
 
 /**
  * What a fill measured. Sizes are those of the largest server, and times are in milliseconds.
@@ -22,7 +19,8 @@ public record Findings(
     List<Long> restartMs,
     long rebuildMs,
     long countMs,
-    Size last) {
+    Size last)
+    implements JsonLine {
 
   /** {@code textBytes} are the commands and outputs, before the store compresses them. */
   public record Size(
@@ -46,16 +44,6 @@ public record Findings(
     String describe() {
       return String.format(
           Locale.ROOT, "%,d submitted, %,d granted and %,d read a second", submit, grant, status);
-    }
-  }
-
-  public String toJson() {
-    try {
-      return new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .writeValueAsString(this);
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }
