@@ -96,8 +96,13 @@ that were left. Nothing accepted was lost, but nothing was requeued either, so p
 Shenandoah, took 56% of the CPU.
 
 Two causes were plain in the code. Each worker sent all its unanswered checkpoints to every server that it tried, five times the usual
-bytes. And a waiting renewal was charged 16 bytes of memory, a tenth of what it takes. Both are mended, and the collector is G1. We have
-not yet starved a server at that load again, so the cure is unproven.
+bytes. And a waiting renewal was charged 16 bytes of memory, a tenth of what it takes. Both are mended, and the collector is G1.
+
+We then starved a server on purpose, once, on one machine: x2.4 on three servers of 8 cores, one of them killed, and 16 busy loops on
+another's cores for 25 s. The cluster came back unaided about 20 s after they ended, and no healthy machine lost a lease. But
+submissions waited up to 43 s, and **promise 5 broke again**: the checker listed 100 orphans, and the longest requeue was 63.6 s. A
+third of its cores should have let that server do part of the load, and it did almost none. The rig fell behind too. The cause is not
+yet known.
 
 ## Still open
 
