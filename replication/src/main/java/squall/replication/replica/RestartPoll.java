@@ -26,6 +26,9 @@ import squall.replication.wire.PollAnswer;
 final class RestartPoll {
   private static final long ASK_AGAIN_MS = 2 * PULSE_MS;
 
+  /** Lost servers may have led in terms that no survivor heard of, and none is to be used twice. */
+  private static final int TERMS_SKIPPED_BY_AN_ERA = 100_000;
+
   /** How it ended. */
   sealed interface Outcome {}
 
@@ -179,7 +182,8 @@ final class RestartPoll {
     boolean still = holders.stream().allMatch(holder -> holder.answer().getStill());
     String chosen = holders.stream().max(BY_LOG).map(Heard::server).orElse("");
     if (still && chosen.equals(roster.self())) {
-      done.accept(new Survivor(highestTerm(best, needed) + 1, best.rank().era() + 1));
+      int term = Math.addExact(highestTerm(best, needed), TERMS_SKIPPED_BY_AN_ERA);
+      done.accept(new Survivor(term, best.rank().era() + 1));
     } else {
       resting = true;
     }
