@@ -18,8 +18,8 @@ import squall.replication.wire.Saved;
 
 /** Applies committed entries to a machine, a slice at a time, and saves its state. */
 final class Applier implements Machine.CommandLog {
-  private static final int SLICE_BYTES = 1 << 20;
-  private static final int SLICE_ENTRIES = 64;
+  /** What an entry costs to apply, besides its bytes. */
+  private static final int ENTRY_BYTES = 4 << 10;
 
   /** How much may gather in the keyspace while a save is being written. */
   private static final int BUFFERS_BEFORE_WAITING = 4;
@@ -79,7 +79,7 @@ final class Applier implements Machine.CommandLog {
   void wake() {
     if (!due && applied < log.commit()) {
       due = true;
-      seat.loop.execute(this::applySlice);
+      seat.turns.add(this);
     }
   }
 
@@ -115,22 +115,26 @@ final class Applier implements Machine.CommandLog {
     return log.excerpt(index, offset, length, crc32c);
   }
 
-  private void applySlice() {
+  /** Takes its turn, and returns about how many bytes of it that used. */
+  long applyUpTo(long limitBytes) {
     due = false;
     if (closed) {
-      return;
+      return 0;
     }
-    long from = applied;
+    long usedBytes = 0;
     long waitAt = (long) seat.site.tuning.saveBytes() * BUFFERS_BEFORE_WAITING;
     while (applied < log.commit() && !(keyspace.saving() && keyspace.bufferedBytes() >= waitAt)) {
-      if (applied - from >= SLICE_ENTRIES || log.bytesBetween(from, applied) >= SLICE_BYTES) {
+      if (usedBytes >= limitBytes) {
         wake();
         break;
       }
-      apply(log.entry(applied + 1));
+      Entry entry = log.entry(applied + 1);
+      usedBytes += ENTRY_BYTES + entry.bytes();
+      apply(entry);
       saveIfDue();
     }
     log.evictBodies(applied);
+    return usedBytes;
   }
 
   private void apply(Entry entry) {

@@ -60,11 +60,12 @@ public final class Replica {
       Site site,
       Remains remains,
       Loop loop,
+      ApplyTurns turns,
       Outbox outbox,
       LongSupplier clockMs,
       Runnable onNewLeader) {
     this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
-    this.seat = new Seat(remains.group(), site, loop, outbox, log);
+    this.seat = new Seat(remains.group(), site, loop, turns, outbox, log);
     this.origin = remains.saved();
     this.clockMs = clockMs;
     this.onNewLeader = onNewLeader;

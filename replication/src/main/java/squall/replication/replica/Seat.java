@@ -17,15 +17,17 @@ final class Seat {
   final int group;
   final Site site;
   final Loop loop;
+  final ApplyTurns turns;
   final GroupLog log;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
   private long start;
 
-  Seat(int group, Site site, Loop loop, Outbox outbox, GroupLog log) {
+  Seat(int group, Site site, Loop loop, ApplyTurns turns, Outbox outbox, GroupLog log) {
     this.group = group;
     this.site = site;
     this.loop = loop;
+    this.turns = turns;
     this.outbox = outbox;
     this.log = log;
   }

@@ -14,6 +14,7 @@ import squall.replication.Answer;
 import squall.replication.log.Remains;
 import squall.replication.peers.Outbox;
 import squall.replication.peers.Roster;
+import squall.replication.replica.ApplyTurns;
 import squall.replication.replica.Replica;
 import squall.replication.replica.Site;
 import squall.replication.wire.Envelope;
@@ -30,6 +31,7 @@ final class Shard {
   private record Group(Replica replica, Route route) {}
 
   private final Loop loop;
+  private final ApplyTurns turns;
   private final Outbox outbox;
   private final Roster roster;
   private final Map<Integer, Group> groups = new TreeMap<>();
@@ -38,6 +40,7 @@ final class Shard {
 
   Shard(Loop loop, Network network, Roster roster) {
     this.loop = loop;
+    this.turns = new ApplyTurns(loop);
     this.outbox = new Outbox(loop, network, roster);
     this.roster = roster;
     this.tickedAtMs = loop.nowMs();
@@ -51,7 +54,7 @@ final class Shard {
           group(number).route().checkLocalLeader();
           onNewLeader.run();
         };
-    Replica replica = new Replica(site, remains, loop, outbox, this::clockMs, changed);
+    Replica replica = new Replica(site, remains, loop, turns, outbox, this::clockMs, changed);
     groups.put(number, new Group(replica, new Route(number, loop, outbox, roster, replica)));
     return replica;
   }
