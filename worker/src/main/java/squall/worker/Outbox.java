@@ -57,6 +57,10 @@ final class Outbox {
   private boolean due;
 
   private long checkpointWindowBytes = WINDOW_BYTES;
+
+  /** A server that turned one checkpoint away has no room for the others either. */
+  private long checkpointsRestUntilMs = Long.MIN_VALUE;
+
   private long nextId = 1;
 
   /**
@@ -98,7 +102,7 @@ final class Outbox {
     if (claim.closed || (claim.checkpoint == null && claim.last == null)) {
       return;
     }
-    if (!claim.inOutbox || (claim.isUrgent() && heavy.remove(claim))) {
+    if (!claim.inOutbox || leavesItsLine(claim)) {
       enqueue(claim);
     }
     claim.unsentSinceMs = Math.min(claim.unsentSinceMs, scheduler.nowMs());
@@ -175,10 +179,19 @@ final class Outbox {
       case KIND_INVALID -> onInvalid(sent, rejection.getMessage());
       case KIND_TRY_AGAIN, KIND_UNSPECIFIED, UNRECOGNIZED -> {
         checkpointWindowBytes = Math.max(FIRST_WINDOW_BYTES, checkpointWindowBytes / 2);
-        scheduler.schedule(
-            Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
+        long waitMs = Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs());
+        if (sent.report().hasCheckpoint() && sent.window() == lightWindow) {
+          checkpointsRestUntilMs = scheduler.nowMs() + waitMs;
+        }
+        scheduler.schedule(waitMs, () -> repost(claim));
       }
     }
+  }
+
+  /** Takes a claim out of a line that has become too slow for what it has to report. */
+  private boolean leavesItsLine(Claim claim) {
+    return (claim.isUrgent() && heavy.remove(claim))
+        || (claim.last != null && checkpoints.remove(claim));
   }
 
   private void enqueue(Claim claim) {
@@ -192,7 +205,8 @@ final class Outbox {
 
   /** Whose report can go now, if any. */
   private @Nullable Claim next() {
-    long lightLimit = results.isEmpty() ? checkpointWindowBytes : WINDOW_BYTES;
+    long checkpointLimit = scheduler.nowMs() < checkpointsRestUntilMs ? 0 : checkpointWindowBytes;
+    long lightLimit = results.isEmpty() ? checkpointLimit : WINDOW_BYTES;
     Claim light = lightWindow.bytes < lightLimit ? firstLightLine().peek() : null;
     return light == null && heavyWindow.bytes < checkpointWindowBytes ? heavy.first() : light;
   }

@@ -7,6 +7,9 @@ import squall.api.RenewalAnswer;
 final class Renewals {
   private static final int UNCONFIRMED_TO_MOVE = 2;
 
+  /** Half a lease. A slow partition is as slow through any server, and a move costs both dearly. */
+  private static final int BUSY_TO_MOVE = 3;
+
   private record Sent(long id, long atMs) {}
 
   private final Scheduler scheduler;
@@ -100,7 +103,9 @@ final class Renewals {
     } else {
       overdue.setIn(overdueMs());
     }
-    if (answer.getUnconfirmed()) {
+    if (answer.getBusy() && unconfirmed + 1 < BUSY_TO_MOVE) {
+      unconfirmed++;
+    } else if (answer.getUnconfirmed()) {
       onUnconfirmed();
     } else {
       unconfirmed = 0;

@@ -21,8 +21,16 @@ class FailoverTest {
 
   @ParameterizedTest
   @CsvSource({
-    "30000, DOWN, 1", "30000, FROZEN, 1", "30000, CUT_FROM_PEERS, 1", "30000, FROZEN, 2",
-    "5000, DOWN, 1", "5000, FROZEN, 1", "5000, CUT_FROM_PEERS, 1", "5000, FROZEN, 2"
+    "30000, DOWN, 1",
+    "30000, FROZEN, 1",
+    "30000, CUT_FROM_PEERS, 1",
+    "30000, FROZEN, 2",
+    "30000, BUSY, 1",
+    "5000, BUSY, 1",
+    "5000, DOWN, 1",
+    "5000, FROZEN, 1",
+    "5000, CUT_FROM_PEERS, 1",
+    "5000, FROZEN, 2"
   })
   void healthyMachinesLoseNoLeaseWhenServersFail(int leaseMs, Health fault, int servers) {
     cluster.leaseMs = leaseMs;
@@ -40,6 +48,19 @@ class FailoverTest {
 
     assertThat(jobs).allMatch(job -> job.outcomes().equals(List.of(OUTCOME_SUCCEEDED)));
     assertThat(machines).allMatch(machine -> machine.session().server >= servers);
+  }
+
+  @Test
+  void aBusyServerIsNeitherAskedAgainAtOnceNorLeftAtOnce() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    cluster.submit(3_600_000);
+    time.advance(10_000);
+    int before = machine.messages().size();
+    cluster.health[machine.session().server] = Health.BUSY;
+    time.advance(10_000);
+
+    assertThat(machine.sessions).hasSize(1);
+    assertThat(machine.messages()).hasSize(before + 2);
   }
 
   @Test

@@ -34,6 +34,7 @@ final class FakeCluster implements Witness {
     FROZEN,
     DOWN,
     CUT_FROM_PEERS,
+    BUSY,
     REFUSING
   }
 
@@ -232,8 +233,8 @@ final class FakeCluster implements Witness {
     private RenewalAnswer renew(Renewal renewal) {
       renewedAtMs.add(time.nowMs());
       RenewalAnswer.Builder answer = RenewalAnswer.newBuilder().setId(renewal.getId());
-      if (health[server] == Health.CUT_FROM_PEERS) {
-        return answer.setUnconfirmed(true).build();
+      if (health[server] == Health.CUT_FROM_PEERS || health[server] == Health.BUSY) {
+        return answer.setUnconfirmed(true).setBusy(health[server] == Health.BUSY).build();
       }
       for (LeaseRef lease : renewal.getLeasesList()) {
         FakeJob job = job(lease.getJobId());

@@ -165,7 +165,10 @@ final class Answers {
     }
 
     private Rejection.Builder reject(Rejection.Kind kind) {
-      return answer(true).addRejectedBuilder().setId(reportId).setKind(kind);
+      return answer(kind != Rejection.Kind.KIND_TRY_AGAIN)
+          .addRejectedBuilder()
+          .setId(reportId)
+          .setKind(kind);
     }
   }
 }

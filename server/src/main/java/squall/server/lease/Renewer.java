@@ -1,18 +1,17 @@
 package squall.server.lease;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.RenewalAnswer;
 import squall.core.JobId;
-import squall.core.proto.Ruling;
 import squall.platform.Loop;
 import squall.server.call.Refusal;
-import squall.server.route.Command;
 import squall.server.route.Partitions;
+import squall.server.route.Renew;
 import squall.server.route.Reply;
 
 /** Splits a worker's renewal over the partitions of its leases, and joins their answers. */
@@ -52,21 +51,24 @@ final class Renewer {
   }
 
   /** One worker's renewal. After it is prepared, the front's loop owns it. */
-  final class Renewal {
+  final class Renewal implements Reply<List<LeaseRef>> {
     private final RenewalAnswer.Builder answer = RenewalAnswer.newBuilder();
-    private final List<Command.Renew> commands;
+
+    /** By partition, until they are sent. */
+    private @Nullable Renew[] commands = new Renew[partitions.count()];
+
     private Consumer<RenewalAnswer.Builder> caller = _ -> {};
     private int awaited;
     private long dueMs;
 
     private Renewal(List<LeaseRef> leases) {
-      commands = new ArrayList<>(leases.size());
+
       for (LeaseRef lease : leases) {
         JobId job = JobId.parse(lease.getJobId(), partitions.count());
         if (job == null) {
           answer.addLost(lease);
         } else {
-          commands.add(new Command.Renew(job, lease.getEpoch(), new Part(lease)));
+          commandFor(job.partition(commands.length)).add(job, lease.getEpoch());
         }
       }
     }
@@ -74,48 +76,55 @@ final class Renewer {
     /** With {@code hurry} the answer does not wait out an election. */
     void send(boolean hurry, Consumer<RenewalAnswer.Builder> whenAnswered) {
       caller = whenAnswered;
-      awaited = commands.size();
+
       if (awaited == 0) {
         answer();
       } else if (hurry) {
         dueMs = loop.nowMs() + patienceMs - SWEEP_MS;
         hurried.addLast(this);
       }
-      commands.forEach(renew -> partitions.send(renew.job().partition(partitions.count()), renew));
-      commands.clear();
+      for (int partition = 0; partition < commands.length; partition++) {
+        Renew command = commands[partition];
+        if (command != null) {
+          partitions.send(partition, command);
+        }
+      }
+      commands = new Renew[0];
+    }
+
+    @Override
+    public void answered(List<LeaseRef> lost) {
+      lost.forEach(answer::addLost);
+      arrive();
+    }
+
+    @Override
+    public void failed(Refusal refusal) {
+      answer.setUnconfirmed(true);
+      arrive();
+    }
+
+    private Renew commandFor(int partition) {
+      Renew command = commands[partition];
+      if (command == null) {
+        command = new Renew(this);
+        commands[partition] = command;
+        awaited++;
+      }
+      return command;
     }
 
     private void answer() {
       Consumer<RenewalAnswer.Builder> waiting = caller;
       caller = _ -> {};
-      waiting.accept(answer.setUnconfirmed(answer.getUnconfirmed() || awaited > 0));
+      boolean unconfirmed = answer.getUnconfirmed() || awaited > 0;
+      waiting.accept(
+          answer.setUnconfirmed(unconfirmed).setBusy(unconfirmed && partitions.isStrained()));
     }
 
     private void arrive() {
       if (--awaited == 0) {
         answer();
-      }
-    }
-
-    private final class Part implements Reply<Ruling> {
-      private final LeaseRef lease;
-
-      Part(LeaseRef lease) {
-        this.lease = lease;
-      }
-
-      @Override
-      public void answered(Ruling ruling) {
-        if (ruling != Ruling.RULING_ACCEPTED) {
-          answer.addLost(lease.toBuilder().setCancelled(ruling == Ruling.RULING_CANCELLED));
-        }
-        arrive();
-      }
-
-      @Override
-      public void failed(Refusal refusal) {
-        answer.setUnconfirmed(true);
-        arrive();
       }
     }
   }

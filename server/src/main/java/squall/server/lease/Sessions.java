@@ -34,6 +34,7 @@ public final class Sessions {
   private static final int SWEEP_MS = 1_000;
 
   final Loop loop;
+  final Mailbox mailbox;
   final Dispatcher dispatcher;
   final Reports reports;
   final Renewer renewer;
@@ -53,11 +54,13 @@ public final class Sessions {
   private long lastId;
   private long slots;
   private long joins;
+  private boolean strained;
   private boolean stopping;
 
   public Sessions(FrontParts parts) {
     loop = parts.loop();
     partitions = parts.partitions();
+    mailbox = new Mailbox(loop, partitions);
     leaseMs = parts.config().leaseMs();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size);
@@ -97,8 +100,12 @@ public final class Sessions {
     return slots <= SMALL_FLEET_SLOTS ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
   }
 
+  /** Under strain, checkpoints get no messages of their own. */
   int gatherMs() {
-    return partitions.isCrowded() ? Math.min(LONGEST_GATHER_MS, leaseMs / 15) : 0;
+    if (!partitions.isCrowded()) {
+      return 0;
+    }
+    return strained ? renewEveryMs() : Math.min(LONGEST_GATHER_MS, leaseMs / 15);
   }
 
   /** Sends every worker to another server, now and from now on. */
@@ -137,6 +144,7 @@ public final class Sessions {
 
   private void sweep() {
     partitions.setCrowded(open.size() >= MANY_WORKERS);
+    strained = partitions.isStrained();
     allowance.forgetIdle(loop.nowMs());
     long silentSinceMs = loop.nowMs() - leaseMs;
     List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();

@@ -52,7 +52,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
       if (open == null) {
         worker.onError(refusal.toStatus());
       } else {
-        sessions.loop.execute(() -> open.close(refusal));
+        sessions.mailbox.execute(() -> open.close(refusal));
       }
     }
   }
@@ -66,7 +66,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
   public void onCompleted() {
     Session open = session;
     if (open != null) {
-      sessions.loop.execute(() -> open.close(null));
+      sessions.mailbox.execute(() -> open.close(null));
     } else if (!refused) {
       refused = true;
       worker.onCompleted();
@@ -79,7 +79,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     }
     Session created = new Session(sessions, Hellos.checked(first.getHello()), worker);
     session = created;
-    sessions.loop.execute(() -> sessions.add(created));
+    sessions.mailbox.execute(() -> sessions.add(created));
     return created;
   }
 
@@ -101,7 +101,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     message.getReportsList().forEach(report -> reports.add(check(report, to)));
     long weight = ITEM_BYTES * items(message) + message.getSerializedSize();
     boolean keepingUp = sessions.inboxBytes.addAndGet(weight) < sessions.inboxLimitBytes;
-    sessions.loop.execute(
+    sessions.mailbox.execute(
         () -> {
           sessions.inboxBytes.addAndGet(-weight);
           reports.forEach(Runnable::run);

@@ -1,7 +1,6 @@
 package squall.server.route;
 
 import com.google.protobuf.ByteString;
-import squall.core.JobId;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
@@ -11,7 +10,8 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Save;
 
 /** One thing for a partition to do, and who waits for its answer. */
-public sealed interface Command {
+public sealed interface Command
+    permits Renew, Command.SaveCheckpoint, Command.FinishAttempt, Command.GrantJobs, Command.Ask {
   Reply<?> reply();
 
   /** About what it adds to an entry, or to the memory of the calls that wait. */
@@ -22,19 +22,6 @@ public sealed interface Command {
   /** Whether it may be sent again when it is not known to have taken effect. */
   default boolean repeatable() {
     return true;
-  }
-
-  /** Extends one lease. */
-  record Renew(JobId job, int epoch, Reply<Ruling> reply) implements Command {
-    @Override
-    public int bytes() {
-      return 160;
-    }
-
-    @Override
-    public Traffic traffic() {
-      return Traffic.RENEWALS;
-    }
   }
 
   /** Saves a checkpoint. */

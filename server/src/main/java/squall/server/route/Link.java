@@ -1,6 +1,5 @@
 package squall.server.route;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +38,12 @@ final class Link {
   /** Submissions that wait this long count as full pressure. */
   private static final int CONGESTED_MS = 1_000;
 
+  /** A checkpoint that is held back goes back to its worker before that takes us for silent. */
+  private static final int HELD_BACK_MS = 1_500;
+
+  /** About how long that worker then keeps its checkpoints. */
+  private static final int SAVES_REST_MS = 4_000;
+
   private static final int RETRY_PAUSE_MS = 20;
   private static final int LINGER_MS_PER_COMMAND = 3;
 
@@ -61,30 +66,12 @@ final class Link {
   /** The last entry found no leader to take it. */
   private boolean leaderless;
 
+  private long strainedUntilMs = Long.MIN_VALUE;
   private long lastSentMs;
   private int lastCount;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
   private Loop.@Nullable Timer sendTimer;
-
-  /** The waiting commands of one kind. */
-  private static final class Waitlist {
-    final Traffic traffic;
-    final long limitBytes;
-    final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-    long bytes;
-
-    Waitlist(Traffic traffic, long limitBytes) {
-      this.traffic = traffic;
-      this.limitBytes = limitBytes;
-    }
-
-    Waiting take() {
-      Waiting first = waiting.removeFirst();
-      bytes -= first.bytes;
-      return first;
-    }
-  }
 
   Link(int partition, Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     this.partition = partition;
@@ -101,28 +88,27 @@ final class Link {
 
   void send(Command command) {
     Waitlist line = line(command.traffic());
-    if (line.bytes > line.limitBytes) {
+    if (line.fullness() > 1) {
       String cause =
           "Partition %d has too many %s waiting.".formatted(partition, line.traffic.label);
       command.reply().failed(Refusal.overloaded(cause, 1_000, loop.random()));
       return;
     }
     Waiting waiting = new Waiting(command, loop.nowMs());
-    line.waiting.addLast(waiting);
-    line.bytes += waiting.bytes;
+    line.add(waiting);
     plan(line, waiting.arrivedMs);
   }
 
   /** From 0 when submissions flow freely, to 1 when no more should be taken. */
   double submitPressure() {
     Waitlist line = line(Traffic.SUBMISSIONS);
-    Waiting first = line.waiting.peekFirst();
+    Waiting first = line.first();
     if (first == null) {
       return 0;
     }
     // While the partition has no leader, waiting says nothing about the load.
     double delay = stalled() ? 0 : (double) (loop.nowMs() - first.arrivedMs) / CONGESTED_MS;
-    return Math.min(1, Math.max(delay, (double) line.bytes / line.limitBytes));
+    return Math.min(1, Math.max(delay, line.fullness()));
   }
 
   /** Called a few times a second. */
@@ -132,21 +118,37 @@ final class Link {
     if (stalled()) {
       hints.stalled(partition);
       Waitlist grants = line(Traffic.GRANTS);
-      while (!grants.waiting.isEmpty()) {
-        grants.take().giveUp("it is slow");
+      for (Waiting grant; (grant = grants.takeIf(_ -> true)) != null; ) {
+        grant.giveUp("it is slow");
       }
     }
   }
 
   long waitingBytes() {
-    return lines.stream().mapToLong(line -> line.bytes).sum();
+    return lines.stream().mapToLong(Waitlist::bytes).sum();
+  }
+
+  /** Whether it has lately had to turn checkpoints away. */
+  boolean isStrained() {
+    return loop.nowMs() < strainedUntilMs;
   }
 
   private void dropOverdue(long now) {
     for (Waitlist line : lines) {
-      while (!line.waiting.isEmpty() && isOverdue(line.waiting.getFirst(), now)) {
-        line.take().giveUp("it has no leader, or is too far behind");
+      for (Waiting late; (late = line.takeIf(first -> isOverdue(first, now))) != null; ) {
+        late.giveUp("it has no leader, or is too far behind");
       }
+      if (line.isHeldBack() && !leaderless) {
+        turnAway(line, now);
+      }
+    }
+  }
+
+  private void turnAway(Waitlist line, long now) {
+    String cause = "Partition " + partition + " is too busy for more checkpoints.";
+    for (Waiting late; (late = line.takeIf(w -> now - w.arrivedMs > HELD_BACK_MS)) != null; ) {
+      late.turnAway(cause, SAVES_REST_MS, loop.random());
+      strainedUntilMs = now + 2 * SAVES_REST_MS;
     }
   }
 
@@ -175,8 +177,7 @@ final class Link {
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
   private void plan(Waitlist line, long now) {
-    if (line.waiting.isEmpty()
-        || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
+    if (!line.canSend() || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
       return;
     }
     long linger =
@@ -184,7 +185,7 @@ final class Link {
     int worthwhileBytes = crowded ? CROWDED_WORTHWHILE_BYTES : WORTHWHILE_BYTES;
     long dueMs = Math.max(now, lastSentMs + linger);
     long withCompanyMs = crowded ? Partitions.beatFrom(dueMs) : dueMs;
-    long atMs = Math.max(line.bytes >= worthwhileBytes ? now : withCompanyMs, pausedUntilMs);
+    long atMs = Math.max(line.bytes() >= worthwhileBytes ? now : withCompanyMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       if (sendTimer != null) {
         sendTimer.cancel();
@@ -204,12 +205,7 @@ final class Link {
     sendTimer = null;
     sendAtMs = Long.MAX_VALUE;
     Shipment shipment = new Shipment(loop.nowMs(), loop.random().nextLong());
-    for (Waitlist line : lines) {
-      long leaveBytes = line.bytes - line.traffic.entryBytes;
-      while (!line.waiting.isEmpty() && line.bytes > leaveBytes) {
-        shipment.contents.add(line.take());
-      }
-    }
+    lines.forEach(line -> line.load(shipment.contents));
     if (shipment.contents.isEmpty()) {
       return;
     }
@@ -232,6 +228,7 @@ final class Link {
 
   private void arrived(Shipment shipment, Answer answer) {
     inFlight.remove(shipment);
+    adjustWindows(shipment);
     leaderless = answer instanceof Answer.Refused;
     switch (answer) {
       case Answer.Value(var bytes) -> {
@@ -243,6 +240,15 @@ final class Link {
       case Answer.Unknown(String reason) -> retry(shipment, true, reason);
     }
     planAll();
+  }
+
+  private void adjustWindows(Shipment shipment) {
+    long now = loop.nowMs();
+    boolean prompt = now - shipment.sentMs <= STALLED_MS;
+    if (!prompt) {
+      lines.forEach(line -> line.narrow(shipment.sentMs, now));
+    }
+    shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent, prompt));
   }
 
   private void retry(Shipment shipment, boolean maybeApplied, String reason) {
@@ -258,9 +264,7 @@ final class Link {
       if (isOverdue(waiting, now) || (waiting.maybeApplied && !command.repeatable())) {
         waiting.giveUp(reason);
       } else {
-        Waitlist line = line(command.traffic());
-        line.waiting.addFirst(waiting);
-        line.bytes += waiting.bytes;
+        line(command.traffic()).putBack(waiting);
       }
     }
   }

@@ -58,6 +58,11 @@ public final class Partitions {
     return links.getFirst().crowded;
   }
 
+  /** Whether some partition is too slow to take all the checkpoints that it is sent. */
+  public boolean isStrained() {
+    return links.stream().anyMatch(Link::isStrained);
+  }
+
   public void send(int partition, Command command) {
     links.get(partition).send(command);
   }
@@ -95,13 +100,18 @@ public final class Partitions {
     }
     queries++;
     CompletableFuture<QueryReply> reply = new CompletableFuture<>();
+    onBeat(() -> ask(partition, query, reply));
+    return reply;
+  }
+
+  /** Runs a task now, or if this server is crowded, on its next beat. */
+  public void onBeat(Runnable task) {
     if (isCrowded()) {
       long now = loop.nowMs();
-      loop.schedule(beatFrom(now) - now, () -> ask(partition, query, reply));
+      loop.schedule(beatFrom(now) - now, task);
     } else {
-      ask(partition, query, reply);
+      task.run();
     }
-    return reply;
   }
 
   /**

@@ -4,15 +4,14 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import squall.api.LeaseRef;
 import squall.core.Entry;
 import squall.core.proto.Commands;
 import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
-import squall.core.proto.Ruling;
 import squall.server.route.Command.Ask;
 import squall.server.route.Command.FinishAttempt;
 import squall.server.route.Command.GrantJobs;
-import squall.server.route.Command.Renew;
 import squall.server.route.Command.SaveCheckpoint;
 
 /** The commands of one log entry: packs them, and hands each its part of the answer. */
@@ -37,8 +36,7 @@ final class Shipment {
     List<ByteString> checkpoints = new ArrayList<>();
     for (Waiting waiting : contents) {
       switch (waiting.command) {
-        case Renew(var job, int epoch, _) ->
-            renewals.addBatches(job.batch()).addIndexes(job.index()).addEpochs(epoch);
+        case Renew renew -> renew.addTo(renewals);
         case SaveCheckpoint(var save, var data, _) -> {
           commands.addSaves(save);
           checkpoints.add(data);
@@ -62,8 +60,8 @@ final class Shipment {
     for (Waiting waiting : contents) {
       switch (waiting.command) {
         case Renew renew -> {
-          Ruling ifLost = cancelled.get(renewal) ? Ruling.RULING_CANCELLED : Ruling.RULING_STALE;
-          renew.reply().answered(lost.get(renewal++) ? ifLost : Ruling.RULING_ACCEPTED);
+          renew.reply().answered(lostOf(renew, renewal, lost, cancelled));
+          renewal += renew.count();
         }
         case SaveCheckpoint report -> waiting.rule(report.reply(), replies.getSaves(save++));
         case FinishAttempt report -> waiting.rule(report.reply(), replies.getFinishes(finish++));
@@ -71,6 +69,18 @@ final class Shipment {
         case Ask ask -> ask.reply().answered(replies.getOrders(order++));
       }
     }
+  }
+
+  /**
+   * Positions count through the whole entry, in which this command's leases begin at {@code from}.
+   */
+  private static List<LeaseRef> lostOf(Renew renew, int from, BitSet lost, BitSet cancelled) {
+    List<LeaseRef> leases = new ArrayList<>();
+    int end = from + renew.count();
+    for (int at = lost.nextSetBit(from); at >= 0 && at < end; at = lost.nextSetBit(at + 1)) {
+      leases.add(renew.describe(at - from).setCancelled(cancelled.get(at)).build());
+    }
+    return leases;
   }
 
   private static BitSet positions(List<Integer> list) {

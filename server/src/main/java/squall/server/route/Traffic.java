@@ -6,7 +6,7 @@ package squall.server.route;
  */
 public enum Traffic {
   // Name; KiB in an entry; percent of memory; linger in ms, usually and on a crowded server.
-  RENEWALS("renewals", 4096, 15, 50, 100),
+  RENEWALS("renewals", 1024, 15, 50, 100),
   RESULTS("results", 1024, 15, 10, 60),
   CHECKPOINTS("checkpoints", 2048, 25, 50, 100),
   LARGE_CHECKPOINTS("large checkpoints", 1024, 15, 50, 100),
@@ -26,6 +26,11 @@ public enum Traffic {
     this.memoryPercent = memoryPercent;
     this.lingerMs = lingerMs;
     this.crowdedLingerMs = crowdedLingerMs;
+  }
+
+  /** Whether it makes way when a partition is slow. A newer checkpoint makes up for a late one. */
+  boolean yields() {
+    return this == CHECKPOINTS || this == LARGE_CHECKPOINTS;
   }
 
   /** The longest that a busy link lets such a command wait for others to share its entry. */

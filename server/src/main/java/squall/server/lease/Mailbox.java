@@ -1,0 +1,54 @@
+package squall.server.lease;
+
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import squall.platform.Loop;
+import squall.server.route.Partitions;
+
+/**
+ * Takes what workers say to the front's loop, in order. It is handled a slice at a time, so that a
+ * flood holds up no partition's answer, and on a crowded server in one wake-up for each beat.
+ */
+final class Mailbox implements Executor {
+  private static final int TASKS_IN_SLICE = 128;
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
+  private final AtomicBoolean due = new AtomicBoolean();
+
+  Mailbox(Loop loop, Partitions partitions) {
+    this.loop = loop;
+    this.partitions = partitions;
+  }
+
+  /** Any thread may call. */
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    wake();
+  }
+
+  private void wake() {
+    if (!due.get() && due.compareAndSet(false, true)) {
+      loop.execute(() -> partitions.onBeat(this::handleSlice));
+    }
+  }
+
+  private void handleSlice() {
+    for (int handled = 0; handled < TASKS_IN_SLICE; handled++) {
+      Runnable task = tasks.poll();
+      if (task == null) {
+        due.set(false);
+        if (!tasks.isEmpty()) {
+          wake();
+        }
+        return;
+      }
+      task.run();
+    }
+    loop.execute(this::handleSlice);
+  }
+}
