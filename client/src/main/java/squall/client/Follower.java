@@ -15,6 +15,7 @@ public final class Follower {
   private final SquallClient client;
   private final Selector selector;
   private String cursor;
+  private boolean behind;
 
   Follower(SquallClient client, Selector selector, String cursor) {
     this.client = client;
@@ -36,7 +37,13 @@ public final class Follower {
             .build();
     FollowReply reply = client.call(JobsGrpc.getFollowMethod(), request);
     cursor = reply.getCursor();
+    behind = reply.getBehind();
     return reply.getJobsList();
+  }
+
+  /** Whether more jobs may have ended than the polls have given, though the last gave none. */
+  public boolean isBehind() {
+    return behind;
   }
 
   /** Save this after handling a poll's jobs, to carry on from there in another process. */

@@ -1,5 +1,6 @@
 package squall.core;
 
+import java.util.OptionalLong;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
 import squall.core.proto.Act;
@@ -11,7 +12,8 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
 
 /**
- * Cancels, holds, releases, reprioritises and deletes: one job, one batch, or a slice of a queue.
+ * Cancels, holds, releases, reprioritises and deletes: one job, one batch, a slice of a queue, or
+ * all of it.
  */
 final class Actions {
   private static final int BATCHES_IN_SLICE = 1_000;
@@ -57,6 +59,13 @@ final class Actions {
     Act act = order.getAct();
     boolean deleting = act.getVerb() == Verb.VERB_DELETE;
     Selection selection = select(act);
+    if (order.hasAtOnce()) {
+      OptionalLong changed =
+          state.wholeQueues.act(order, batch -> apply(act, batch, batch.all(), selection));
+      if (changed.isPresent()) {
+        return OrderReply.newBuilder().setChanged(changed.getAsLong());
+      }
+    }
     Batches.Slice slice =
         state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, !deleting);
     long changed =
@@ -107,6 +116,7 @@ final class Actions {
     if (!batch.hasEnded()) {
       return 0;
     }
+    state.wholeQueues.list(batch);
     submissions.delete(batch);
     state.deletedSinceSave += batch.total;
     return batch.total;

@@ -21,7 +21,8 @@ import squall.core.proto.StoredPool;
 /**
  * Jobs that were submitted together with the same settings, or one partition's part of a sweep.
  * Their states are sets of indexes, so a job costs a few bits until it is first granted, and three
- * million of them are held or cancelled in one step. Only the {@link Ledger} moves jobs.
+ * million of them are held or cancelled in one step. Only the {@link Ledger} and {@link Decrees}
+ * move jobs.
  */
 final class Batch {
   /** A sweep larger than this has lanes of its own, so that nothing waits behind it. */
@@ -42,6 +43,12 @@ final class Batch {
 
   /** It waits for its `after`, so its pools are in no lane. */
   boolean blocked;
+
+  /** It reflects the {@link Decrees} up to this entry of the log. */
+  long asOf;
+
+  /** Jobs that a decree has cancelled, and that the journal has yet to list. */
+  @Nullable RoaringBitmap unlisted;
 
   /** Jobs that have been granted and have not ended. Never rely on this map's order. */
   final Int2ObjectMap<Started> started = new Int2ObjectOpenHashMap<>(0);
@@ -66,6 +73,8 @@ final class Batch {
     total = progress.getTotal();
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
+    asOf = progress.getAsOf();
+    unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
     succeeded = Codecs.bitmap(progress.getSucceeded());
     failed = Codecs.bitmap(progress.getFailed());
     flaky = Codecs.bitmap(progress.getFlaky());
@@ -90,7 +99,11 @@ final class Batch {
             .setSucceeded(Codecs.encode(succeeded))
             .setFailed(Codecs.encode(failed))
             .setFlaky(Codecs.encode(flaky))
+            .setAsOf(asOf)
             .addAllReruns(reruns);
+    if (unlisted != null) {
+      progress.setUnlisted(Codecs.encode(unlisted));
+    }
     for (Pool pool : pools) {
       progress.addPools(
           StoredPool.newBuilder()
@@ -154,6 +167,11 @@ final class Batch {
   /** Whether its jobs of this kind wait in a lane. */
   boolean isStartable(Pool.Kind kind) {
     return !blocked && !kind.held();
+  }
+
+  /** Whether any of its jobs are in a pool but in no lane, being held or blocked. */
+  boolean hasSetAside() {
+    return pools.stream().anyMatch(pool -> !isStartable(pool.kind()));
   }
 
   @Nullable Pool pool(Pool.Kind kind) {

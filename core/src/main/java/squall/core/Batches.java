@@ -33,13 +33,15 @@ final class Batches {
 
   private final Store store;
   private final Tallies tallies;
+  private final Decrees decrees;
   private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Batch> dirty = new ArrayList<>();
 
-  Batches(Store store, Tallies tallies) {
+  Batches(Store store, Tallies tallies, Decrees decrees) {
     this.store = store;
     this.tallies = tallies;
+    this.decrees = decrees;
   }
 
   @Nullable Started started(long batch, int index) {
@@ -172,6 +174,11 @@ final class Batches {
     active.values().forEach(batch -> batch.started.values().forEach(visitor));
   }
 
+  /** Leaves only the {@link #active} ones in memory. */
+  void forgetRecent() {
+    recent.clear();
+  }
+
   int dirtyCount() {
     return dirty.size();
   }
@@ -180,6 +187,7 @@ final class Batches {
     for (Batch batch : dirty) {
       if (batch.dirty) {
         batch.dirty = false;
+        decrees.stamp(batch);
         store.put(Keys.progress(batch.id), batch.progress().toByteArray());
         tallies.update(batch, batch.storedCounts());
         if (batch.started.isEmpty()) {
@@ -211,6 +219,7 @@ final class Batches {
             id,
             Codecs.parse(BatchHeader.parser(), header),
             Codecs.parse(BatchProgress.parser(), progress));
+    decrees.catchUp(batch);
     batch.tallied = batch.storedCounts();
     recent.put(id, batch);
     if (recent.size() > RECENT) {

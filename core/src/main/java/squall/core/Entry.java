@@ -5,19 +5,23 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.List;
 import squall.core.proto.Commands;
+import squall.core.proto.Order;
 
 /**
  * The layout of a log entry: a format byte, the length of the commands, the commands, and then the
  * data of their checkpoints. That data is never parsed or copied; a job remembers where it is.
  */
 public record Entry(Commands commands, int dataOffset) {
-  private static final byte FORMAT = 1;
+  /** The latest format. An entry that needs nothing of it has format 1, which all versions read. */
+  public static final byte FORMAT = 2;
+
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   public static ByteString encode(Commands commands, List<ByteString> checkpoints) {
     int size = commands.getSerializedSize();
     int dataSize = checkpoints.stream().mapToInt(ByteString::size).sum();
-    ByteBuffer entry = ByteBuffer.allocate(PREFIX_BYTES + size + dataSize).put(FORMAT).putInt(size);
+    ByteBuffer entry = ByteBuffer.allocate(PREFIX_BYTES + size + dataSize);
+    entry.put(formatOf(commands)).putInt(size);
     Codecs.write(commands, entry);
     checkpoints.forEach(data -> data.copyTo(entry));
     return UnsafeByteOperations.unsafeWrap(entry.array());
@@ -26,7 +30,7 @@ public record Entry(Commands commands, int dataOffset) {
   public static Entry decode(ByteString entry) {
     ByteBuffer prefix = entry.substring(0, PREFIX_BYTES).asReadOnlyByteBuffer();
     byte format = prefix.get();
-    if (format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw new IllegalStateException(
           "A log entry has format %d, but this version reads %d. Upgrade this server."
               .formatted(format, FORMAT));
@@ -38,5 +42,14 @@ public record Entry(Commands commands, int dataOffset) {
   /** The checksum that travels with a checkpoint, from the server that received it. */
   public static int checksum(ByteString data) {
     return InPlaceChecksum.of(data);
+  }
+
+  private static byte formatOf(Commands commands) {
+    for (Order order : commands.getOrdersList()) {
+      if (order.getActOnQueue().hasAtOnce()) {
+        return FORMAT;
+      }
+    }
+    return 1;
   }
 }

@@ -31,16 +31,19 @@ final class Follower {
 
   static void answer(State state, FollowQuery query, QueryReply.Builder reply) {
     Follower follower = new Follower(state, query, reply);
+    boolean unlisted = state.decrees.cancels(follower.scope.getQueue());
     if (follower.scope.getBatch() != 0) {
       Batch batch = state.batches.find(follower.scope.getBatch());
       reply.setMissing(batch == null);
+      unlisted = batch != null && batch.unlisted != null;
       long start = batch == null ? state.journal.end() : batch.journalStart;
       follower.position = Math.max(follower.position, start);
     }
     if (follower.position < state.journal.end()) {
       state.journal.read(follower.position, follower::read);
     }
-    reply.setPosition(follower.position).setCaughtUp(follower.position == state.journal.end());
+    reply.setPosition(follower.position);
+    reply.setCaughtUp(follower.position == state.journal.end() && !unlisted);
   }
 
   /** Returns whether to read on. */

@@ -5,6 +5,7 @@ import java.util.Objects;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
+import squall.core.proto.LaneStretch;
 import squall.core.proto.StoredLane;
 
 /**
@@ -25,6 +26,10 @@ final class Lane {
 
   private final Store store;
   private final ArrayDeque<LaneEntry> near;
+
+  /** Stored entries that come before its own: what it has taken over from other lanes. */
+  private final ArrayDeque<LaneStretch> stretches;
+
   private long farFirst;
   private long farEnd;
 
@@ -35,6 +40,7 @@ final class Lane {
     waiting = stored.getWaiting();
     room = stored.getRoom();
     near = new ArrayDeque<>(stored.getNearList());
+    stretches = new ArrayDeque<>(stored.getStretchesList());
     farFirst = stored.getFarFirst();
     farEnd = stored.getFarEnd();
   }
@@ -46,6 +52,7 @@ final class Lane {
         .setWaiting(waiting)
         .setRoom(room)
         .addAllNear(near)
+        .addAllStretches(stretches)
         .setFarFirst(farFirst)
         .setFarEnd(farEnd)
         .build();
@@ -60,11 +67,21 @@ final class Lane {
   }
 
   void addLast(Batch batch) {
-    if (farFirst == farEnd && near.size() < NEAR) {
-      near.addLast(entry(batch));
-    } else {
-      store.put(Keys.laneEntry(id, farEnd++), entry(batch).toByteArray());
+    addLast(entry(batch));
+  }
+
+  /** Moves all of another lane's jobs to the back of this one, without reading its tail. */
+  void takeOver(Lane other) {
+    other.near.forEach(this::addLast);
+    other.closeStretch();
+    if (!other.stretches.isEmpty()) {
+      closeStretch();
+      stretches.addAll(other.stretches);
+      other.stretches.clear();
     }
+    waiting += other.waiting;
+    room = other.room;
+    other.waiting = 0;
   }
 
   /** A lane with jobs waiting always has one. */
@@ -74,22 +91,21 @@ final class Lane {
 
   void removeFirst() {
     near.removeFirst();
-    if (near.isEmpty() && farFirst < farEnd) {
-      byte[] next = Keys.laneEntry(id, farFirst++);
-      near.add(Codecs.parse(LaneEntry.parser(), Objects.requireNonNull(store.get(next))));
-      store.delete(next);
+    if (near.isEmpty() && !stretches.isEmpty()) {
+      LaneStretch stretch = stretches.removeFirst();
+      bringNear(Keys.laneEntry(stretch.getLane(), stretch.getFirst()));
+      if (stretch.getFirst() + 1 < stretch.getEnd()) {
+        stretches.addFirst(stretch.toBuilder().setFirst(stretch.getFirst() + 1).build());
+      }
+    } else if (near.isEmpty() && farFirst < farEnd) {
+      bringNear(Keys.laneEntry(id, farFirst++));
     }
   }
 
   /** Drops the entries that are left, once no jobs are. */
   void discard() {
-    if (farEnd - farFirst > DELETED_ONE_BY_ONE) {
-      store.deleteRange(Keys.laneEntry(id, farFirst), Keys.laneEntry(id, farEnd));
-    } else {
-      for (long position = farFirst; position < farEnd; position++) {
-        store.delete(Keys.laneEntry(id, position));
-      }
-    }
+    closeStretch();
+    stretches.forEach(stretch -> delete(stretch.getLane(), stretch.getFirst(), stretch.getEnd()));
   }
 
   LaneHint hint() {
@@ -101,6 +117,37 @@ final class Lane {
         .setStartable(Math.min(waiting, room))
         .setOldestMs(first == null ? 0 : first.getSubmittedMs())
         .build();
+  }
+
+  private void addLast(LaneEntry entry) {
+    if (farFirst == farEnd && stretches.isEmpty() && near.size() < NEAR) {
+      near.addLast(entry);
+    } else {
+      store.put(Keys.laneEntry(id, farEnd++), entry.toByteArray());
+    }
+  }
+
+  private void bringNear(byte[] key) {
+    near.add(Codecs.parse(LaneEntry.parser(), Objects.requireNonNull(store.get(key))));
+    store.delete(key);
+  }
+
+  /** Turns its own stored entries, if any, into the last stretch. */
+  private void closeStretch() {
+    if (farFirst < farEnd) {
+      stretches.add(LaneStretch.newBuilder().setLane(id).setFirst(farFirst).setEnd(farEnd).build());
+      farFirst = farEnd;
+    }
+  }
+
+  private void delete(long lane, long first, long end) {
+    if (end - first > DELETED_ONE_BY_ONE) {
+      store.deleteRange(Keys.laneEntry(lane, first), Keys.laneEntry(lane, end));
+    } else {
+      for (long position = first; position < end; position++) {
+        store.delete(Keys.laneEntry(lane, position));
+      }
+    }
   }
 
   private static LaneEntry entry(Batch batch) {

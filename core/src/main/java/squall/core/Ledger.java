@@ -12,8 +12,9 @@ import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
 
 /**
- * Every move that a job can make, and the only code that makes one. Each keeps batches, lanes,
- * queues and totals in step. Whether a move is allowed is for its callers to decide.
+ * Every move that a job can make, but for those that {@link WholeQueues} makes in bulk. Each keeps
+ * batches, lanes, queues and totals in step. Whether a move is allowed is for its callers to
+ * decide.
  */
 final class Ledger {
   private static final Verdict CANCELLED =
@@ -77,6 +78,7 @@ final class Ledger {
       for (Pool pool : batch.pools) {
         joinLane(batch, pool.kind(), pool.jobs().getCardinality(), true, false);
       }
+      queues.noteSetAside(batch, batch.hasSetAside());
     }
   }
 
@@ -288,6 +290,7 @@ final class Ledger {
   /** Counts jobs into their lane, or out of it. A pool that is new there gets an entry. */
   private void joinLane(Batch batch, Pool.Kind kind, int jobs, boolean isNew, boolean atHead) {
     if (!batch.isStartable(kind)) {
+      queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
       return;
     }
     Lane lane = queues.change(batch.laneKey(kind));

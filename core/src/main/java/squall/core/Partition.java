@@ -59,6 +59,7 @@ public final class Partition {
     Replies.Builder replies = Replies.newBuilder();
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());
+      state.wholeQueues.rewriteSome();
     }
     renew(commands.getRenewals(), answering, replies);
     report(commands, entry.dataOffset(), answering, replies);
@@ -126,9 +127,9 @@ public final class Partition {
     return state.queues.changedAfter(version);
   }
 
-  /** Whether any job is running or backing off. */
+  /** Whether any job is running or backing off, or ticks have a decree to carry to the store. */
   public boolean hasTimers() {
-    return state.ledger.hasTimers();
+    return state.ledger.hasTimers() || !state.decrees.pending().isEmpty();
   }
 
   /** Whether the last tick left expired leases for the next. */

@@ -68,6 +68,12 @@ final class Queries {
       case OUTBOX -> reply.setOutbox(state.outbox.state(query.getOutbox().getSequence()));
       case WATCHES -> state.watches.list(query.getWatches(), reply);
       case PLACE -> place(query.getPlace(), reply);
+      case SET_ASIDE -> {
+        QueueState queue = state.queues.find(query.getSetAside());
+        if (queue != null) {
+          reply.addAllBatches(queue.setAside);
+        }
+      }
       case KIND_NOT_SET -> {}
     }
     return reply;

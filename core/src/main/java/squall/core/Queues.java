@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Hints;
@@ -89,6 +90,18 @@ final class Queues {
     if (queue.unfinished == 0 && queue.policy == null) {
       queues.remove(queue.name);
     }
+  }
+
+  /** Notes whether a batch has any jobs that are held or blocked. */
+  void noteSetAside(Batch batch, boolean hasAny) {
+    QueueState queue = queues.get(batch.spec().getQueue());
+    if (queue != null) {
+      queue.noteSetAside(batch.id, hasAny);
+    }
+  }
+
+  List<Lane> lanesOf(String queue) {
+    return lanes.values().stream().filter(lane -> lane.key.getQueue().equals(queue)).toList();
   }
 
   @Nullable Lane lane(long id) {

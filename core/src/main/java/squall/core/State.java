@@ -8,7 +8,8 @@ import squall.core.proto.Image;
  * is written whole at each save, as an image: its size follows the started jobs and active queues.
  */
 final class State {
-  private static final int FORMAT = 1;
+  /** The latest. An image that needs nothing of it is saved in format 1. */
+  private static final int FORMAT = 2;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
@@ -21,6 +22,7 @@ final class State {
   final Store store;
   final Now now;
   final Tallies tallies;
+  final Decrees decrees;
   final Batches batches;
   final Queues queues;
   final Timers timers;
@@ -28,6 +30,7 @@ final class State {
   final Journal journal;
   final Checkpoints checkpoints;
   final Ledger ledger;
+  final WholeQueues wholeQueues;
   final Rows rows;
   final ShippedFiles files;
   final OrderKeys keys;
@@ -56,13 +59,15 @@ final class State {
     lastBatch = image.getLastBatch();
     actions = image.getActions();
     tallies = new Tallies(store, image.getTallied() || image.getTotals().getSubmitted() == 0);
-    batches = new Batches(store, tallies);
+    decrees = new Decrees(now, image.getDecreesList());
+    batches = new Batches(store, tallies, decrees);
     queues = new Queues(store, now, image);
     timers = new Timers(batches, now);
     records = new Records(store);
-    journal = new Journal(store, image.getTotals().getEnded());
+    journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
     checkpoints = new Checkpoints(store, now);
     ledger = new Ledger(now, batches, queues, timers, records, journal, checkpoints);
+    wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees);
     rows = new Rows(store, now);
     files = new ShippedFiles(store);
     keys = new OrderKeys(store);
@@ -92,7 +97,8 @@ final class State {
     started.save(releaseThrough);
     Image.Builder image =
         Image.newBuilder()
-            .setFormat(FORMAT)
+            .addAllDecrees(decrees.pending())
+            .setUnlisted(queues.totals().getEnded() - journal.end())
             .setAppliedIndex(now.index)
             .setClockMs(now.clockMs)
             .setLastBatch(lastBatch)
@@ -101,6 +107,8 @@ final class State {
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);
+    boolean stretched = image.getLanesList().stream().anyMatch(l -> l.getStretchesCount() > 0);
+    image.setFormat(stretched || image.getDecreesCount() > 0 ? FORMAT : 1);
     byte[] bytes = image.build().toByteArray();
     imageBytes = bytes.length;
     store.put(Keys.IMAGE, bytes);
@@ -112,7 +120,7 @@ final class State {
       return Image.getDefaultInstance();
     }
     Image image = Codecs.parse(Image.parser(), stored);
-    if (image.getFormat() != FORMAT) {
+    if (image.getFormat() < 1 || image.getFormat() > FORMAT) {
       throw new IllegalStateException(
           "Partition %d is stored in format %d, but this version reads %d. Upgrade this server."
               .formatted(partition, image.getFormat(), FORMAT));

@@ -9,8 +9,8 @@ import squall.api.Counts;
 
 /**
  * The counts of each queue's stored batches, and of all together, so that counting takes time by
- * the batches in memory and not by the millions in the store. They change only in a save and when a
- * batch is deleted, so a job's moves cost nothing here.
+ * the batches in memory and not by the millions in the store. They change only in a save, a
+ * deletion or a decree, so a job's moves cost nothing here.
  */
 final class Tallies {
   /** No queue has this name. */
@@ -37,6 +37,17 @@ final class Tallies {
         replace(unsaved.computeIfAbsent(name, this::stored), batch.tallied, now);
       }
       batch.tallied = now;
+    }
+  }
+
+  /** A decree has cancelled all that is stored of a queue. {@code active} are its batches. */
+  void cancelAll(String queue, Collection<Batch> active) {
+    if (complete) {
+      Counts before = current(queue).build();
+      for (String name : new String[] {ALL, queue}) {
+        replace(unsaved.computeIfAbsent(name, this::stored), before, allCancelled(before));
+      }
+      active.forEach(batch -> batch.tallied = allCancelled(batch.tallied));
     }
   }
 
@@ -69,6 +80,11 @@ final class Tallies {
       }
     }
     return sum.build();
+  }
+
+  private static Counts allCancelled(Counts stored) {
+    int cancelled = stored.getCancelled() + stored.getQueued();
+    return stored.toBuilder().setCancelled(cancelled).clearQueued().clearHeld().build();
   }
 
   private static Counts allHeld(Counts counts) {

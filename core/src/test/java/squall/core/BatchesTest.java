@@ -219,9 +219,9 @@ class BatchesTest {
   @Test
   void aStoreOfALaterFormatIsRefusedByName() {
     MemoryStore store = new MemoryStore();
-    store.put(Keys.IMAGE, Image.newBuilder().setFormat(2).build().toByteArray());
+    store.put(Keys.IMAGE, Image.newBuilder().setFormat(3).build().toByteArray());
 
     assertThatThrownBy(() -> Partition.open(3, 4, store))
-        .hasMessageContaining("3 is stored in format 2");
+        .hasMessageContaining("3 is stored in format 3");
   }
 }

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import squall.api.Counts;
 import squall.api.Job;
+import squall.api.JobCounts;
 import squall.api.JobSpec;
+import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.SetQueueRequest;
 import squall.api.SweepOptions;
@@ -46,7 +48,7 @@ class RandomHistoryTest {
   private int cap;
 
   static IntStream seeds() {
-    return IntStream.range(0, 12);
+    return IntStream.range(0, 24);
   }
 
   @ParameterizedTest
@@ -58,6 +60,12 @@ class RandomHistoryTest {
     }
     shards.forEach(this::deliverAll);
     setCap(0);
+    for (Shard shard : shards) {
+      batches.stream()
+          .filter(batch -> BatchIds.home(batch) == shards.indexOf(shard))
+          .forEach(batch -> shard.act(batch, Act.newBuilder().setUnblock(true)));
+    }
+    shards.forEach(this::deliverAll);
     for (Shard shard : shards) {
       actOnQueue(shard, "capped", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
       actOnQueue(shard, "free", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
@@ -75,11 +83,12 @@ class RandomHistoryTest {
   }
 
   private void step(Shard shard) {
-    switch (random.nextInt(14)) {
-      case 0 -> submit(shard);
+    switch (random.nextInt(17)) {
+      case 13 -> actAtOnce(shard);
+      case 0, 14, 15 -> submit(shard);
       case 1, 2, 3 -> lease(shard);
       case 4, 5, 6, 7 -> report();
-      case 8 -> shard.advance(random.nextInt(12_000));
+      case 8 -> shard.advance(random.nextInt(random.nextBoolean() ? 1_000 : 12_000));
       case 9 -> act(shard);
       case 10 -> deliverAll(shard);
       case 11 -> {
@@ -112,6 +121,7 @@ class RandomHistoryTest {
     JobSpec.Builder spec =
         Shard.spec()
             .setQueue(random.nextBoolean() ? "capped" : "free")
+            .setAfter(random.nextInt(10) == 0 ? "another" : "")
             .setRetries(random.nextInt(2));
     int count = 1 + random.nextInt(random.nextInt(5) == 0 ? 150 : 6);
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1-" + count);
@@ -160,8 +170,61 @@ class RandomHistoryTest {
       actOnQueue(shard, "free", act);
     } else {
       long batch = any(batches);
-      shards.get(BatchIds.home(batch)).act(batch, act);
+      shards.get(BatchIds.home(batch)).act(batch, act.setUnblock(random.nextInt(4) == 0));
     }
+  }
+
+  /** Each job must come out as the act on that job alone would leave it. */
+  private void actAtOnce(Shard shard) {
+    String queue = random.nextBoolean() ? "capped" : "free";
+    Verb verb = any(List.of(Verb.VERB_CANCEL, Verb.VERB_RELEASE, Verb.VERB_PRIORITIZE));
+    Act.Builder act = Act.newBuilder().setVerb(verb).setPriority(random.nextInt(3));
+    act.setReason("reason " + random.nextInt(3));
+    List<Job> jobs = shard.jobs();
+    List<Job> before = jobs.stream().map(RandomHistoryTest::gist).toList();
+    List<Job> expected =
+        jobs.stream()
+            .map(job -> gist(job.getSpec().getQueue().equals(queue) ? after(act, job) : job))
+            .toList();
+
+    long changed = shard.actAtOnce(queue, act, random.nextInt(8)).getChanged();
+
+    assertThat(shard.jobs()).map(RandomHistoryTest::gist).isEqualTo(expected);
+    long differing =
+        IntStream.range(0, jobs.size()).filter(i -> !before.get(i).equals(expected.get(i))).count();
+    // A running job's hold is not shown, but its release counts.
+    long unseen =
+        verb == Verb.VERB_RELEASE
+            ? jobs.stream().filter(job -> job.getState() == JobState.JOB_STATE_RUNNING).count()
+            : 0;
+    assertThat(changed).isBetween(differing, differing + unseen);
+  }
+
+  private static Job after(Act.Builder act, Job job) {
+    Job.Builder after = job.toBuilder();
+    if (JobCounts.hasEnded(job)) {
+      return job;
+    } else if (act.getVerb() == Verb.VERB_CANCEL) {
+      after.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(act.getReason()).clearHeld();
+    } else if (act.getVerb() == Verb.VERB_RELEASE) {
+      after.clearHeld();
+    } else {
+      after.getSpecBuilder().setPriority(act.getPriority());
+    }
+    return after.build();
+  }
+
+  /** What an act decides about a job. */
+  private static Job gist(Job job) {
+    return Job.newBuilder()
+        .setId(job.getId())
+        .setState(job.getState())
+        .setHeld(job.getHeld())
+        .setCancelReason(job.getCancelReason())
+        .setSpec(
+            JobSpec.newBuilder()
+                .setPriority(JobCounts.hasEnded(job) ? 0 : job.getSpec().getPriority()))
+        .build();
   }
 
   private static void actOnQueue(Shard shard, String queue, Act.Builder act) {

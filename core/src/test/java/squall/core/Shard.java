@@ -2,6 +2,7 @@ package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import squall.api.Outcome;
 import squall.api.Row;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.AtOnce;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
 import squall.core.proto.Filter;
@@ -261,6 +264,28 @@ final class Shard {
   OrderReply act(long batch, Act.Builder act) {
     return order(
         Order.newBuilder().setActOnBatch(ActOnBatch.newBuilder().setBatch(batch).setAct(act)));
+  }
+
+  /** Asks for all of a queue in one step, naming at most this many of its set-aside batches. */
+  OrderReply actAtOnce(String queue, Act.Builder act, int named) {
+    List<Long> setAside = query(Query.newBuilder().setSetAside(queue)).getBatchesList();
+    AtOnce.Builder atOnce = AtOnce.newBuilder().addAllSetAside(Iterables.limit(setAside, named));
+    return order(
+        Order.newBuilder()
+            .setActOnQueue(ActOnQueue.newBuilder().setQueue(queue).setAct(act).setAtOnce(atOnce)));
+  }
+
+  /** Every job, by the order of its batch. */
+  List<Job> jobs() {
+    List<Job> jobs = new ArrayList<>();
+    ScanQuery.Builder page = ScanQuery.newBuilder().setLimit(1_000);
+    QueryReply reply;
+    do {
+      reply = query(Query.newBuilder().setList(page));
+      jobs.addAll(reply.getJobsList());
+      page.setFrom(reply.getNext());
+    } while (reply.hasNext());
+    return jobs;
   }
 
   void advance(int ms) {

@@ -40,7 +40,7 @@ record Following(
       writer.flush();
       save(follower.cursor());
       written += jobs.size();
-      if (resumed && total >= 0 && jobs.isEmpty()) {
+      if (resumed && total >= 0 && jobs.isEmpty() && !follower.isBehind()) {
         return;
       }
     }

@@ -93,6 +93,9 @@ public final class Audit {
     Replies replies = reference.apply(index, command).replies();
     Commands commands = Entry.decode(command).commands();
     trace.mix(command.hashCode());
+    if (commands.getOrdersList().stream().anyMatch(order -> order.getActOnQueue().hasAtOnce())) {
+      trace.count("acts at once", 1);
+    }
     if (trace.isTold()) {
       trace.note("entry %d.%d: %s", partition, index, Entries.describe(commands, replies));
     }

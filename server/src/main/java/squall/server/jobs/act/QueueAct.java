@@ -11,13 +11,16 @@ import squall.api.Verb;
 import squall.core.BatchIds;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
+import squall.core.proto.AtOnce;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.core.proto.Query;
 import squall.core.proto.SetPolicy;
 import squall.server.FrontParts;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
+import squall.server.fleet.Formats;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
@@ -25,9 +28,10 @@ import squall.server.jobs.find.SweepIndex;
 
 /**
  * One action on a queue, in slices, with all partitions side by side. It is not atomic, but each
- * step has its own key, so a repeat finishes what was left. It runs on the front's loop.
+ * step has its own key, so a repeat finishes what was left. A partition with more than one slice is
+ * asked to do the rest at once. It runs on the front's loop.
  */
-record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
+record QueueAct(FrontParts parts, Finder finder, Courier courier, Formats formats, Deed deed) {
   private static final int SWEEPS_IN_STEP = 100;
 
   /** Gives the number of jobs changed. */
@@ -78,21 +82,38 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
   /** A sweep that its home has committed must not be missed where it has yet to arrive. */
   private CompletableFuture<Long> slices() {
     List<Integer> partitions = deed.target().partitions();
+    boolean whole = deed.target().isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
+    CompletableFuture<Boolean> atOnce = whole ? formats.allReadLatest() : completedFuture(false);
     return Calls.all(partitions.stream().map(p -> courier.flush(p).thenApply(_ -> true)).toList())
-        .thenCompose(_ -> sum(partitions.stream().map(partition -> slices(partition, 0, 0))));
+        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0, atOnce))));
   }
 
-  private CompletableFuture<Long> slices(int partition, long fromBatch, long changedSoFar) {
-    ActOnQueue.Builder slice =
-        ActOnQueue.newBuilder().setQueue(queue()).setFromBatch(fromBatch).setAct(deed.act());
-    return send(partition, deed.step("slice", fromBatch).setActOnQueue(slice))
+  private CompletableFuture<Long> slices(
+      int partition, long fromBatch, long changedSoFar, CompletableFuture<Boolean> atOnce) {
+    return slice(partition, fromBatch, fromBatch != 0 && atOnce.getNow(false))
+        .thenCompose(slice -> send(partition, deed.step("slice", fromBatch).setActOnQueue(slice)))
         .thenCompose(
             reply -> {
               long changed = changedSoFar + reply.getChanged();
               return reply.getNextBatch() == 0
                   ? completedFuture(changed)
-                  : slices(partition, reply.getNextBatch(), changed);
+                  : slices(partition, reply.getNextBatch(), changed, atOnce);
             });
+  }
+
+  /** A step has the same key whether or not it asks for all the rest, so a repeat may differ. */
+  private CompletableFuture<ActOnQueue.Builder> slice(
+      int partition, long fromBatch, boolean atOnce) {
+    ActOnQueue.Builder slice =
+        ActOnQueue.newBuilder().setQueue(queue()).setFromBatch(fromBatch).setAct(deed.act());
+    if (!atOnce) {
+      return completedFuture(slice);
+    }
+    return parts
+        .partitions()
+        .query(partition, Query.newBuilder().setSetAside(queue()).build())
+        .thenApply(
+            reply -> slice.setAtOnce(AtOnce.newBuilder().addAllSetAside(reply.getBatchesList())));
   }
 
   /** Sweeps that have not ended are left alone. */

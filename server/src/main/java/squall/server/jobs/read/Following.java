@@ -3,6 +3,7 @@ package squall.server.jobs.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import squall.api.FollowReply;
 import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.Limits;
+import squall.core.Partition;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -78,6 +80,7 @@ public record Following(FrontParts parts, Finder finder) {
     /** An answer that the page has no room for is dropped whole, so they take turns to be first. */
     private CompletableFuture<FollowReply> take(List<Integer> asked, List<QueryReply> replies) {
       List<Integer> behind = new ArrayList<>();
+      long[] before = positions.clone();
       int first = parts.loop().random().nextInt(asked.size());
       for (int i = first; i < first + asked.size(); i++) {
         int partition = asked.get(i % asked.size());
@@ -91,16 +94,23 @@ public record Following(FrontParts parts, Finder finder) {
         }
       }
       if (behind.isEmpty()) {
-        return page.jobs().isEmpty() ? await() : answer();
+        return page.jobs().isEmpty() ? await() : answer(false);
       }
       boolean late = parts.loop().nowMs() > waitUntilMs + SEARCH_MS;
-      return late || page.isMostlyFull() ? answer() : read(behind);
+      // A partition lists the jobs of a large queue that was cancelled a slice at each tick.
+      boolean stuck = Arrays.equals(before, positions);
+      if (late || page.isMostlyFull() || (stuck && !page.jobs().isEmpty())) {
+        return answer(true);
+      }
+      return stuck
+          ? Calls.after(parts.loop(), Partition.TICK_MS).thenCompose(_ -> read(target.partitions()))
+          : read(behind);
     }
 
     /** The board knows how many jobs have ended in each partition, so waiting costs no reads. */
     private CompletableFuture<FollowReply> await() {
       if (parts.loop().nowMs() >= waitUntilMs) {
-        return answer();
+        return answer(false);
       }
       return Calls.after(parts.loop(), POLL_MS)
           .thenCompose(
@@ -113,11 +123,12 @@ public record Following(FrontParts parts, Finder finder) {
               });
     }
 
-    private CompletableFuture<FollowReply> answer() {
+    private CompletableFuture<FollowReply> answer(boolean behind) {
       return completedFuture(
           FollowReply.newBuilder()
               .addAllJobs(page.jobs())
               .setCursor(Cursor.ENDED.encode(positions))
+              .setBehind(behind)
               .build());
     }
   }

@@ -1,0 +1,141 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.Verb;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.AtOnce;
+import squall.core.proto.Commands;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.Image;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Scope;
+import squall.core.proto.Submit;
+
+/** Queues of more batches than one slice holds. {@link RandomHistoryTest} has the small ones. */
+class WholeQueuesTest {
+  private static final int BATCHES = 2_500;
+  private static final int ALL = Integer.MAX_VALUE;
+
+  private final Shard shard = new Shard();
+
+  @Test
+  void aCancelShowsAtOnceAndReachesFollowersWithTheTicks() {
+    List<Long> batches = submit(Shard.spec(), BATCHES);
+    Lease running = shard.lease();
+
+    assertDone(shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL), BATCHES);
+    long later = shard.submit(Shard.jobs(Shard.spec(), 1));
+
+    assertThat(shard.count(Scope.newBuilder()).getCancelled()).isEqualTo(BATCHES);
+    assertThat(shard.counts(batches.getLast()).getCancelled()).isEqualTo(1);
+    assertThat(shard.renew(running)).isFalse();
+    assertThat(leaseAll()).containsExactly(later);
+    assertThat(follow(batches.getLast()).getCaughtUp()).isFalse();
+    shard.advance(3_000);
+    assertThat(follow(batches.getLast()).getJobsCount()).isEqualTo(1);
+    assertThat(follow(0).getPosition()).isEqualTo(BATCHES);
+    assertThat(follow(0).getCaughtUp()).isTrue();
+  }
+
+  @Test
+  void jobsKeepTheirOrderThroughChangesOfPriority() {
+    List<Long> ordinary = submit(Shard.spec(), BATCHES);
+    List<Long> urgent = submit(Shard.spec().setPriority(9), 10);
+
+    assertDone(shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(3), ALL), 2_510);
+    List<Long> later = submit(Shard.spec().setPriority(3), 10);
+    shard.advance(1_000);
+    assertDone(shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(5), ALL), 2_520);
+
+    assertThat(shard.jobs()).allMatch(job -> job.getSpec().getPriority() == 5);
+    assertThat(leaseAll())
+        .isEqualTo(List.of(urgent, ordinary, later).stream().flatMap(List::stream).toList());
+  }
+
+  @Test
+  void aReleaseFallsBackOnSlicesUnlessEveryHeldBatchIsNamed() {
+    List<Long> batches = submit(Shard.spec(), BATCHES);
+    shard.act(batches.get(1_500), act(Verb.VERB_HOLD));
+    shard.act(batches.getLast(), act(Verb.VERB_HOLD));
+
+    OrderReply slice = shard.actAtOnce("default", act(Verb.VERB_RELEASE), 1);
+    assertThat(slice.getNextBatch()).isEqualTo(batches.get(1_000));
+    assertDone(shard.actAtOnce("default", act(Verb.VERB_RELEASE), 2), 2);
+    assertThat(leaseAll()).hasSize(BATCHES);
+  }
+
+  @Test
+  void aSmallQueueIsNotKeptWaitingBehindALargeOne() {
+    submit(Shard.spec(), BATCHES);
+    long small = shard.submit(Shard.jobs(Shard.spec().setQueue("small"), 1));
+    shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
+    shard.actAtOnce("small", act(Verb.VERB_CANCEL), ALL);
+
+    shard.advance(2_000);
+
+    assertThat(follow(small).getJobsCount()).isEqualTo(1);
+  }
+
+  @Test
+  void anOlderVersionIsRefusedOnlyWhatItWouldMisread() {
+    submit(Shard.spec(), BATCHES);
+    assertThat(savedFormat()).isEqualTo(1);
+    shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
+    assertThat(savedFormat()).isEqualTo(2);
+    shard.advance(3_000);
+    assertThat(savedFormat()).isEqualTo(1);
+
+    ActOnQueue.Builder order = ActOnQueue.newBuilder().setQueue("default");
+    assertThat(entryFormat(order)).isEqualTo(1);
+    assertThat(entryFormat(order.setAtOnce(AtOnce.getDefaultInstance()))).isEqualTo(2);
+  }
+
+  /** Batches of one job each. */
+  private List<Long> submit(JobSpec.Builder spec, int count) {
+    Submit.Builder all = Submit.newBuilder();
+    IntStream.range(0, count).forEach(_ -> all.mergeFrom(Shard.jobs(spec, 1).getSubmit()));
+    return shard.order(Order.newBuilder().setSubmit(all)).getBatchesList();
+  }
+
+  private List<Long> leaseAll() {
+    return shard.lease(10_000).stream().map(lease -> shard.id(lease).batch()).toList();
+  }
+
+  private QueryReply follow(long batch) {
+    FollowQuery.Builder query = FollowQuery.newBuilder().setLimit(10_000).setBrief(true);
+    return shard.query(
+        Query.newBuilder().setFollow(query.setScope(Scope.newBuilder().setBatch(batch))));
+  }
+
+  private int savedFormat() {
+    shard.restless.restart(0);
+    byte[] image = Objects.requireNonNull(shard.restless.store.keys.get(Keys.IMAGE));
+    return Codecs.parse(Image.parser(), image).getFormat();
+  }
+
+  private static int entryFormat(ActOnQueue.Builder order) {
+    Commands.Builder commands = Commands.newBuilder();
+    commands.addOrdersBuilder().setActOnQueue(order);
+    return Entry.encode(commands.build(), List.of()).byteAt(0);
+  }
+
+  private static Act.Builder act(Verb verb) {
+    return Act.newBuilder().setVerb(verb);
+  }
+
+  private static void assertDone(OrderReply reply, long changed) {
+    assertThat(reply.getChanged()).isEqualTo(changed);
+    assertThat(reply.getNextBatch()).isZero();
+  }
+}
