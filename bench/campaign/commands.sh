@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times commands on a new cluster, three times each, JVM start included.
+# Times commands on a new cluster, three times each or as RUNS says, JVM start included.
 # Usage: commands.sh PORT JOBS waiting|ended|batches|watchers [--tls]
 # shellcheck source=bench/campaign/common.sh
 source "$(dirname "$0")/common.sh" "$1"
@@ -12,7 +12,7 @@ job=(-- run-test '{test}' --firmware '{firmware}' --seed '{seed}')
 timed() {
   local label=$1 run args seconds kib peak=0 all=
   shift
-  for run in 1 2 3; do
+  for run in $(seq "${RUNS:-3}"); do
     args=("${@//RUN/$run}")
     args=("${args[@]//SWEEP/${made[run]:-}}")
     # Exit code 1 says only that some job failed.
@@ -91,7 +91,7 @@ ended() {
 # Queues of plain jobs, submitted 100 at a time, or as many as BATCH says.
 batches() {
   local run
-  for run in 1 2 3; do
+  for run in $(seq "${RUNS:-3}"); do
     (program Batches "q$run" "$count" "${BATCH:-100}")
   done
   timed 'status --queue' status --queue qRUN

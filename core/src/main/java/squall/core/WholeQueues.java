@@ -22,7 +22,8 @@ import squall.core.proto.Totals;
  * store.
  */
 final class WholeQueues {
-  private static final int BATCHES_IN_TICK = 1_000;
+  /** Nobody but a follower waits for these, so they are kept to a few milliseconds. */
+  private static final int BATCHES_IN_TICK = 250;
 
   private final Batches batches;
   private final Queues queues;

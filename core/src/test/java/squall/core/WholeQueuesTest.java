@@ -42,7 +42,7 @@ class WholeQueuesTest {
     assertThat(shard.renew(running)).isFalse();
     assertThat(leaseAll()).containsExactly(later);
     assertThat(follow(batches.getLast()).getCaughtUp()).isFalse();
-    shard.advance(3_000);
+    shard.advance(11_000);
     assertThat(follow(batches.getLast()).getJobsCount()).isEqualTo(1);
     assertThat(follow(0).getPosition()).isEqualTo(BATCHES);
     assertThat(follow(0).getCaughtUp()).isTrue();
@@ -93,7 +93,7 @@ class WholeQueuesTest {
     assertThat(savedFormat()).isEqualTo(1);
     shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
     assertThat(savedFormat()).isEqualTo(2);
-    shard.advance(3_000);
+    shard.advance(11_000);
     assertThat(savedFormat()).isEqualTo(1);
 
     ActOnQueue.Builder order = ActOnQueue.newBuilder().setQueue("default");
