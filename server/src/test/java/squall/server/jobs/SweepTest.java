@@ -20,6 +20,7 @@ import squall.api.Counts;
 import squall.api.FailureGroup;
 import squall.api.FailuresRequest;
 import squall.api.GetJobsRequest;
+import squall.api.GetSweepRequest;
 import squall.api.Job;
 import squall.api.Lease;
 import squall.api.RerunRequest;
@@ -30,12 +31,39 @@ import squall.api.StageRowsRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
+import squall.api.Sweep;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.server.jobs.input.Keys;
 
 class SweepTest {
   private final Desk desk = new Desk();
+
+  @Test
+  void aBusySweepsForecastIsSharedForASecondButItsCountsAndNotesAreFresh() {
+    String sweep = desk.submit(array("1-5000"));
+    List<Lease> leases = desk.lease(2_000);
+    desk.end(leases.subList(0, 500), _ -> "");
+    Sweep first = atFirstServer(sweep);
+
+    desk.end(leases.subList(500, 600), _ -> "");
+    desk.act(Verb.VERB_HOLD, id(sweep));
+    Sweep soon = atFirstServer(sweep);
+    assertThat(soon.getSucceeded()).isEqualTo(600);
+    assertThat(soon.getNotes(0)).contains("held");
+    assertThat(soon.getForecast()).isEqualTo(first.getForecast());
+
+    desk.cluster.advance(1_000);
+    assertThat(atFirstServer(sweep).getForecast().getFinishMs())
+        .isGreaterThan(first.getForecast().getFinishMs());
+    desk.act(Verb.VERB_CANCEL, id(sweep));
+    assertThat(atFirstServer(sweep).hasForecast()).isFalse();
+  }
+
+  private Sweep atFirstServer(String sweep) {
+    GetSweepRequest request = GetSweepRequest.newBuilder().setId(sweep).setDetail(true).build();
+    return desk.cluster.call(desk.cluster.front(0).jobs()::getSweep, request);
+  }
 
   private static SubmitSweepRequest.Builder ofRows(int count) {
     return SubmitSweepRequest.newBuilder()

@@ -43,16 +43,20 @@ public final class SweepReads {
   private final Loop loop;
   private final Finder finder;
   private final Obstacles obstacles;
-  private final SharedReads<Question, Sweep> reads = new SharedReads<>(this::read);
+  private final RecentOutlooks<Question> outlooks;
+  private final SharedReads<Long, Standing> counts;
+  private final SharedReads<Question, Sweep> details = new SharedReads<>(this::readDetail);
   private final SharedReads<ListSweepsRequest, ListSweepsReply> pages =
       new SharedReads<>(this::page);
 
-  private record Question(long sweep, boolean detail, long deadlineMs) {}
+  private record Question(long sweep, long deadlineMs) {}
 
   public SweepReads(Loop loop, Finder finder, Obstacles obstacles) {
     this.loop = loop;
     this.finder = finder;
     this.obstacles = obstacles;
+    outlooks = new RecentOutlooks<>(loop);
+    counts = new SharedReads<>(sweep -> Standings.WITH_HEADER.read(finder, sweep));
   }
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
@@ -61,8 +65,9 @@ public final class SweepReads {
     if (!target.isSweep()) {
       throw NOT_FOUND.because(target.id() + " would be a job, and this call takes a sweep.");
     }
-    return () ->
-        reads.get(new Question(target.batch(), request.getDetail(), request.getDeadlineMs()));
+    return request.getDetail()
+        ? () -> detail(new Question(target.batch(), request.getDeadlineMs()))
+        : () -> counts.get(target.batch()).thenApply(standing -> summary(standing).build());
   }
 
   /** Likewise. */
@@ -77,10 +82,30 @@ public final class SweepReads {
     return fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS);
   }
 
-  private CompletableFuture<Sweep> read(Question question) {
-    return standings(question.detail)
+  /** The counts and notes are always fresh. */
+  private CompletableFuture<Sweep> detail(Question question) {
+    Sweep recent = outlooks.find(question);
+    if (recent == null) {
+      return details.get(question);
+    }
+    return counts
+        .get(question.sweep)
+        .thenCompose(
+            standing ->
+                RecentOutlooks.isBusy(standing.counts().getRunning())
+                    ? describe(standing, recent)
+                    : details.get(question));
+  }
+
+  private CompletableFuture<Sweep> readDetail(Question question) {
+    return Standings.WITH_DETAIL
         .read(finder, question.sweep)
-        .thenCompose(standing -> describe(standing, question.detail, question.deadlineMs));
+        .thenCompose(
+            standing -> {
+              Sweep outlook = outlook(standing, question.deadlineMs);
+              outlooks.keep(question, standing.counts().getRunning(), outlook);
+              return describe(standing, outlook);
+            });
   }
 
   private CompletableFuture<ListSweepsReply> fill(
@@ -99,7 +124,11 @@ public final class SweepReads {
                     sweeps.stream()
                         .filter(Standing::exists)
                         .filter(sweep -> !request.getUnfinishedOnly() || sweep.unfinished() > 0)
-                        .map(sweep -> describe(sweep, request.getDetail(), 0))
+                        .map(
+                            sweep ->
+                                request.getDetail()
+                                    ? describe(sweep, outlook(sweep, 0))
+                                    : completedFuture(summary(sweep).build()))
                         .toList()))
         .thenCompose(sweeps -> fill(request, index, page.addAllSweeps(sweeps), roundsLeft - 1));
   }
@@ -109,24 +138,27 @@ public final class SweepReads {
   }
 
   /** Notes may need a question to every server, so they come only with the detail. */
-  private CompletableFuture<Sweep> describe(
-      Standing standing, boolean detail, long otherDeadlineMs) {
-    Sweep.Builder sweep = summary(standing);
-    if (!detail) {
-      return completedFuture(sweep.build());
-    }
-    Histogram runMs = standing.histogram(part -> part.getUsage().getRunMs());
-    if (runMs.getTotalCount() > 0) {
-      sweep.setUsage(usage(standing, runMs));
-    }
-    long deadlineMs = otherDeadlineMs != 0 ? otherDeadlineMs : sweep.getOptions().getDeadlineMs();
-    Histogram startedMs = standing.histogram(Part::getStartedMs);
-    Forecaster.forecast(sweep, runMs, startedMs, loop.wallMs(), deadlineMs)
-        .ifPresent(sweep::setForecast);
+  private CompletableFuture<Sweep> describe(Standing standing, Sweep outlook) {
+    Sweep.Builder sweep = summary(standing).mergeFrom(outlook);
     return obstacles
         .of(standing)
         .thenApply(
             found -> sweep.addAllNotes(found.stream().map(ExplainReply::getText).toList()).build());
+  }
+
+  /** Its usage and forecast alone, from a standing with detail. */
+  private Sweep outlook(Standing standing, long otherDeadlineMs) {
+    Sweep.Builder sweep = summary(standing);
+    Sweep.Builder outlook = Sweep.newBuilder();
+    Histogram runMs = standing.histogram(part -> part.getUsage().getRunMs());
+    if (runMs.getTotalCount() > 0) {
+      outlook.setUsage(usage(standing, runMs));
+    }
+    long deadlineMs = otherDeadlineMs != 0 ? otherDeadlineMs : sweep.getOptions().getDeadlineMs();
+    Histogram startedMs = standing.histogram(Part::getStartedMs);
+    Forecaster.forecast(sweep, runMs, startedMs, loop.wallMs(), deadlineMs)
+        .ifPresent(outlook::setForecast);
+    return outlook.build();
   }
 
   private static Sweep.Builder summary(Standing standing) {
