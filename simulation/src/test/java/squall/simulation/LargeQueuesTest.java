@@ -70,7 +70,12 @@ final class LargeQueuesTest {
 
     act(lab, Verb.VERB_CANCEL);
 
-    assertThat(follow(lab, ids.getLast()).getJobsCount()).isEqualTo(1);
+    FollowReply early = follow(lab, ids.getLast());
+    assertThat(early.getJobsCount()).isZero();
+    assertThat(early.getBehind()).isTrue();
+    FollowReply later = follow(lab, ids.getLast());
+    assertThat(later.getJobsCount()).isEqualTo(1);
+    assertThat(later.getBehind()).isFalse();
   }
 
   @ParameterizedTest
