@@ -97,6 +97,27 @@ class ClusterTest {
   }
 
   @Test
+  void aStallOfTheLastFollowerIsWaitedOutForAFewSeconds() {
+    var cluster = SimCluster.of(3, 1, 3, Tuning.DEFAULT);
+    Box leader = cluster.leader(0);
+    cluster.others(leader).getFirst().kill();
+    Box last = cluster.others(leader).getLast();
+    cluster.world.runFor(6000);
+    long before = leader.node().counters().elections();
+
+    last.host.pause();
+    cluster.world.after(3000, last.host::resume);
+    cluster.world.runFor(4000);
+    assertThat(cluster.propose(leader, 0)).isInstanceOf(Answer.Value.class);
+    assertThat(leader.node().leadsHere(0)).isTrue();
+    assertThat(leader.node().counters().elections()).isEqualTo(before);
+
+    last.host.pause();
+    cluster.world.runFor(7000);
+    assertThat(leader.node().leadsHere(0)).isFalse();
+  }
+
+  @Test
   void aRollingRestartFailsNoCall() {
     var cluster = SimCluster.of(3, 12, 3, Tuning.DEFAULT);
     Load load = new Load(cluster, cluster.boxes(), 2);

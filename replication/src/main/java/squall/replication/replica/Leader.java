@@ -29,6 +29,7 @@ final class Leader implements Applier.Audience {
   private final Reads reads;
   private final Steering steering;
   private final Handover handover;
+  private final Quorum quorum;
   private boolean ready;
   private boolean due;
   private boolean closed;
@@ -47,6 +48,7 @@ final class Leader implements Applier.Audience {
     reads = new Reads(seat, feeds, applier.machine());
     steering = new Steering(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);
+    quorum = new Quorum(seat, consensus, feeds);
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
@@ -92,12 +94,13 @@ final class Leader implements Applier.Audience {
   void heardPulse(String from, Report report) {
     if (feeds.of(from) != null && report.getTerm() > term && !report.getPolling()) {
       consensus.observeTerm(report.getTerm());
-    } else if (report.getTerm() == term
-        && report.getLeader().equals(seat.site.self)
-        // The library would count a learner toward the majority that keeps a leader in office.
-        && Memberships.votes(log.membership(), from)) {
-      consensus.acknowledge(from, 0);
+    } else {
+      quorum.heard(from, report.getTerm() == term && report.getLeader().equals(seat.site.self));
     }
+  }
+
+  void disconnected(String server) {
+    quorum.heard(server, false);
   }
 
   void synced() {
@@ -106,6 +109,7 @@ final class Leader implements Applier.Audience {
   }
 
   void tick() {
+    quorum.tick();
     feeds.tick();
     reads.tick();
     proposals.dropExpired();

@@ -147,7 +147,9 @@ final class Participant implements Consensus.Owner {
 
   /** If only this link broke, the other voters still hear the leader and refuse the pre-vote. */
   void disconnected(String server) {
-    if (leader == null && server.equals(consensus.leader())) {
+    if (leader != null) {
+      leader.disconnected(server);
+    } else if (server.equals(consensus.leader())) {
       skippedMs += LEADER_TIMEOUT_MS;
     }
   }

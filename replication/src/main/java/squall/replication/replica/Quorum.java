@@ -1,0 +1,50 @@
+package squall.replication.replica;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import squall.replication.consensus.Consensus;
+
+/**
+ * Tells the library which voters stand behind this leader, who steps down without a majority. Where
+ * the voters that are left could not elect another by themselves, a stall of theirs is waited out:
+ * an election would only follow it with a second one.
+ */
+final class Quorum {
+  private static final long PATIENCE_MS = 5_000;
+
+  private final Seat seat;
+  private final Consensus consensus;
+  private final Feeds feeds;
+
+  /** Those whose last word was that they follow this leader. */
+  private final Set<String> following = new HashSet<>();
+
+  Quorum(Seat seat, Consensus consensus, Feeds feeds) {
+    this.seat = seat;
+    this.consensus = consensus;
+    this.feeds = feeds;
+  }
+
+  void heard(String server, boolean follows) {
+    // The library would count a learner toward the majority that keeps a leader in office.
+    if (follows && Memberships.votes(seat.log.membership(), server)) {
+      following.add(server);
+      consensus.acknowledge(server, 0);
+    } else {
+      following.remove(server);
+    }
+  }
+
+  void tick() {
+    List<Feed> others = feeds.voters();
+    List<String> left =
+        others.stream()
+            .map(Feed::server)
+            .filter(server -> seat.site.roster.apartMs(server) < PATIENCE_MS)
+            .toList();
+    if (2 * left.size() <= others.size() + 1) {
+      left.stream().filter(following::contains).forEach(voter -> consensus.acknowledge(voter, 0));
+    }
+  }
+}
