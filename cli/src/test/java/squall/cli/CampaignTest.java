@@ -89,6 +89,18 @@ class CampaignTest {
   }
 
   @Test
+  void aSecondRerunOfTheSameSweepWarnsThatItOverridesTheFirst() {
+    String sweep = cluster.squall("submit --array 1-2 -- false".split(" ")).ok();
+    cluster.squall("wait", sweep);
+
+    Launcher.Result first = cluster.squall("rerun", sweep);
+    Launcher.Result second = cluster.squall("rerun", sweep);
+
+    assertThat(first.err()).doesNotContain("rerun before");
+    assertThat(second.err()).contains(sweep + " was rerun before, as " + first.ok());
+  }
+
+  @Test
   void jobsThatWereSubmittedTogetherAreDeletedOnlyWhenAllAreNamed() {
     JobSpec job = JobSpec.newBuilder().addCommand("true").build();
     SubmitRequest pair = SubmitRequest.newBuilder().addJobs(job).addJobs(job).build();

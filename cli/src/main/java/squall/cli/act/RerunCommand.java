@@ -63,7 +63,14 @@ final class RerunCommand extends ClientCommand {
     if (priority != null) {
       request.setPriority(priority);
     }
+    List<String> earlier = client.sweep(selector.getId()).getRerunsList();
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
+    if (!earlier.isEmpty() && !earlier.contains(rerun)) {
+      terminal.note(
+          ("%s was rerun before, as %s. Where %s repeats a job, it overrides that result under"
+                  + " --with-reruns. To retry only what failed again, use 'squall rerun %2$s'.")
+              .formatted(selector.getId(), earlier.getLast(), rerun));
+    }
     return submission.finish(terminal, client, rerun);
   }
 

@@ -21,7 +21,7 @@ final class FleetView {
       parts.add(byLabel(fleet).toString());
     }
     if (fleet.getMachinesCount() > 0) {
-      parts.add(machines(fleet).toString());
+      parts.add(machines(fleet) + unlisted(fleet));
     }
     return parts.toString();
   }
@@ -85,6 +85,11 @@ final class FleetView {
           state(machine));
     }
     return table;
+  }
+
+  private static String unlisted(Fleet fleet) {
+    int more = fleet.getTotal().getMachines() - fleet.getMachinesCount();
+    return more > 0 ? "\nand " + Text.count(more) + " more. --machines N lists them." : "";
   }
 
   private static String state(Machine machine) {

@@ -41,7 +41,7 @@ final class SweepView {
             .add("Rerun of", sweep.getRerunOf())
             .add("Reruns", String.join(" ", sweep.getRerunsList()));
     Usage usage = sweep.getUsage();
-    facts.add("Run time", spread(usage.getRunMs(), Text::duration));
+    facts.add("Run time", spread(usage.getRunMs(), SweepView::runTime));
     facts.add("CPU time", spread(usage.getCpuMs(), Text::duration));
     facts.add("Peak memory", spread(usage.getPeakMemoryMib(), mib -> Text.bytes(mib << 20)));
     StringBuilder text = new StringBuilder(facts.toString());
@@ -87,6 +87,11 @@ final class SweepView {
     return forecast.getSlotsShort() == 0
         ? doubt + "late with any number of slots"
         : doubt + "short by about " + Text.count(forecast.getSlotsShort(), "slot");
+  }
+
+  /** Run times are read from a clock that ticks five times a second. */
+  private static String runTime(long ms) {
+    return ms == 0 ? "under 200ms" : Text.duration(ms);
   }
 
   private static String spread(Spread spread, LongFunction<String> unit) {
