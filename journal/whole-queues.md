@@ -28,7 +28,7 @@ Held and blocked jobs are in no lane. A partition remembers up to 256 such batch
 lanes and named batches do not add up to the queue's unfinished jobs, `release` and `prioritize` go on in slices.
 The list decides nothing by itself, because a replica that was upgraded later has a shorter one.
 
-Such an entry has format 2, as has an image while it holds a decree or a stretch. The front sends one only when every server has
+Such an entry has format 2. The front sends one only when every server has
 just answered that it reads it. With a server away or not yet upgraded, the act takes slices.
 
 | 3 million jobs, ten to a call, five cores; seconds in three runs | `release` | `prioritize` | `cancel` |

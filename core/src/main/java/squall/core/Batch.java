@@ -30,6 +30,10 @@ final class Batch {
 
   final long id;
   final BatchHeader header;
+
+  /** Its header is stored with its progress, not under a key of its own. */
+  final boolean holdsHeader;
+
   final int total;
   final long journalStart;
 
@@ -70,6 +74,7 @@ final class Batch {
   Batch(long id, BatchHeader header, BatchProgress progress) {
     this.id = id;
     this.header = header;
+    holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
@@ -103,6 +108,9 @@ final class Batch {
             .addAllReruns(reruns);
     if (unlisted != null) {
       progress.setUnlisted(Codecs.encode(unlisted));
+    }
+    if (holdsHeader) {
+      progress.setHeader(header);
     }
     for (Pool pool : pools) {
       progress.addPools(

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
@@ -27,6 +28,10 @@ final class Batches {
   private static final int RECENT = 256;
   private static final byte[] OPEN = {0};
   private static final byte[] ENDED = {1};
+  private static final byte[] NOT_YET_SAVED = {};
+
+  /** Up to this size a header is rewritten with its progress, so that one look-up finds both. */
+  private static final int SMALL_HEADER_BYTES = 512;
 
   /** Deleting a range is cheap to ask for, but a store slows down under many of them. */
   private static final int KEYS_DELETED_ONE_BY_ONE = 256;
@@ -52,11 +57,7 @@ final class Batches {
   /** Do not keep a batch that is not {@link #changed} while finding others: it may be read anew. */
   @Nullable Batch find(long id) {
     Batch batch = inMemory(id);
-    if (batch != null) {
-      return batch;
-    }
-    byte[] header = store.get(Keys.header(id));
-    return header == null ? null : load(id, header, store.get(Keys.progress(id)));
+    return batch != null ? batch : load(id, store.get(Keys.progress(id)), this::storedHeader);
   }
 
   /** Finds each of a slice's batches in turn, and adds up what the visitor gives. */
@@ -69,7 +70,7 @@ final class Batches {
     long sum = 0;
     for (long id : slice.ids().toLongArray()) {
       Batch batch = inMemory(id);
-      batch = batch != null ? batch : load(id, headers.get(id), progress.get(id));
+      batch = batch != null ? batch : load(id, progress.get(id), headers::get);
       sum += batch == null ? 0 : visitor.applyAsLong(batch);
     }
     return sum;
@@ -91,8 +92,14 @@ final class Batches {
   }
 
   Batch create(long id, BatchHeader header, BatchProgress progress) {
-    Batch batch = new Batch(id, header, progress);
-    store.put(Keys.header(id), header.toByteArray());
+    boolean small = header.getSerializedSize() <= SMALL_HEADER_BYTES;
+    Batch batch =
+        new Batch(id, header, small ? progress.toBuilder().setHeader(header).build() : progress);
+    if (!small) {
+      store.put(Keys.header(id), header.toByteArray());
+    }
+    // A slice must find its key at once.
+    store.put(Keys.progress(id), NOT_YET_SAVED);
     store.put(inQueue(batch), batch.hasEnded() ? ENDED : OPEN);
     changed(batch);
     return batch;
@@ -107,7 +114,9 @@ final class Batches {
     batch.dirty = false;
     active.remove(batch.id);
     recent.remove(batch.id);
-    store.delete(Keys.header(batch.id));
+    if (!batch.holdsHeader) {
+      store.delete(Keys.header(batch.id));
+    }
     store.delete(Keys.progress(batch.id));
     store.delete(inQueue(batch));
     // A scan costs more than all the rest, and a queue may have a million batches to delete.
@@ -140,7 +149,7 @@ final class Batches {
   /** A slice of a queue's batches, or with an empty name of all. */
   Slice slice(String queue, long from, int limit, boolean openOnly) {
     ByteString name = ByteString.copyFromUtf8(queue);
-    byte[] first = queue.isEmpty() ? Keys.header(from) : Keys.inQueue(name, from);
+    byte[] first = queue.isEmpty() ? Keys.progress(from) : Keys.inQueue(name, from);
     byte[] end = Keys.after(queue.isEmpty() ? Keys.BATCHES : Keys.queue(name));
     LongList ids = new LongArrayList();
     var scan =
@@ -210,15 +219,23 @@ final class Batches {
     return batch != null ? batch : recent.getAndMoveToLast(id);
   }
 
-  private @Nullable Batch load(long id, byte @Nullable [] header, byte @Nullable [] progress) {
-    if (header == null || progress == null) {
+  private byte @Nullable [] storedHeader(long id) {
+    return store.get(Keys.header(id));
+  }
+
+  private @Nullable Batch load(
+      long id, byte @Nullable [] stored, LongFunction<byte @Nullable []> headers) {
+    if (stored == null) {
       return null;
     }
-    Batch batch =
-        new Batch(
-            id,
-            Codecs.parse(BatchHeader.parser(), header),
-            Codecs.parse(BatchProgress.parser(), progress));
+    BatchProgress progress = Codecs.parse(BatchProgress.parser(), stored);
+    BatchHeader header =
+        progress.hasHeader()
+            ? progress.getHeader()
+            : Codecs.parse(
+                BatchHeader.parser(),
+                Objects.requireNonNull(headers.apply(id), "A batch's header is missing"));
+    Batch batch = new Batch(id, header, progress);
     decrees.catchUp(batch);
     batch.tallied = batch.storedCounts();
     recent.put(id, batch);

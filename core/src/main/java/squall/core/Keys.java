@@ -9,7 +9,7 @@ import java.util.Arrays;
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated to fit.
 final class Keys {
   static final byte[] IMAGE = {'I'};
-  static final byte[] BATCHES = {'H'};
+  static final byte[] BATCHES = {'P'};
   static final byte[] SWEEPS = {'S'};
   static final byte[] WATCHES = {'W'};
   static final byte[] ACTIONS = {'A'};
@@ -26,6 +26,7 @@ final class Keys {
     return numbered('H', batch);
   }
 
+  /** Every batch has this key, whose value also holds a small header. */
   static byte[] progress(long batch) {
     return numbered('P', batch);
   }
@@ -79,7 +80,7 @@ final class Keys {
     return numbered('W', batch);
   }
 
-  static byte[] laneEntry(long lane, long position) {
+  static byte[] laneBlock(long lane, long position) {
     return table('L', 16).putLong(lane).putLong(position).array();
   }
 

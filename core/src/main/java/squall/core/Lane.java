@@ -2,6 +2,7 @@ package squall.core;
 
 import java.util.ArrayDeque;
 import java.util.Objects;
+import squall.core.proto.LaneBlock;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
@@ -9,12 +10,12 @@ import squall.core.proto.LaneStretch;
 import squall.core.proto.StoredLane;
 
 /**
- * A line of batches whose startable jobs are alike. Its head is in memory and its tail in the
- * store, under consecutive numbers, so it is never scanned. An entry whose jobs have gone elsewhere
- * stays until it reaches the head, and is dropped there.
+ * A line of batches whose startable jobs are alike. Its two ends are in memory and the rest in the
+ * store, in blocks under consecutive numbers, so it is never scanned. An entry whose jobs have gone
+ * elsewhere stays until it reaches the head, and is dropped there.
  */
 final class Lane {
-  private static final int NEAR = 4;
+  private static final int ENTRIES_IN_BLOCK = 16;
   private static final int DELETED_ONE_BY_ONE = 64;
 
   final long id;
@@ -27,11 +28,12 @@ final class Lane {
   private final Store store;
   private final ArrayDeque<LaneEntry> near;
 
-  /** Stored entries that come before its own: what it has taken over from other lanes. */
+  /** Stored blocks that come before its own: what it has taken over from other lanes. */
   private final ArrayDeque<LaneStretch> stretches;
 
   private long farFirst;
   private long farEnd;
+  private final LaneBlock.Builder last;
 
   Lane(Store store, StoredLane stored) {
     this.store = store;
@@ -43,6 +45,7 @@ final class Lane {
     stretches = new ArrayDeque<>(stored.getStretchesList());
     farFirst = stored.getFarFirst();
     farEnd = stored.getFarEnd();
+    last = stored.getLast().toBuilder();
   }
 
   StoredLane encode() {
@@ -55,6 +58,7 @@ final class Lane {
         .addAllStretches(stretches)
         .setFarFirst(farFirst)
         .setFarEnd(farEnd)
+        .setLast(last)
         .build();
   }
 
@@ -91,14 +95,8 @@ final class Lane {
 
   void removeFirst() {
     near.removeFirst();
-    if (near.isEmpty() && !stretches.isEmpty()) {
-      LaneStretch stretch = stretches.removeFirst();
-      bringNear(Keys.laneEntry(stretch.getLane(), stretch.getFirst()));
-      if (stretch.getFirst() + 1 < stretch.getEnd()) {
-        stretches.addFirst(stretch.toBuilder().setFirst(stretch.getFirst() + 1).build());
-      }
-    } else if (near.isEmpty() && farFirst < farEnd) {
-      bringNear(Keys.laneEntry(id, farFirst++));
+    if (near.isEmpty()) {
+      refill();
     }
   }
 
@@ -120,20 +118,56 @@ final class Lane {
   }
 
   private void addLast(LaneEntry entry) {
-    if (farFirst == farEnd && stretches.isEmpty() && near.size() < NEAR) {
-      near.addLast(entry);
-    } else {
-      store.put(Keys.laneEntry(id, farEnd++), entry.toByteArray());
+    last.addBatches(entry.getBatch()).addSubmittedMs(entry.getSubmittedMs());
+    if (near.isEmpty()) {
+      refill();
+    } else if (last.getBatchesCount() == ENTRIES_IN_BLOCK) {
+      storeLast();
     }
   }
 
-  private void bringNear(byte[] key) {
-    near.add(Codecs.parse(LaneEntry.parser(), Objects.requireNonNull(store.get(key))));
-    store.delete(key);
+  private void storeLast() {
+    store.put(Keys.laneBlock(id, farEnd++), takeLast().toByteArray());
   }
 
-  /** Turns its own stored entries, if any, into the last stretch. */
+  private void refill() {
+    LaneBlock block = takeNext();
+    for (int i = 0; i < block.getBatchesCount(); i++) {
+      // A stored LaneEntry leaves out a time of 0.
+      long submittedMs = i < block.getSubmittedMsCount() ? block.getSubmittedMs(i) : 0;
+      near.add(
+          LaneEntry.newBuilder().setBatch(block.getBatches(i)).setSubmittedMs(submittedMs).build());
+    }
+  }
+
+  private LaneBlock takeNext() {
+    if (stretches.isEmpty()) {
+      return farFirst < farEnd ? takeStored(Keys.laneBlock(id, farFirst++)) : takeLast();
+    }
+    LaneStretch stretch = stretches.removeFirst();
+    if (stretch.getFirst() + 1 < stretch.getEnd()) {
+      stretches.addFirst(stretch.toBuilder().setFirst(stretch.getFirst() + 1).build());
+    }
+    return takeStored(Keys.laneBlock(stretch.getLane(), stretch.getFirst()));
+  }
+
+  private LaneBlock takeStored(byte[] key) {
+    LaneBlock block = Codecs.parse(LaneBlock.parser(), Objects.requireNonNull(store.get(key)));
+    store.delete(key);
+    return block;
+  }
+
+  private LaneBlock takeLast() {
+    LaneBlock block = last.build();
+    last.clear();
+    return block;
+  }
+
+  /** Turns its own entries behind the head, if any, into the last stretch. */
   private void closeStretch() {
+    if (last.getBatchesCount() > 0) {
+      storeLast();
+    }
     if (farFirst < farEnd) {
       stretches.add(LaneStretch.newBuilder().setLane(id).setFirst(farFirst).setEnd(farEnd).build());
       farFirst = farEnd;
@@ -142,10 +176,10 @@ final class Lane {
 
   private void delete(long lane, long first, long end) {
     if (end - first > DELETED_ONE_BY_ONE) {
-      store.deleteRange(Keys.laneEntry(lane, first), Keys.laneEntry(lane, end));
+      store.deleteRange(Keys.laneBlock(lane, first), Keys.laneBlock(lane, end));
     } else {
       for (long position = first; position < end; position++) {
-        store.delete(Keys.laneEntry(lane, position));
+        store.delete(Keys.laneBlock(lane, position));
       }
     }
   }

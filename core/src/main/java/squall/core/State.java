@@ -8,8 +8,8 @@ import squall.core.proto.Image;
  * is written whole at each save, as an image: its size follows the started jobs and active queues.
  */
 final class State {
-  /** The latest. An image that needs nothing of it is saved in format 1. */
-  private static final int FORMAT = 2;
+  /** Data of the earlier formats is valid in this one too, so nothing is converted. */
+  private static final int FORMAT = 3;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
@@ -97,6 +97,7 @@ final class State {
     started.save(releaseThrough);
     Image.Builder image =
         Image.newBuilder()
+            .setFormat(FORMAT)
             .addAllDecrees(decrees.pending())
             .setUnlisted(queues.totals().getEnded() - journal.end())
             .setAppliedIndex(now.index)
@@ -107,8 +108,6 @@ final class State {
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);
-    boolean stretched = image.getLanesList().stream().anyMatch(l -> l.getStretchesCount() > 0);
-    image.setFormat(stretched || image.getDecreesCount() > 0 ? FORMAT : 1);
     byte[] bytes = image.build().toByteArray();
     imageBytes = bytes.length;
     store.put(Keys.IMAGE, bytes);

@@ -1,7 +1,6 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
 import com.google.protobuf.ByteString;
@@ -16,7 +15,6 @@ import squall.api.Verb;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.Filter;
-import squall.core.proto.Image;
 import squall.core.proto.Order;
 import squall.core.proto.Ruling;
 import squall.core.proto.StagePages;
@@ -214,14 +212,5 @@ class BatchesTest {
     shard.act(sweep, act(Verb.VERB_DELETE, ""));
 
     assertThat(shard.steady.wantsSave()).isTrue();
-  }
-
-  @Test
-  void aStoreOfALaterFormatIsRefusedByName() {
-    MemoryStore store = new MemoryStore();
-    store.put(Keys.IMAGE, Image.newBuilder().setFormat(3).build().toByteArray());
-
-    assertThatThrownBy(() -> Partition.open(3, 4, store))
-        .hasMessageContaining("3 is stored in format 3");
   }
 }

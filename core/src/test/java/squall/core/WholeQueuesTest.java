@@ -3,7 +3,6 @@ package squall.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.JobSpec;
@@ -14,7 +13,6 @@ import squall.core.proto.ActOnQueue;
 import squall.core.proto.AtOnce;
 import squall.core.proto.Commands;
 import squall.core.proto.FollowQuery;
-import squall.core.proto.Image;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
@@ -88,14 +86,7 @@ class WholeQueuesTest {
   }
 
   @Test
-  void anOlderVersionIsRefusedOnlyWhatItWouldMisread() {
-    submit(Shard.spec(), BATCHES);
-    assertThat(savedFormat()).isEqualTo(1);
-    shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
-    assertThat(savedFormat()).isEqualTo(2);
-    shard.advance(11_000);
-    assertThat(savedFormat()).isEqualTo(1);
-
+  void anOlderVersionIsRefusedOnlyEntriesThatItWouldMisread() {
     ActOnQueue.Builder order = ActOnQueue.newBuilder().setQueue("default");
     assertThat(entryFormat(order)).isEqualTo(1);
     assertThat(entryFormat(order.setAtOnce(AtOnce.getDefaultInstance()))).isEqualTo(2);
@@ -116,12 +107,6 @@ class WholeQueuesTest {
     FollowQuery.Builder query = FollowQuery.newBuilder().setLimit(10_000).setBrief(true);
     return shard.query(
         Query.newBuilder().setFollow(query.setScope(Scope.newBuilder().setBatch(batch))));
-  }
-
-  private int savedFormat() {
-    shard.restless.restart(0);
-    byte[] image = Objects.requireNonNull(shard.restless.store.keys.get(Keys.IMAGE));
-    return Codecs.parse(Image.parser(), image).getFormat();
   }
 
   private static int entryFormat(ActOnQueue.Builder order) {

@@ -40,6 +40,8 @@ final class RocksSettings {
     return options
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxOpenFiles(RocksStore.MAX_OPEN_FILES)
+        // Each shard has its own part of that limit, and 64 of them would close files too soon.
+        .setTableCacheNumshardbits(2)
         .setMaxFileOpeningThreads(4)
         .setAvoidFlushDuringShutdown(true)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -58,7 +60,9 @@ final class RocksSettings {
       options.setTableFormatConfig(
           new BlockBasedTableConfig()
               .setBlockCache(cache)
-              .setBlockSize(8 << 10)
+              // A look-up in a large store unpacks a whole block.
+              .setBlockSize(4 << 10)
+              .setIndexBlockRestartInterval(16)
               .setFilterPolicy(filter)
               .setIndexType(IndexType.kTwoLevelIndexSearch)
               .setPartitionFilters(true)
