@@ -40,7 +40,7 @@ restarts were well inside their targets from the start. These were not:
 | `squall status` took 56 s at 46 million records, on a busy machine | A count read every batch | `Tallies` keeps each queue's counts, updated at a save: under 0.1 s at 147 million |
 | Reading commands took half of a grant's time in the partition | One page was cached, while 100 queues took turns | `PageCache` holds 2 MiB of pages for each partition: about a seventh |
 | A server was 8.3 GiB resident at 29 million | G1 had committed 23 GB, of which 1.3 were in use | Not the store. With a heap of 1.5 GB it stays at 2.3 GiB |
-| Grants and single reads run at about two thirds of a new cluster's speed | A new cluster's keys are all in memory. In a full one a batch takes three look-ups through the levels | Still so |
+| Grants and single reads run at about two thirds of a new cluster's speed | A new cluster's keys are all in memory. In a full one a batch takes three look-ups through the levels | See [fewer look-ups](#fewer-look-ups) |
 
 A partition that Squall 0.1.0 stored batches in has no tallies, and is counted by a scan as before.
 
@@ -55,4 +55,56 @@ Ideas for the last row that failed:
 - **Cutting files at each table's edge** saved 40% of compaction together with the later trigger, but made 391 files for 100 million
   records, and the store may keep only 512 open.
 
-What is left to try is a new layout, with a batch's header and progress under one key and a lane's entries in blocks.
+## Fewer look-ups
+
+With 147 million records, look-ups took 23% of a server's CPU during grants, and 30% during single reads. In a tight loop one costs
+7 to 11 µs, and 5 more if its value is in a blob file. That is mostly misses of the processor's caches, and few settings change it.
+So format 3 makes fewer:
+
+| | Before | Now |
+|---|---|---|
+| A batch's header and progress | Two keys | One, if the header has at most 512 bytes |
+| A lane | A key for each batch, read and deleted at its grant | A key for 16 |
+| Keys written for a submission | 6 | 4 |
+| Look-ups for a batch's grant, on each replica (the leader also reads commands) | 3 | 1 |
+| Look-ups for a waiting job's status | 3 | 2 |
+| The store's blocks | 8 KiB | 4 KiB, with a denser index |
+
+Old keys stay where they are and are valid, so nothing is converted. The price is that an earlier version refuses every image,
+and so cannot be rolled back to, nor take a snapshot from an upgraded server.
+
+Each version filled a store of its own, and then they took turns: three servers on 4 cores, 8 s for each figure. The new one was this
+change on top of `71fcb14`, without the decrees that were merged meanwhile. Thousands a second:
+
+| | Before: new cluster | Full | Ratio | Now: new cluster | Full | Ratio |
+|---|---|---|---|---|---|---|
+| Submitted | 354, 388, 406 | 305, 269, 370 | 82% | 425, 342, 438 | 322, 298, 283 | 75% |
+| Granted and ended | 325, 398, 421 | 207, 180, 158 | 48% | 366, 314, 414 | 232, 195, 270 | 64% |
+| Read | 58, 66, 65 | 35, 42, 41 | 62% | 65, 56, 70 | 52, 56, 57 | 87% |
+
+A full store grants 28% more and reads 41% more. It takes 4% fewer submissions, and a new one grants 4% less; both are far inside the spread of the runs.
+Grants and submissions **miss** the aim of 80%.
+
+- **Grants.** Look-ups now take 13% of the CPU (at 29 million records, where they took 22%), so even none would leave about 73%. The rest was not traced. The two sides differ in more
+  than size: a new cluster has only what the warm-up left waiting, and in one profiled round ran out of it within a second, while a full one
+  takes turns among 100 queues.
+- **Submissions.** At 100 million records compaction takes 17% of a sustained fill's CPU, and the search for the new key 9%. The layout lowered
+  neither. The VM's other load moved the fill's rate by a third, so its ratio could not be measured.
+- **Reads** may be flattered. The rig had one core, and the blocks of its sample of 200,000 jobs now nearly fit the servers' caches.
+
+What else was tried, on a real store or on copies of its keys, and not kept:
+
+| Idea | Result |
+|---|---|
+| Pinning all filters and indexes, or keeping every file open | No gain for a key that exists |
+| The clock cache | 1 to 5% off a look-up |
+| Not caching the blocks that single reads load; huge pages for the cache | No gain |
+| Interpolation search in the index | 16% slower |
+| Blocks of 2 or 1 KiB | 4 to 5% faster than 4 KiB, which is 13% faster than 8 |
+| No compression | 12% faster, for twice the tree |
+| 16 look-ups in one call | 18% less for each, which is about 2% of a grant |
+
+Compaction was modelled at a sixteenth of the size. Over the last 30% of the fill it wrote each byte 13.5 times, and a key had 3.8 sorted runs to be
+sought in. A first level of 32 MiB with files of 8 MiB gave 8.5 and 4.7. Universal compaction gave 8.0 and 3.8, or with a later trigger 5.1 and 4.8.
+Neither has run in a server. The first adds a run to each look-up, and the second rewrites the whole tree to free a deleted range. They are
+the next things to try for submissions.
