@@ -72,6 +72,7 @@ So format 3 makes fewer:
 
 Old keys stay where they are and are valid, so nothing is converted. The price is that an earlier version refuses every image,
 and so cannot be rolled back to, nor take a snapshot from an upgraded server.
+Batches stored before the upgrade gain nothing: on the old version's full store, the new one granted 182,000 and read 40,000 a second, in one round.
 
 Each version filled a store of its own, and then they took turns: three servers on 4 cores, 8 s for each figure. The new one was this
 change on top of `71fcb14`, without the decrees that were merged meanwhile. Thousands a second:
@@ -106,5 +107,7 @@ What else was tried, on a real store or on copies of its keys, and not kept:
 
 Compaction was modelled at a sixteenth of the size. Over the last 30% of the fill it wrote each byte 13.5 times, and a key had 3.8 sorted runs to be
 sought in. A first level of 32 MiB with files of 8 MiB gave 8.5 and 4.7. Universal compaction gave 8.0 and 3.8, or with a later trigger 5.1 and 4.8.
-Neither has run in a server. The first adds a run to each look-up, and the second rewrites the whole tree to free a deleted range. They are
-the next things to try for submissions.
+
+In servers with about 200 million records, a first level of 32 MiB, levels five times apart and files of 16 MiB took compaction from 21% of a
+sustained fill's CPU to 17%, in one run each. That is too little to pay for another run in every look-up, and was not kept. Universal compaction has
+not run in a server: it rewrites the whole tree to free a deleted range, so `SpaceReclaimer` would have to change first.
