@@ -63,6 +63,8 @@ final class Link {
   /** See {@link Partitions#setCrowded}. */
   boolean crowded;
 
+  long slowAtMs = Long.MIN_VALUE;
+
   /** The last entry found no leader to take it. */
   private boolean leaderless;
 
@@ -180,12 +182,9 @@ final class Link {
     if (!line.canSend() || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
       return;
     }
-    long linger =
-        Math.min(line.traffic.lingerMs(crowded), (lastCount - 1L) * LINGER_MS_PER_COMMAND);
     int worthwhileBytes = crowded ? CROWDED_WORTHWHILE_BYTES : WORTHWHILE_BYTES;
-    long dueMs = Math.max(now, lastSentMs + linger);
-    long withCompanyMs = crowded ? Partitions.beatFrom(dueMs) : dueMs;
-    long atMs = Math.max(line.bytes() >= worthwhileBytes ? now : withCompanyMs, pausedUntilMs);
+    long dueMs = line.bytes() >= worthwhileBytes ? now : withCompanyMs(line.traffic, now);
+    long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       if (sendTimer != null) {
         sendTimer.cancel();
@@ -193,6 +192,14 @@ final class Link {
       sendAtMs = atMs;
       sendTimer = loop.schedule(sendAtMs - now, this::ship);
     }
+  }
+
+  private long withCompanyMs(Traffic traffic, long now) {
+    if (crowded) {
+      return Beat.nextFor(traffic, cluster.partitions(), Math.max(now, lastSentMs + 1));
+    }
+    long lingerMs = Math.min(traffic.lingerMs, (lastCount - 1L) * LINGER_MS_PER_COMMAND);
+    return Math.max(now, lastSentMs + lingerMs);
   }
 
   private void planAll() {
@@ -246,6 +253,7 @@ final class Link {
     long now = loop.nowMs();
     boolean prompt = now - shipment.sentMs <= STALLED_MS;
     if (!prompt) {
+      slowAtMs = now;
       lines.forEach(line -> line.narrow(shipment.sentMs, now));
     }
     shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent, prompt));

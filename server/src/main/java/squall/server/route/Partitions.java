@@ -21,7 +21,6 @@ import squall.server.call.Refusal;
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
   private static final int REVIEW_MS = 100;
-  private static final int BEAT_MS = 10;
 
   /** A query is small, but its answer need not be. */
   private static final int MAX_QUERIES = 50_000;
@@ -61,6 +60,11 @@ public final class Partitions {
   /** Whether some partition is too slow to take all the checkpoints that it is sent. */
   public boolean isStrained() {
     return links.stream().anyMatch(Link::isStrained);
+  }
+
+  /** Whether any entry has lately been slow to commit. */
+  public boolean wasSlowWithin(long ms) {
+    return links.stream().anyMatch(link -> link.slowAtMs > loop.nowMs() - ms);
   }
 
   public void send(int partition, Command command) {
@@ -108,18 +112,10 @@ public final class Partitions {
   public void onBeat(Runnable task) {
     if (isCrowded()) {
       long now = loop.nowMs();
-      loop.schedule(beatFrom(now) - now, task);
+      loop.schedule(Beat.next(now) - now, task);
     } else {
       task.run();
     }
-  }
-
-  /**
-   * A crowded server sends to all partitions on one beat, so that what it sends, and what follows
-   * from it, shares packets, wake-ups and syncs.
-   */
-  static long beatFrom(long ms) {
-    return Math.ceilDiv(ms, BEAT_MS) * BEAT_MS;
   }
 
   private void ask(int partition, Query query, CompletableFuture<QueryReply> reply) {
