@@ -22,6 +22,7 @@ import squall.api.Verb;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.SimWorker;
 import squall.simulation.cluster.Setup;
+import squall.simulation.cluster.SimServer;
 
 /**
  * Storms, herds and skew. Tasks take no simulated time, so these show what the protocols cost in
@@ -87,6 +88,26 @@ final class CrowdsTest {
             .collect(groupingBy(atMs -> atMs / 100, counting()));
     assertThat(attemptsByTenth.values()).allMatch(attempts -> attempts < 2_000 / 4);
     assertThat(lab.truth.requeued()).isZero();
+  }
+
+  @Test
+  void workersEvenOutOnceTheirServerIsBackAndLoseNoLease() {
+    Lab lab = new Lab(3);
+    List<SimWorker> workers = lab.busyWorkers(2_100, 1);
+    lab.servers().getFirst().crash(Crash.KILL, 5_000);
+    lab.sim.runFor(4_900);
+    assertThat(workersAt(lab.servers().get(1)) + workersAt(lab.servers().get(2))).isEqualTo(2_100);
+
+    lab.sim.runFor(60_000);
+
+    assertThat(lab.servers())
+        .allSatisfy(server -> assertThat(workersAt(server)).isBetween(600, 770));
+    assertThat(workers).allMatch(worker -> worker.link().openedAtMs().size() <= 3);
+    assertThat(lab.truth.requeued()).isZero();
+  }
+
+  private static int workersAt(SimServer server) {
+    return requireNonNull(server.process()).workers();
   }
 
   @Test

@@ -22,6 +22,9 @@ final class Connection {
   private static final long BACKOFF_MS = 2_000;
   private static final long FIRST_BACKOFF_MS = 20;
 
+  /** A server that the others can reach, but not this worker, is not tried over and over. */
+  private static final long BETWEEN_SUGGESTIONS_MS = 120_000;
+
   /** The slowest upload that is not taken for silence: 2 Mbit/s. */
   private static final long UPLOAD_BYTES_PER_MS = 256;
 
@@ -56,6 +59,8 @@ final class Connection {
 
   private @Nullable Session session;
   private int server = -1;
+  private int suggested = -1;
+  private long suggestibleFromMs = Long.MIN_VALUE;
   private int failures;
   private int refusals;
   private long leaseMs = 30_000;
@@ -143,7 +148,7 @@ final class Connection {
   void onServedWell() {
     if (session != null && !session.servedWell) {
       session.servedWell = true;
-      observer.onNote("Connected to " + link.serverName(server) + ".");
+      observer.onNote("Connected to " + link.serverUrl(server) + ".");
     }
     failures = 0;
     refusals = 0;
@@ -159,6 +164,19 @@ final class Connection {
     }
   }
 
+  /** Moves to the server with that URL, if it is one that this worker was given. */
+  void consider(String url) {
+    for (int other = 0; other < link.serverCount(); other++) {
+      if (other != server
+          && link.serverUrl(other).equals(url)
+          && scheduler.nowMs() >= suggestibleFromMs) {
+        suggestibleFromMs = scheduler.nowMs() + BETWEEN_SUGGESTIONS_MS;
+        suggested = other;
+        move(patienceMs());
+      }
+    }
+  }
+
   private void onSilence() {
     if (silence.lateMs() > patienceMs() / 4) {
       // We were paused, and the answer may be waiting in the socket.
@@ -170,7 +188,7 @@ final class Connection {
 
   private void fail(String why) {
     if (failures < link.serverCount()) {
-      observer.onNote("Cannot use " + link.serverName(server) + ": " + why);
+      observer.onNote("Cannot use " + link.serverUrl(server) + ": " + why);
     }
     reconnect();
   }
@@ -184,7 +202,7 @@ final class Connection {
 
   private long backoffMs() {
     boolean firstRound = failures < link.serverCount();
-    if (firstRound && !everHeard) {
+    if ((firstRound && !everHeard) || suggested >= 0) {
       return FIRST_BACKOFF_MS;
     }
     long longestMs = Math.min(BACKOFF_MS, leaseMs / 15);
@@ -199,7 +217,10 @@ final class Connection {
         }
       }
     }
-    return untried.remove(/* index */ scheduler.random().nextInt(untried.size()));
+    int wanted = untried.indexOf(suggested);
+    suggested = -1;
+    return untried.remove(
+        /* index */ wanted >= 0 ? wanted : scheduler.random().nextInt(untried.size()));
   }
 
   private static boolean isRefusal(Status status) {

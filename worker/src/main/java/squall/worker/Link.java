@@ -8,10 +8,8 @@ import squall.api.WorkerMessage;
 public interface Link {
   int serverCount();
 
-  /** What the log calls a server. */
-  default String serverName(int server) {
-    return "server " + server;
-  }
+  /** Its URL. */
+  String serverUrl(int server);
 
   /** Opens a Work stream to one server, counted from 0. It takes messages at once. */
   Stream open(int server, Listener listener);

@@ -276,6 +276,9 @@ public final class Worker {
       }
       quiet |= message.getQuiet() && sentOffer != null && sentOffer.getClosed();
       obey(message.getOrder());
+      if (!message.getEmptierServer().isEmpty() && !departure.isAnnounced()) {
+        connection.consider(message.getEmptierServer());
+      }
       if (message.getRenewalsCount() > 0 && isReportStuck()) {
         connection.move(connection.patienceMs());
       }

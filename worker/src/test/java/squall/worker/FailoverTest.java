@@ -143,6 +143,21 @@ class FailoverTest {
   }
 
   @Test
+  void anEmptierServerIsTriedOnlyIfItIsKnownAndNotOverAndOver() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    time.advance(100);
+    int first = machine.session().server;
+    int other = (first + 1) % FakeCluster.SERVERS;
+
+    for (String url : List.of("http://stranger", "http://s" + other, "http://s" + first)) {
+      machine.session().reply(ServerMessage.newBuilder().setEmptierServer(url));
+      time.advance(5_000);
+    }
+
+    assertThat(machine.sessions).extracting(it -> it.server).containsExactly(first, other);
+  }
+
+  @Test
   void machinesThatStartTogetherSpreadOverServersAndOverTheRenewalPeriod() {
     List<FakeMachine> machines = start(700);
     time.advance(50_000);

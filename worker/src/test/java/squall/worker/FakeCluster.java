@@ -80,6 +80,11 @@ final class FakeCluster implements Witness {
       }
 
       @Override
+      public String serverUrl(int server) {
+        return "http://s" + server;
+      }
+
+      @Override
       public Stream open(int server, Listener listener) {
         Session session = new Session(server, scheduler, listener);
         sessions.add(session);

@@ -45,8 +45,8 @@ final class TappedLink implements Link {
   }
 
   @Override
-  public String serverName(int server) {
-    return link.serverName(server);
+  public String serverUrl(int server) {
+    return link.serverUrl(server);
   }
 
   /** Closes the stream that is open, whatever the worker thinks. */

@@ -24,6 +24,7 @@ import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.lease.Balancer;
 import squall.server.lease.Sessions;
 
 /** The machines, and how queues share them. */
@@ -49,7 +50,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
     headcounts = new Survey<>(parts, "fleet", FleetRequest.parser(), Fleet.parser(), headcount);
     drains = new Drains(parts, sessions);
     consolidator = new Consolidator(parts, sessions);
-    historian = new Historian(parts, sessions);
+    historian = new Historian(parts, sessions, new Balancer(parts, sessions)::review);
   }
 
   /** The whole cluster as of a few seconds ago. Any thread may ask. */

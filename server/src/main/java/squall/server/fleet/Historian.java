@@ -1,9 +1,11 @@
 package squall.server.fleet;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class Historian {
 
   private final FrontParts parts;
   private final Survey<Done, Census> censuses;
+  private final Consumer<Map<String, Integer>> onCensus;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private final Map<String, Long> joinsBefore = new HashMap<>();
   private @Nullable Totals totalsBefore;
@@ -33,7 +36,9 @@ final class Historian {
   private volatile Sample latest = Sample.getDefaultInstance();
   private volatile Tally tally = Tally.NOTHING;
 
-  Historian(FrontParts parts, Sessions sessions) {
+  /** {@code onCensus} is told how many machines each server has. */
+  Historian(FrontParts parts, Sessions sessions, Consumer<Map<String, Integer>> onCensus) {
+    this.onCensus = onCensus;
     this.parts = parts;
     Recent<Done, Census> census =
         new Recent<>(
@@ -136,6 +141,8 @@ final class Historian {
             .build();
     silentBefore = results.silent().size();
     remember(latest);
+    onCensus.accept(
+        Maps.transformValues(results.answers(), census -> census.getCounts().getMachines()));
   }
 
   private void remember(Sample sample) {

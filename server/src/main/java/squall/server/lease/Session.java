@@ -32,6 +32,7 @@ public final class Session implements Pull.Taker {
 
   long id;
   long heardMs;
+  boolean pointedAway;
   private long renewedMs;
   private int renewEveryMs;
   private int gatherMs;
@@ -162,6 +163,11 @@ public final class Session implements Pull.Taker {
       answers.soon().setOrder(order);
       updatePull();
     }
+  }
+
+  void pointTo(String url) {
+    pointedAway = true;
+    answers.next().setEmptierServer(url);
   }
 
   void askTail(Tail question) {

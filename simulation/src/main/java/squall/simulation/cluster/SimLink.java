@@ -40,6 +40,11 @@ public final class SimLink implements Link {
   }
 
   @Override
+  public String serverUrl(int server) {
+    return Servers.listing(servers.at(server).name()).url();
+  }
+
+  @Override
   public Stream open(int server, Listener listener) {
     Connection connection = new Connection(listener);
     SimServer target = servers.at(server);

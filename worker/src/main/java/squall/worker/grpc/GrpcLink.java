@@ -66,7 +66,7 @@ public final class GrpcLink implements Link, Witness {
   }
 
   @Override
-  public String serverName(int server) {
+  public String serverUrl(int server) {
     return servers.get(server).toString();
   }
 
