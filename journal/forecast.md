@@ -38,3 +38,13 @@ deadline lies inside it. [Campaign speed](../docs/campaign-speed.md#the-forecast
   length. A running job now counts for half its bucket, and the last bucket is a wall only if most jobs that reached it ended there.
 - Following any trend of one standard error read noise as a ceiling, and forecast that same sweep at 54% of its length.
 - We thought that the forecast only ever ran late. On Pareto run times the rig's first forecasts were 28 to 40% early.
+
+## Dead machines
+
+A job on a dead machine ages until its lease runs out, and that time stays in its run time. On 3 million jobs of 2 s, with 30 s leases,
+losing a fifth of the slots moved the time left from 3m44s to 6m53s within that lease, where the rest needed about 4m10s. Afterwards the finish stayed 30 s late or more,
+as the forecast awaited one more such straggler.
+
+We left it. A job cannot be told from a slow renewer's until most of its lease has passed. And taking the dead time out of the run
+times changes what replicas store, so it needs a new format. The error is bounded by a lease for each lost job, which is little where
+jobs take minutes.

@@ -1,0 +1,34 @@
+# A busy sweep's forecast is shared for a second
+
+## The problem
+
+With 500 watchers, counts should take under 50 ms. They did, except when 100,000 jobs ended together.
+
+## What the profile showed
+
+Counts were not the cost. One read in five asks for the forecast, for which each partition walks its running jobs to list their
+ages. Callers shared a read only while one was under way, so the walks ran almost back to back, on the loops that apply the log.
+They were three quarters of those loops' samples over a minute.
+
+| Option | Against it |
+|---|---|
+| Keep the ages up to date at each grant and result | Work on every job's path, on every replica, whether or not anybody watches |
+| Keep the walk's result in the partition | Old ages beside new run times count a job twice, most of all in a burst |
+| Keep the finished forecast at the front for a second | Taken, from 1,000 running jobs up. Counts and notes are still read afresh |
+
+## What it gave
+
+p99 in milliseconds on five cores, for three spells of 15 s on one cluster. The first spell meets servers that are still compiling.
+
+| All jobs end together | First | Second | Third |
+|---|---|---|---|
+| Before | 631 | 121 | 19 |
+| Before, again | 170 | 93 | 35 |
+| With the shared forecast | 354 | 74 | 155 |
+
+So alone it did not mend the burst. In a second profile no code stood out: for about half a second the three servers and the
+workers took all five cores. Collector pauses in such bursts took 20 to 80 ms. A burst is over 1% of the time, so it sets the p99. The figures in
+[campaign speed](../docs/campaign-speed.md#many-watchers) also include a later change, by which a loop's replicas take turns to apply. They
+meet the aim once the servers are warm, and miss it in the first spell.
+
+Counts could be answered from a second-old copy too, which would hide any burst. But a call must see every call that was answered before it.
