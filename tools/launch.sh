@@ -47,6 +47,8 @@ choose_flags() {
         # Asking for short pointers keeps the heap under 32 GiB on any machine.
         -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5 -XX:+UseCompressedOops
         -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
+        # Looking for classes to unload stops everything for up to 100 ms, and finds none.
+        -XX:-ClassUnloadingWithConcurrentMark
         # Deep inlining gains little here, and keeps a new server slow for twice as long.
         -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800)
       # A heap fills with garbage to whatever size it is given.
