@@ -20,7 +20,7 @@ from audit.run import Plan, run
 _EXAMPLES_SHOWN = 3
 
 # Short leases make expiry common. Only at the default is a healthy worker sure to lose none.
-_CONFIGURATIONS = (("three", 5), ("four-tls", 5), ("five", 5), ("three", 30))
+_CONFIGURATIONS = (("three", 5), ("four-tls", 5), ("five", 5), ("narrow", 5), ("three", 30))
 
 
 def _parse() -> argparse.Namespace:

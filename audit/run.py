@@ -14,7 +14,8 @@ from audit.faults.hand import Hand
 from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
 from audit.load.crowd import Crowd, Member
 from audit.load.followers import CommandFollower, Follower
-from audit.load.json_workers import CampaignWorker, JsonWorker, SteadyWorker, Zombie
+from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
+from audit.load.large_queues import BulkWorker, Steerer
 from audit.load.real_workers import RealFleet
 from audit.load.tenants import Tenant
 from audit.load.users import Canceller, Reader, Submitter, Sweeper
@@ -23,20 +24,34 @@ _DRAIN_S = 240
 
 _Kinds = dict[Callable[[Crowd], Member], int]
 
-_UNTIL_THE_FAULTS_END: _Kinds = {
-    Submitter: 4,
-    Sweeper: 1,
-    Reader: 3,
-    Canceller: 1,
-    Tenant: 1,
-    Capper: 3,
-    Holder: 2,
-    Chainer: 2,
-    Triager: 1,
-    Retrier: 1,
-    SteadyWorker: 4,
-}
-_UNTIL_THE_JOBS_END: _Kinds = {JsonWorker: 12, Zombie: 8, CampaignWorker: 16}
+
+@dataclass(frozen=True)
+class _Load:
+    until_the_faults_end: _Kinds
+    until_the_jobs_end: _Kinds
+
+
+_MIXED = _Load(
+    {
+        Submitter: 4,
+        Sweeper: 1,
+        Reader: 3,
+        Canceller: 1,
+        Tenant: 1,
+        Capper: 3,
+        Holder: 2,
+        Chainer: 2,
+        Triager: 1,
+        Retrier: 1,
+        SteadyWorker: 4,
+        Saver: 4,
+    },
+    {JsonWorker: 12, Zombie: 8, CampaignWorker: 16},
+)
+_LARGE_QUEUES = _Load(
+    {Steerer: 2, Submitter: 1, Reader: 1, Canceller: 1, SteadyWorker: 2, Saver: 8},
+    {BulkWorker: 12, JsonWorker: 2, Zombie: 4},
+)
 
 
 @dataclass(frozen=True)
@@ -71,9 +86,11 @@ def run(folder: Path, plan: Plan) -> Path:
 
 
 def _gather(crowd: Crowd, lease_s: int) -> RealFleet:
+    # A queue is large by its share of one partition, so it takes few partitions to fill one soon.
+    load = _LARGE_QUEUES if crowd.cluster.shape.partitions else _MIXED
     for kinds, until in (
-        (_UNTIL_THE_FAULTS_END, crowd.winding_down),
-        (_UNTIL_THE_JOBS_END, crowd.finished),
+        (load.until_the_faults_end, crowd.winding_down),
+        (load.until_the_jobs_end, crowd.finished),
     ):
         for kind, count in kinds.items():
             for _ in range(count):

@@ -1,14 +1,13 @@
-"""Checks on reads of many jobs: counts, and results that are followed from a cursor."""
+"""Checks on counts of many jobs."""
 
 import json
-import math
-from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 
-from audit.api import FINAL, state_of
-from audit.check.history import History, Job
-from audit.check.order import ENDED, Sighting, life_of, steps_back
+from audit.api import FINAL
+from audit.check.history import History
+from audit.check.order import Sighting, steps_back
+from audit.check.tallies import Tally
 from audit.record import Call
 
 
@@ -42,41 +41,9 @@ def truth(history: History) -> Iterator[str]:
     if history.census is None:
         return
     for selector, calls in _by_selector(history).items():
-        windows: dict[str, list[tuple[float, float]]] = defaultdict(list)
-        for job in history.selected(json.loads(selector)):
-            for state, window in _windows(job):
-                windows[state].append(window)
+        tally = Tally(history.selected(json.loads(selector)))
         for state in ("total", "flaky", *FINAL):
-            earliest = sorted(first for first, _ in windows[state])
-            latest = sorted(last for _, last in windows[state])
             for call in calls:
-                least, most = bisect_left(latest, call.start), bisect_left(earliest, call.end)
+                least, most = tally.least(state, call), tally.most(state, call)
                 if not least <= _count(call, state) <= most:
                     yield f"{state} should be from {least} to {most}: {call}"
-
-
-def _windows(job: Job) -> Iterator[tuple[str, tuple[float, float]]]:
-    """Each count that the job joined, and the times between which it did."""
-    life = life_of(job)
-    yield "total", (-math.inf, min((s.call.end for s in life if s.at_least > 0), default=math.inf))
-    for _, view in job.endings[:1]:
-        first = max((s.call.start for s in life if s.at_most < ENDED), default=-math.inf)
-        last = min(s.call.end for s in life if s.at_least == ENDED)
-        yield state_of(view), (first, last)
-        if view.get("flaky"):
-            yield "flaky", (first, last)
-
-
-def follow(history: History) -> Iterator[str]:
-    """A follower gets each of its jobs once, only after it has ended, and no other job."""
-    for call in history.record.calls:
-        if call.path == "/v1/query/follow":
-            early = [job["id"] for job in call.reply.get("jobs", []) if state_of(job) not in FINAL]
-            yield from (f"{job_id} has not ended: {call}" for job_id in early)
-    for note in history.record.noted("followed"):
-        selector = note.facts["selector"]
-        got: Counter[str] = Counter(note.facts["jobs"])
-        due = Counter(job.id for job in history.selected(selector))
-        for what, ids in (("missed", due - got), ("got again or wrongly", got - due)):
-            if ids:
-                yield f"the follower of {selector} {what} {len(ids)} jobs: {list(ids)[:5]}"

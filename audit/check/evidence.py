@@ -2,12 +2,15 @@
 
 from collections import Counter
 
-from audit.check import answers, caps, leases, real_jobs
+from audit.check import answers, caps, cursors, leases, queues, real_jobs
 from audit.check.history import History, sequence_of
+from audit.check.requests import queue_of
+
+_LARGE = 3000
 
 
 def evidence(history: History) -> dict[str, float]:
-    return _of_jobs(history) | _of_campaigns(history) | _of_servers(history)
+    return _of_jobs(history) | _of_campaigns(history) | _of_queues(history) | _of_servers(history)
 
 
 def _of_jobs(history: History) -> dict[str, float]:
@@ -25,6 +28,9 @@ def _of_jobs(history: History) -> dict[str, float]:
         "grants": len(grants),
         "grants with a checkpoint": sum(sequence_of(g.get("checkpoint", {})) > 0 for g in grants),
         "checkpoints refused": refused["checkpoint"],
+        "checkpoints turned away with a hint": sum(
+            call.status == 429 for job in all_jobs for call in job.checkpoints
+        ),
         "results refused": refused["complete"],
         "releases refused": refused["release"],
         "renewals refused": sum(one.lost for job in all_jobs for one in job.renewals),
@@ -33,6 +39,9 @@ def _of_jobs(history: History) -> dict[str, float]:
         "leases lost by the unharmed worker": len(real_jobs.healthy_losses(history, started=True)),
         "grants that never reached it": len(real_jobs.healthy_losses(history, started=False)),
         "longest requeue, s": round(max((s for s, _ in leases.silences(history)), default=0), 1),
+        "longest by its attempt, s": round(
+            max((s for s, _ in leases.expiries(history)), default=0), 1
+        ),
     }
 
 
@@ -56,6 +65,21 @@ def _of_campaigns(history: History) -> dict[str, float]:
         "calls beyond a token's rights": statuses[403],
         "calls with a revoked token": statuses[401],
         "actions on record": sum(len(note.facts["actions"]) for note in record.noted("actions")),
+    }
+
+
+def _of_queues(history: History) -> dict[str, float]:
+    sizes = Counter(queue_of(one.specs[0]) for one in history.submissions)
+    large = [one for one in history.actions if sizes[one.selector.get("queue", "")] > _LARGE]
+    acts = [action for action in large if action.verb != "set queue"]
+    empty = [page for page in cursors.pages(history) if not page.reply.get("jobs")]
+    return {
+        "actions on a queue of thousands of submissions": len(acts),
+        "of those, repeated in doubt": sum(action.calls[0].in_doubt for action in acts),
+        "jobs submitted during an action": sum(bool(job.raced) for job in history.jobs.values()),
+        "listings of a queue": len(list(queues.listings(history))),
+        "empty pages": len(empty),
+        "of those, behind": sum(bool(page.reply.get("behind")) for page in empty),
     }
 
 

@@ -1,6 +1,7 @@
 """Sorts a record's calls by the job, sweep or submission that they speak of."""
 
 import json
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -24,6 +25,8 @@ class Renewal:
 class Job:
     id: str
     spec: Json = field(default_factory=dict)
+    # When its submission was first sent.
+    sent: float = -math.inf
     saves: list[Call] = field(default_factory=list)
     views: list[tuple[Call, Json]] = field(default_factory=list)
     denials: list[Call] = field(default_factory=list)
@@ -35,9 +38,17 @@ class Job:
     releases: list[Call] = field(default_factory=list)
     cancels: list[Call] = field(default_factory=list)
     actions: list[Action] = field(default_factory=list)
+    # Those of its actions that ran while it was being submitted, and so may have missed it.
+    raced: list[Action] = field(default_factory=list)
 
     def acted(self, verb: str) -> list[Action]:
         return [action for action in self.actions if action.verb == verb]
+
+    @property
+    def sure_cancels(self) -> list[Call]:
+        """Once one of these has been answered, the job has ended."""
+        unsure = [call for action in self.raced for call in action.calls]
+        return [call for call in self.cancels if call.ok and call not in unsure]
 
     @property
     def endings(self) -> list[tuple[Call, Json]]:
@@ -137,6 +148,12 @@ class History:
             case ["query", "list" | "follow"]:
                 for view in call.reply.get("jobs", []):
                     self._job(view["id"]).views.append((call, view))
+            case ["query", "jobs"]:
+                for view in call.reply.get("jobs", []):
+                    if "state" in view:
+                        self._job(view["id"]).views.append((call, view))
+                    else:
+                        self._job(view["id"]).denials.append(call)
             case ["sweeps", sweep_id] if call.ok:
                 self.counts.append((call, {"id": sweep_id}))
             case ["query", "count"] if call.ok:
@@ -177,6 +194,7 @@ class History:
         for submission in self.submissions:
             for job_id, spec in zip(submission.ids, submission.specs, strict=False):
                 self._job(job_id).spec = spec
+                self._job(job_id).sent = min(call.start for call in submission.calls)
                 self._job(job_id).saves += submission.accepted
         for job in self.jobs.values():
             self._by_queue[queue_of(job.spec)].append(job)
@@ -184,9 +202,15 @@ class History:
                 self._by_id[name].append(job)
 
     def _deal_actions(self) -> None:
-        """The audit cancels a queue only once it has stopped submitting to it."""
+        """A queue's hold reaches jobs that join it later. Its cancel and its priority do not."""
         for action in self.actions:
+            passing = "queue" in action.selector and action.verb in ("cancel", "prioritize")
+            start, done = action.start, action.done
             for job in self.selected(action.selector):
+                if passing and job.sent > done:
+                    continue
+                if passing and not any(call.end < start for call in job.saves):
+                    job.raced.append(action)
                 job.actions.append(action)
                 if action.verb == "cancel":
                     job.cancels += action.calls

@@ -99,6 +99,18 @@ def checkpoint_order(history: History) -> Iterator[str]:
             yield f"{job.id}: {later.call} has an older checkpoint than {earlier.call}"
 
 
+def checkpoint_reads(history: History) -> Iterator[str]:
+    """No read shows a checkpoint that was turned away, or one that nobody had sent."""
+    for job in history.jobs.values():
+        shown = [(call, view.get("checkpoint", {})) for call, view in job.views]
+        shown += [(call, call.reply) for call in job.checkpoint_reads if call.ok]
+        for read, saved in () if job.on_real_workers else shown:
+            same = [c for c in job.checkpoints if sequence_of(c.body) == sequence_of(saved)]
+            sent = [call.body["data"] for call in _possibly_first(same) if call.start < read.end]
+            if sequence_of(saved) and (not sent or saved.get("data", sent[0]) not in sent):
+                yield f"{job.id} shows the checkpoint {saved}, which was never accepted: {read}"
+
+
 def resumption(history: History) -> Iterator[str]:
     """A lease carries the very bytes of the last checkpoint that an earlier holder saved."""
     for job in history.jobs.values():

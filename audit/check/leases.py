@@ -46,14 +46,34 @@ def silences(history: History) -> Iterator[tuple[float, Call]]:
     for job in history.jobs.values():
         for grant, lease in job.grants:
             epoch = epoch_of(lease)
-            contacts = [grant, *(one.call for one in job.renewals if one.epoch == epoch)]
             for call, view in job.views:
                 if place_of(view) == running(epoch):
-                    heard = max((c.end for c in contacts if c.start < call.end), default=call.end)
+                    heard = _last_heard(job, grant, epoch, call.end)
                     yield call.start - heard - sum(overlaps(outages, heard, call.start)), call
 
 
+def expiries(history: History) -> Iterator[tuple[float, str]]:
+    """The same for each lost attempt, by the time that it shows, as no read may get through."""
+    outages, runs = possible_outages(history.record), history.record.noted("run")
+    for job in history.jobs.values():
+        shown = {epoch_of(one): one for _, view in job.views for one in view.get("attempts", [])}
+        for grant, lease in job.grants:
+            attempt = shown.get(epoch_of(lease), {})
+            if attempt.get("outcome") == "OUTCOME_LOST" and "endedMs" in attempt:
+                lost = int(attempt["endedMs"]) / 1000 - runs[0].facts["unix_s"] + runs[0].at
+                heard = _last_heard(job, grant, epoch_of(lease), lost)
+                yield lost - heard - sum(overlaps(outages, heard, lost)), f"{job.id} {attempt}"
+
+
+def _last_heard(job: Job, grant: Call, epoch: int, by: float) -> float:
+    contacts = [grant, *(one.call for one in job.renewals if one.epoch == epoch)]
+    return max((call.end for call in contacts if call.start < by), default=by)
+
+
 def requeue(history: History) -> Iterator[str]:
+    for silent_s, attempt in expiries(history):
+        if silent_s > REQUEUE_S:
+            yield f"lost only after {silent_s:.1f} s of silence: {attempt}"
     for silent_s, call in silences(history):
         if silent_s > REQUEUE_S:
             yield f"still running after {silent_s:.1f} s of silence: {call}"

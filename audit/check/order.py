@@ -57,7 +57,7 @@ def life_of(job: Job) -> list[Sighting]:
         *(Sighting(call, at_least=queued_after(0)) for call in job.saves),
         *(Sighting(call, at_most=ABSENT) for call in job.denials),
         *(Sighting(call, place_of(view), place_of(view)) for call, view in job.views),
-        *(Sighting(call, at_least=ENDED) for call in job.cancels if call.ok),
+        *(Sighting(call, at_least=ENDED) for call in job.sure_cancels),
         *(
             Sighting(call, running(epoch_of(lease)), queued_after(epoch_of(lease) - 1))
             for call, lease in job.grants
@@ -122,4 +122,5 @@ def sequences_of(job: Job) -> list[Sighting]:
     seen += [
         (call, view.get("checkpoint", {})) for call, view in job.views if place_of(view) != ENDED
     ]
+    seen += [(call, call.reply) for call in job.checkpoint_reads if sequence_of(call.reply)]
     return [Sighting(call, sequence_of(saved), sequence_of(saved)) for call, saved in seen]

@@ -24,7 +24,7 @@ class Submission:
         return ids_in(self.accepted[0]) if self.accepted else []
 
 
-@dataclass
+@dataclass(eq=False)
 class Action:
     """Every call that sent one action under its key, or one call without a key.
 
@@ -46,6 +46,14 @@ class Action:
     def replaces(self, other: "Action", by: float) -> bool:
         """Whether it certainly came after the other, and before that time."""
         return other.done < self.start and self.done < by
+
+    def may_stand(self, rivals: "list[Action]", read: Call) -> bool:
+        """Whether this read may see it, as no rival certainly replaced it before."""
+        return self.start < read.end and not any(one.replaces(self, read.start) for one in rivals)
+
+    def stands_until(self, rivals: "list[Action]") -> float:
+        """The earliest time at which a rival may have replaced it."""
+        return min((one.start for one in rivals if one.done > self.start), default=math.inf)
 
 
 def ids_in(call: Call) -> list[str]:

@@ -1,12 +1,11 @@
 """Checks on holds, priorities, cancels of many jobs, and `after`."""
 
-import math
 from collections.abc import Iterator
 
 from audit.api import FINAL, state_of
 from audit.check.history import History, Job, epoch_of
 from audit.check.order import ENDED, life_of
-from audit.check.requests import Action, passes
+from audit.check.requests import Action
 from audit.record import Call
 
 
@@ -14,10 +13,9 @@ def holds(history: History) -> Iterator[str]:
     for job in history.jobs.values():
         held, released = job.acted("hold"), job.acted("release")
         for hold in held:
-            until = min((one.start for one in released if one.done > hold.start), default=math.inf)
-            yield from _stays_held(job, hold, until)
+            yield from _stays_held(job, hold, hold.stands_until(released))
         for call, view in job.views:
-            if view.get("held") and not _in_force(held, released, call):
+            if view.get("held") and not any(one.may_stand(released, call) for one in held):
                 yield f"{job.id} is held by nobody: {call}"
 
 
@@ -36,21 +34,16 @@ def _stays_held(job: Job, hold: Action, until: float) -> Iterator[str]:
             yield f"{job.id} is not held in {call}, despite {hold.calls[0]}"
 
 
-def _in_force(actions: list[Action], rivals: list[Action], read: Call) -> list[Action]:
-    """Those that this read may see, as no rival certainly replaced them before it."""
-    return [
-        action
-        for action in actions
-        if action.start < read.end and not any(one.replaces(action, read.start) for one in rivals)
-    ]
-
-
 def priorities(history: History) -> Iterator[str]:
+    """A read and a lease show the latest priority. An ended job may show any that it has had."""
     for job in history.jobs.values():
         changes = job.acted("prioritize")
-        for call, view in job.views if job.spec else ():
-            lawful = {one.calls[0].body["priority"] for one in _in_force(changes, changes, call)}
-            if state_of(view) in FINAL or not any(one.done < call.start for one in changes):
+        sure = [one for one in changes if one not in job.raced]
+        leases = [(call, lease) for call, lease in job.grants if "spec" in lease]
+        for call, view in job.views + leases if job.spec else ():
+            rivals = [] if state_of(view) in FINAL else sure
+            lawful = {c.calls[0].body["priority"] for c in changes if c.may_stand(rivals, call)}
+            if not any(one.done < call.start for one in rivals):
                 lawful.add(job.spec.get("priority", 0))
             if view["spec"].get("priority", 0) not in lawful:
                 yield f"{job.id} should have a priority in {lawful}: {call}"
@@ -63,7 +56,7 @@ def where(history: History) -> Iterator[str]:
             continue
         whole = {name: action.selector.get(name) for name in ("id", "queue")}
         for job in history.selected(whole):
-            if passes(job.spec, action.selector):
+            if action in job.actions and action not in job.raced:
                 alive = (one.call for one in life_of(job) if one.at_most < ENDED)
                 late = [call for call in alive if call.start > action.done]
                 yield from (f"{job.id} outlived {action.calls[0]}: {call}" for call in late[:1])
@@ -79,10 +72,16 @@ def changed(history: History) -> Iterator[str]:
         if len(counts) > 1:
             yield f"one key got the answers {counts}: {answers[-1]}"
         if action.verb == "cancel" and answers and history.census is not None:
-            ended = [job for job in history.selected(action.selector) if job.state == "cancelled"]
+            ended = [job for job in history.selected(action.selector) if _may_end(action, job)]
             alone = [job for job in ended if _only_by(job, action.calls)]
             if not len(alone) <= min(counts) <= len(ended):
                 yield f"it cancelled {len(alone)} to {len(ended)} jobs: {answers[0]}"
+
+
+def _may_end(cancel: Action, job: Job) -> bool:
+    return (
+        job.state == "cancelled" and cancel in job.actions and job.endings[0][0].end > cancel.start
+    )
 
 
 def _only_by(job: Job, cancels: list[Call]) -> bool:

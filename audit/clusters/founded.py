@@ -19,6 +19,8 @@ class Shape:
     servers: int
     replicas: int
     tls: bool = False
+    # 0 leaves it to `cluster init`.
+    partitions: int = 0
 
     @property
     def minority(self) -> int:
@@ -31,7 +33,12 @@ class Shape:
         return self.servers - self.minority
 
 
-SHAPES = {"three": Shape(3, 3), "four-tls": Shape(4, 3, tls=True), "five": Shape(5, 5)}
+SHAPES = {
+    "three": Shape(3, 3),
+    "four-tls": Shape(4, 3, tls=True),
+    "five": Shape(5, 5),
+    "narrow": Shape(3, 3, partitions=3),
+}
 
 
 class FoundedCluster(Cluster):
@@ -52,6 +59,7 @@ class FoundedCluster(Cluster):
         squall(
             *("cluster", "init", "--dir", str(self.home), "--lease", f"{self._lease_s}s"),
             *("--replicas", str(self.shape.replicas), *(["--tls"] if self.shape.tls else [])),
+            *(["--partitions", str(self.shape.partitions)] if self.shape.partitions else []),
             *(word for server in founders for word in self._option(server)),
         ).check_returncode()
         tls = ssl.create_default_context(cafile=self.home / "ca.pem") if self.shape.tls else None

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.faults import changes, crashes
+from audit.faults import changes, crashes, slowness
 from audit.faults.hand import Hand
 
 FAULTS: dict[str, Callable[[Hand], None]] = {
@@ -21,6 +21,9 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         crashes.damaged_disk,
         crashes.only_copy_away,
         crashes.long_absence,
+        crashes.ambush,
+        slowness.starve,
+        slowness.stutter,
         changes.rolling_restart,
         changes.add_and_remove,
         changes.move_under_fire,

@@ -8,6 +8,8 @@ from audit.faults import disks
 from audit.faults.hand import Hand
 from audit.load.bystanders import KeyProber
 
+_AMBUSH_S = 30
+
 
 def kill(hand: Hand) -> None:
     (server,) = hand.pick(1)
@@ -118,6 +120,14 @@ def long_absence(hand: Hand) -> None:
     hand.expect_answers("the others answer for every partition")
     hand.pause(2, 4)
     hand.start(absent)
+
+
+def ambush(hand: Hand) -> None:
+    """Another fault strikes during an action on a queue, or just after it."""
+    hand.crowd.steering.clear()
+    hand.crowd.steering.wait(_AMBUSH_S)
+    hand.pause(0, hand.dice.choice((0.05, 0.5)))
+    hand.dice.choice((kill, kill, freeze, kill_all, empty_disk))(hand)
 
 
 def _expect_advice(hand: Hand, advice: str) -> None:

@@ -58,6 +58,8 @@ class Engineer(User, ABC):
     def act(self, verb: str, selector: Json, **fields: object) -> Json:
         """Returns the request, for repeating."""
         request = {"verb": f"VERB_{verb}", "selector": selector, "key": self.mark(), **fields}
+        if "queue" in selector:
+            self.crowd.steering.set()
         self.insist("/v1/actions", request)
         return request
 

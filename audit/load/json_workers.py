@@ -18,11 +18,13 @@ _PADDING_WEIGHTS = (70, 25, 5)
 class JsonWorker:
     """Works on one lease at a time. No two of its reports carry the same text."""
 
+    timeout_s = TIMEOUT_S
+
     def __init__(self, crowd: Crowd) -> None:
         name = crowd.name(self)
         self.crowd = crowd
         self.dice = crowd.dice(name)
-        self.api = crowd.cluster.worker_api(TIMEOUT_S)
+        self.api = crowd.cluster.worker_api(self.timeout_s)
         self._name = name
         self._texts = (f"{name}/{number}" for number in itertools.count())
         self._former: deque[Json] = deque(maxlen=2)
@@ -110,6 +112,29 @@ class SteadyWorker(JsonWorker):
             if any(lost["jobId"] == self.held["jobId"] for lost in call.reply.get("lost", [])):
                 return
             self.crowd.winding_down.wait(self.ttl_s / 6 if call.ok else 0.1)
+        super().work()
+
+
+class Saver(JsonWorker):
+    """Saves often and waits for the answer. It reads back a save that fails, and obeys its hint."""
+
+    timeout_s = 10
+
+    def __init__(self, crowd: Crowd) -> None:
+        super().__init__(crowd)
+        self._reader = crowd.cluster.api(timeout_s=self.timeout_s)
+
+    def work(self) -> None:
+        for _ in range(self.dice.randint(5, 30)):
+            call = self.save_next()
+            if not call.ok or self.dice.random() < 0.2:
+                self._reader.call(f"/v1/jobs/{self.held['jobId']}/checkpoint")
+            if call.status == 429:
+                time.sleep(call.reply["retryAfterMs"] / 1000)
+                call = self.checkpoint(self.sequence)
+            if call.status == 409 or self.crowd.winding_down.wait(0.3):
+                break
+            self.renew()
         super().work()
 
 

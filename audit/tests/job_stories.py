@@ -1,6 +1,7 @@
 """Records that break the five promises, and some that only look as if they did."""
 
-from audit.tests.story import JOB, Story, ended, spec, success, view
+from audit.record import Note
+from audit.tests.story import JOB, Story, attempts, ended, spec, success, view
 
 
 def queued() -> Story:
@@ -22,6 +23,25 @@ def moved() -> Story:
 def through_an_outage(seconds: float) -> Story:
     story = held().note("away", servers=[0, 1]).note("stopped", servers=[0, 1]).wait(seconds)
     return story.note("waking", servers=[0, 1]).note("back", servers=[0, 1])
+
+
+def turned_away() -> Story:
+    return held().checkpoint(1, 1, "one", 429)
+
+
+def lost_at(second: int) -> Story:
+    shown = [attempts("lost")[0] | {"endedMs": str(1000 * second)}]
+    story = Story().note("run", unix_s=0, lease_s=5).submit().grant(1).wait(second)
+    return story.cancel(view("cancelled", 1, attempts=shown))
+
+
+def stuttered(story: Story, pauses: int) -> Story:
+    """From its start one server is dead, and another stands still for 2 s in every 10."""
+    story.record.notes.append(Note(0, "away", {"servers": [0]}))
+    for second in range(1, 10 * pauses, 10):
+        story.record.notes.append(Note(second, "away", {"servers": [1]}))
+        story.record.notes.append(Note(second + 2, "back", {"servers": [1]}))
+    return story
 
 
 def sweep(story: Story, **counts: int) -> Story:
@@ -98,6 +118,7 @@ PLANTED: dict[str, dict[str, Story]] = {
         "a read lacks it": held().checkpoint(1, 1, "one").read(view("running", 1)),
     },
     "resumption": {
+        "one that was turned away is resumed from": turned_away().wait(6).grant(2, 1, "one"),
         "from an older one": orphaned().grant(2, 1, "one"),
         "from nothing": orphaned().grant(2),
         "from other bytes": orphaned().grant(2, 2, "twp"),
@@ -123,7 +144,19 @@ PLANTED: dict[str, dict[str, Story]] = {
         "a renewal is forgotten": held().wait(4).renew(1).wait(2).renew(1, lost=True),
         "an outage counts": through_an_outage(20).wait(1).renew(1, lost=True),
     },
-    "requeue": {"an orphan is stuck": held().wait(61).read(view("running", 1))},
+    "requeue": {
+        "an orphan is stuck": held().wait(61).read(view("running", 1)),
+        "only its attempt shows it": lost_at(61),
+        "a server's pauses do not excuse it": stuttered(lost_at(71), 5),
+    },
+    "checkpoint-reads": {
+        "one that was turned away is shown": turned_away().read(
+            view("running", 1, checkpoint={"sequence": 1})
+        ),
+        "its bytes are read": turned_away()
+        .checkpoint(1, 1, "again")
+        .call(f"/v1/jobs/{JOB}/checkpoint", None, sequence=1, data="one"),
+    },
     "statuses": {
         "a 500": Story().submit(500),
         "a good token gets 401": Story().submit(401),
@@ -137,6 +170,9 @@ PLANTED: dict[str, dict[str, Story]] = {
 }
 
 LAWFUL: dict[str, Story] = {
+    "a server's pauses do not count": stuttered(lost_at(71), 6).census(
+        view("cancelled", 1, attempts=attempts("lost"))
+    ),
     "a zombie is refused": moved()
     .renew(1, lost=True)
     .checkpoint(1, 3, "stale", 409)

@@ -6,24 +6,25 @@ from audit.check.history import History
 from audit.check.verdict import CHECKS, breaches
 from audit.faults.changes import is_even
 from audit.record import Json
-from audit.tests import campaign_stories, job_stories, operator_stories
+from audit.tests import campaign_stories, job_stories, operator_stories, queue_stories
 
-PLANTED = job_stories.PLANTED | campaign_stories.PLANTED | operator_stories.PLANTED
-LAWFUL = job_stories.LAWFUL | campaign_stories.LAWFUL | operator_stories.LAWFUL
+BOOKS = (job_stories, campaign_stories, queue_stories, operator_stories)
+PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
+LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
 
 
 class CheckerTest(unittest.TestCase):
     def test_every_check_has_a_planted_breach(self) -> None:
-        self.assertEqual(CHECKS.keys(), PLANTED.keys())
+        self.assertEqual(CHECKS.keys(), {check for check, _ in PLANTED})
 
     def test_every_planted_breach_is_caught_by_its_own_check(self) -> None:
-        for check, stories in PLANTED.items():
+        for check, stories in PLANTED:
             for name, story in stories.items():
                 with self.subTest(f"{check}: {name}"):
                     self.assertIn(check, breaches(History(story.record)))
 
     def test_lawful_records_pass(self) -> None:
-        for name, story in LAWFUL.items():
+        for name, story in LAWFUL:
             with self.subTest(name):
                 self.assertEqual({}, breaches(History(story.record)))
 

@@ -1,0 +1,77 @@
+"""One server is dead, and a second, which every majority then needs, is slow."""
+
+import os
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+
+from audit.clusters.process import Process
+from audit.faults.hand import Hand
+from audit.load.orphans import Orphans
+
+# Time with a majority. It is longer than promise 5 allows a requeue to take.
+_LONGEST_S = 65
+_SHORTEST_S = 25
+
+_BUSY_LOOPS = 6
+_BUSY_LOOP = ["sh", "-c", "while kill -0 $PPID; do :; done"]
+
+
+def starve(hand: Hand) -> None:
+    """The slow one shares a single core with busy loops."""
+    with _bare_majority(hand) as (slow, orphans), _crowded(hand, hand.cluster.servers[slow]):
+        served_s = 0
+        while _goes_on(served_s, orphans):
+            time.sleep(1)
+            served_s += 1
+
+
+def stutter(hand: Hand) -> None:
+    """The slow one stands still for 1 to 4 s and runs for 1 to 4 s, again and again."""
+    with _bare_majority(hand) as (slow, orphans):
+        served_s = 0.0
+        while _goes_on(served_s, orphans):
+            hand.freeze(slow)
+            hand.pause(1, 4)
+            hand.thaw(slow)
+            hand.note("back", servers=[slow])
+            awake_s = hand.dice.uniform(1, 4)
+            time.sleep(awake_s)
+            served_s += awake_s
+
+
+def _goes_on(served_s: float, orphans: Orphans) -> bool:
+    return served_s < (_SHORTEST_S if orphans.requeued.is_set() else _LONGEST_S)
+
+
+@contextmanager
+def _bare_majority(hand: Hand) -> Iterator[tuple[int, Orphans]]:
+    """A machine vanishes with its jobs just as the largest minority dies."""
+    slow, *dead = hand.pick(1 + hand.cluster.shape.minority)
+    orphans = Orphans(hand.crowd)
+    hand.kill(*dead)
+    hand.crowd.repeat(orphans.step, orphans.requeued)
+    yield slow, orphans
+    hand.start(*dead)
+    hand.crowd.end(orphans.requeued)
+    orphans.cancel()
+
+
+@contextmanager
+def _crowded(hand: Hand, server: Process) -> Iterator[None]:
+    cores = os.sched_getaffinity(0)
+    with ExitStack() as undo:
+        for _ in range(_BUSY_LOOPS):
+            loop = Process(_BUSY_LOOP, hand.cluster.folder / "busy.log")
+            loop.start()
+            undo.callback(loop.stop)
+            _confine(loop, {max(cores)})
+        undo.callback(_confine, server, cores)
+        _confine(server, {max(cores)})
+        yield
+
+
+def _confine(process: Process, cores: set[int]) -> None:
+    for thread in os.listdir(f"/proc/{process.pid}/task"):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), cores)
