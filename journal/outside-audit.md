@@ -29,6 +29,11 @@ which no cluster can survive: 13 of the 21 checks of that time failed.
 The first run that steered campaigns found a real fault: a repeated key on the hold or release of a whole queue did no harm, but
 was answered with a fresh count instead of its first answer.
 
+The first run with a stuttering server and heavy saves broke `full-term`. Each short lease had begun just after a pause, so we
+suspected the check's allowance of one tick for each outage. But a trial with no allowance at all agreed: with one server dead and a
+second paused for 1.5 s, a 5 s lease that was renewed at the thaw was lost 4.22 s after the renewal was sent. The tick that spans
+the pause seems to land after the renewal. The check stays as it is.
+
 ## What we got wrong
 
 - A cancel that answered "running" passed, since order compares only different calls. A planted breach showed it.

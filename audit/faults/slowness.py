@@ -1,18 +1,21 @@
 """One server is dead, and a second, which every majority then needs, is slow."""
 
 import os
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
 from audit.clusters.process import Process
-from audit.faults.hand import Hand
+from audit.faults.hand import RECOVERY_S, Hand
+from audit.load.json_workers import HeavySaver
 from audit.load.orphans import Orphans
 
 # Time with a majority. It is longer than promise 5 allows a requeue to take.
 _LONGEST_S = 65
 _SHORTEST_S = 25
 
+_HEAVY_SAVERS = 40
 _BUSY_LOOPS = 6
 _BUSY_LOOP = ["sh", "-c", "while kill -0 $PPID; do :; done"]
 
@@ -46,14 +49,22 @@ def _goes_on(served_s: float, orphans: Orphans) -> bool:
 
 @contextmanager
 def _bare_majority(hand: Hand) -> Iterator[tuple[int, Orphans]]:
-    """A machine vanishes with its jobs just as the largest minority dies."""
+    """A machine vanishes with its jobs just as the largest minority dies. Others save much."""
     slow, *dead = hand.pick(1 + hand.cluster.shape.minority)
     orphans = Orphans(hand.crowd)
     hand.kill(*dead)
     hand.crowd.repeat(orphans.step, orphans.requeued)
-    yield slow, orphans
-    hand.start(*dead)
-    hand.crowd.end(orphans.requeued)
+    over = threading.Event()
+    for _ in range(_HEAVY_SAVERS):
+        hand.crowd.repeat(HeavySaver(hand.crowd).step, over)
+    try:
+        yield slow, orphans
+        hand.start(*dead)
+        orphans.requeued.wait(RECOVERY_S)
+    finally:
+        over.set()
+        hand.crowd.end(orphans.requeued)
+        hand.crowd.end(over)
     orphans.cancel()
 
 

@@ -14,6 +14,8 @@ from audit.record import Call, Json
 _PADDINGS = (0, 1024, 400_000)
 _PADDING_WEIGHTS = (70, 25, 5)
 
+_BURST_S = 2
+
 
 class JsonWorker:
     """Works on one lease at a time. No two of its reports carry the same text."""
@@ -60,13 +62,15 @@ class JsonWorker:
         if finish().in_doubt or self.dice.random() < 0.2:
             finish()
 
+    def padding(self) -> int:
+        return self.dice.choices(_PADDINGS, _PADDING_WEIGHTS)[0]
+
     def save_next(self) -> Call:
         self.sequence += 1
         return self.checkpoint(self.sequence)
 
     def checkpoint(self, sequence: int) -> Call:
-        (padding,) = self.dice.choices(_PADDINGS, _PADDING_WEIGHTS)
-        data = next(self._texts).encode() + self.dice.randbytes(padding)
+        data = next(self._texts).encode() + self.dice.randbytes(self.padding())
         return self._report("checkpoint", sequence=sequence, data=base64.b64encode(data).decode())
 
     def complete(self) -> Call:
@@ -124,18 +128,31 @@ class Saver(JsonWorker):
         super().__init__(crowd)
         self._reader = crowd.cluster.api(timeout_s=self.timeout_s)
 
+    def rest_s(self) -> float:
+        return 0.3
+
     def work(self) -> None:
-        for _ in range(self.dice.randint(5, 30)):
+        for _ in range(self.dice.randint(5, 10)):
             call = self.save_next()
             if not call.ok or self.dice.random() < 0.2:
                 self._reader.call(f"/v1/jobs/{self.held['jobId']}/checkpoint")
             if call.status == 429:
                 time.sleep(call.reply["retryAfterMs"] / 1000)
                 call = self.checkpoint(self.sequence)
-            if call.status == 409 or self.crowd.winding_down.wait(0.3):
+            if call.status == 409 or self.crowd.winding_down.wait(self.rest_s()):
                 break
             self.renew()
         super().work()
+
+
+class HeavySaver(Saver):
+    """All of them save a large checkpoint at the same moment, which a slow cluster turns away."""
+
+    def padding(self) -> int:
+        return max(_PADDINGS)
+
+    def rest_s(self) -> float:
+        return _BURST_S - time.monotonic() % _BURST_S
 
 
 class Zombie(JsonWorker):
