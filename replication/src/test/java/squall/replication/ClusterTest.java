@@ -118,6 +118,23 @@ class ClusterTest {
   }
 
   @Test
+  void aLeaderWaitsForNoFollowerThatHasBeenDeclaredLost() {
+    var cluster = SimCluster.of(3, 1, 3, Tuning.DEFAULT);
+    Box leader = cluster.leader(0);
+    Box away = cluster.others(leader).getFirst();
+    Box lost = cluster.others(leader).getLast();
+    cluster.world.network().isolate(away.host);
+    cluster.world.runFor(35_000);
+    lost.losePower();
+    cluster.world.network().heal();
+    cluster.world.runFor(2100);
+
+    assertThat(cluster.remove(away, lost, true)).isInstanceOf(Answer.Value.class);
+
+    assertThat(cluster.settle().partitions()).allMatch(p -> p.voters().size() == 2);
+  }
+
+  @Test
   void aRollingRestartFailsNoCall() {
     var cluster = SimCluster.of(3, 12, 3, Tuning.DEFAULT);
     Load load = new Load(cluster, cluster.boxes(), 2);

@@ -41,6 +41,7 @@ final class Quorum {
     List<String> left =
         others.stream()
             .map(Feed::server)
+            .filter(seat.site.roster::admitted)
             .filter(server -> seat.site.roster.apartMs(server) < PATIENCE_MS)
             .toList();
     if (2 * left.size() <= others.size() + 1) {
