@@ -43,6 +43,11 @@ public interface Machine {
   /** This replica now leads, and has applied all that earlier leaders committed. */
   void lead(Leadership leadership);
 
+  /**
+   * It leads, and others' commands are about to be appended. What it proposes now precedes them.
+   */
+  default void beforeAppend() {}
+
   /** It no longer leads. Also called before a leading machine is discarded. */
   void follow();
 
@@ -68,7 +73,10 @@ public interface Machine {
     /** Rises with each leader of the partition. */
     long term();
 
-    /** Appends a command in this term or never. The callback runs on the replica's loop. */
+    /**
+     * Appends a command ahead of those that wait, in this term or never. The callback runs on the
+     * replica's loop.
+     */
     void propose(ByteString command, Consumer<Answer> callback);
   }
 }

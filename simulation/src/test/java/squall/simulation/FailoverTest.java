@@ -6,6 +6,8 @@ import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -72,6 +74,28 @@ final class FailoverTest {
 
     assertThat(lab.stillHeldBy(workers)).isEqualTo(12);
     lab.sim.verify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 700", "false, 700", "false, 1500", "false, 3000"})
+  void aLeaseThatIsRenewedAsAStallEndsLastsItsWholeTime(boolean leaderStalls, int stallMs) {
+    Lab lab = new Lab(1);
+    SimServer leader = lab.leaderOf(0);
+    List<SimServer> others = lab.servers().stream().filter(it -> !it.equals(leader)).toList();
+    others.getFirst().crash(Crash.KILL, HOUR_MS);
+    lab.sim.runFor(6_000);
+    lab.submit(Lab.ENDLESS);
+    Lease lease = lab.lease(1).getFirst();
+    SimServer stalled = leaderStalls ? leader : others.getLast();
+    stalled.host().pause();
+    lab.sim.runFor(stallMs);
+
+    long sentMs = lab.stage.nowMs();
+    lab.stage.after(20, stalled.host()::resume);
+    assertThat(lab.callAt(leader, Lab.renew(lease)).isOk()).isTrue();
+    lab.sim.await("an expiry", () -> !lab.isLive(lease));
+
+    assertThat(lab.stage.nowMs() - sentMs).isBetween((long) LEASE_MS, LEASE_MS + 1_000L);
   }
 
   @Test

@@ -70,12 +70,16 @@ final class Leader implements Applier.Audience {
   }
 
   void submit(Request request) {
+    submit(request, proposals::add);
+  }
+
+  private void submit(Request request, Consumer<Request> propose) {
     if (request.query()) {
       reads.add(request);
     } else if (seat.site.diskFull() && handover.successor().isEmpty()) {
       request.answer(new Answer.Refused("The disk of " + seat.site.self + " is full."));
     } else {
-      proposals.add(request);
+      propose.accept(request);
     }
     wake();
   }
@@ -207,7 +211,7 @@ final class Leader implements Applier.Audience {
       if (closed) {
         over.run();
       } else {
-        submit(new Request(false, command, Long.MAX_VALUE, soonest, over));
+        submit(new Request(false, command, Long.MAX_VALUE, soonest, over), proposals::addFirst);
       }
     }
   }

@@ -2,6 +2,7 @@ package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import squall.replication.Answer;
@@ -24,7 +25,7 @@ final class Proposals {
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
-  private final Queue<Request> waiting = new ArrayDeque<>();
+  private final Deque<Request> waiting = new ArrayDeque<>();
   private final Queue<Appended> appended = new ArrayDeque<>();
   private long waitingBytes;
 
@@ -46,7 +47,16 @@ final class Proposals {
     }
   }
 
+  /** For the machine's own commands, which are few and small. */
+  void addFirst(Request request) {
+    waiting.addFirst(request);
+    waitingBytes += weight(request);
+  }
+
   void append() {
+    if (!waiting.isEmpty()) {
+      applier.machine().beforeAppend();
+    }
     for (dropExpired(); !waiting.isEmpty() && hasRoom(); dropExpired()) {
       Request request = take();
       consensus.propose(request.body());

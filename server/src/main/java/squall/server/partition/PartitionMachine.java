@@ -129,6 +129,13 @@ public final class PartitionMachine implements Machine {
   }
 
   @Override
+  public void beforeAppend() {
+    if (ticker != null) {
+      ticker.tickIfDue();
+    }
+  }
+
+  @Override
   public void follow() {
     if (ticker != null) {
       ticker.stop();

@@ -8,12 +8,12 @@ import squall.platform.Loop;
 import squall.replication.Machine.Leadership;
 
 /**
- * Advances a partition's lease clock for one term of leadership. There is one tick in flight at a
- * time, and none is longer than a second, so the clock all but stands still while the partition
+ * Advances a partition's lease clock for one term of leadership. At most a second of ticks is in
+ * flight, and time beyond that is dropped, so the clock all but stands still while the partition
  * cannot commit or its leader is paused. A partition with no leases has no ticks.
  */
 final class Ticker {
-  private static final int MAX_TICK_MS = 1_000;
+  private static final int MAX_UNANSWERED_MS = 1_000;
 
   /** The pause between slices of a mass expiry, in which other commands get through. */
   private static final int SLICE_PAUSE_MS = 5;
@@ -24,6 +24,7 @@ final class Ticker {
   private boolean running;
   private boolean stopped;
   private long countedUntilMs;
+  private int unansweredMs;
 
   Ticker(Partition partition, Leadership leadership, Loop loop) {
     this.partition = partition;
@@ -36,7 +37,7 @@ final class Ticker {
     if (!running && partition.hasTimers()) {
       running = true;
       countedUntilMs = loop.nowMs();
-      loop.schedule(Partition.TICK_MS, this::tick);
+      loop.schedule(Partition.TICK_MS, this::beat);
     }
   }
 
@@ -44,22 +45,36 @@ final class Ticker {
     stopped = true;
   }
 
-  private void tick() {
-    if (stopped) {
-      return;
+  /** A tick that followed a renewal into the log would charge it for time before it was sent. */
+  void tickIfDue() {
+    if (loop.nowMs() - countedUntilMs >= Partition.TICK_MS) {
+      tick();
     }
-    long now = loop.nowMs();
-    int elapsedMs = (int) Math.min(MAX_TICK_MS, now - countedUntilMs);
-    countedUntilMs = now;
-    Commands tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs).build();
-    leadership.propose(Entry.encode(tick, List.of()), _ -> planNext());
   }
 
-  private void planNext() {
-    running = partition.hasTimers();
+  private void beat() {
+    running = !stopped && partition.hasTimers();
     if (running) {
-      long untilNextMs = countedUntilMs + Partition.TICK_MS - loop.nowMs();
-      loop.schedule(partition.hasOverdue() ? SLICE_PAUSE_MS : Math.max(1, untilNextMs), this::tick);
+      tickIfDue();
+      loop.schedule(countedUntilMs + Partition.TICK_MS - loop.nowMs(), this::beat);
+    }
+  }
+
+  private void tick() {
+    long now = loop.nowMs();
+    int elapsedMs = (int) Math.min(MAX_UNANSWERED_MS - unansweredMs, now - countedUntilMs);
+    countedUntilMs = now;
+    if (running && !stopped && elapsedMs > 0) {
+      unansweredMs += elapsedMs;
+      Commands tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs).build();
+      leadership.propose(Entry.encode(tick, List.of()), _ -> answered(elapsedMs));
+    }
+  }
+
+  private void answered(int elapsedMs) {
+    unansweredMs -= elapsedMs;
+    if (unansweredMs == 0 && partition.hasOverdue()) {
+      loop.schedule(SLICE_PAUSE_MS, this::tick);
     }
   }
 }

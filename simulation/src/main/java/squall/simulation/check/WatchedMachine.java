@@ -88,6 +88,11 @@ final class WatchedMachine implements Machine {
   }
 
   @Override
+  public void beforeAppend() {
+    machine.beforeAppend();
+  }
+
+  @Override
   public void follow() {
     machine.follow();
   }
