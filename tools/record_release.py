@@ -23,6 +23,9 @@ Json = dict[str, Any]
 
 SUBMISSION = {"key": "once", "jobs": [{"command": ["echo", word]} for word in ("ü", "b")]}
 
+# Each is a batch of its own. An act on their queue takes more than one slice.
+PLAIN = [{"command": ["true"], "queue": "plain", "env": {"N": str(n)}} for n in range(1200)]
+
 # More than one segment of a log of 1 MiB.
 FILLER = "x" * 600_000
 
@@ -66,6 +69,9 @@ class Release:
     def report(self, job: str, verb: str, **fields: object) -> None:
         self.call(f"/v1/jobs/{job}/{verb}", {"epoch": 1, **fields})
 
+    def act(self, verb: str, queue: str, **fields: object) -> None:
+        self.call("/v1/actions", {"verb": f"VERB_{verb}", "selector": {"queue": queue}, **fields})
+
     def save(self, job: str, sequence: int, text: str) -> None:
         data = base64.b64encode(text.encode()).decode()
         self.report(job, "checkpoint", sequence=sequence, data=data)
@@ -85,6 +91,9 @@ def work(release: Release) -> str:
     release.call("/v1/leases", {"worker": "w", "slots": 18})
     release.call("/v1/jobs", SUBMISSION)
     release.squall("hold " + release.squall("submit --array 1-5000 --queue later -- true"))
+    release.act("HOLD", "plain")
+    for first in range(0, len(PLAIN), 600):
+        release.call("/v1/jobs", {"jobs": PLAIN[first : first + 600]})
     for stage in range(3):
         jobs = [f"{sweep}:{6 * stage + index}" for index in range(1, 7)]
         for job in jobs:
@@ -118,6 +127,18 @@ def ask(release: Release, sweep: str) -> None:
     release.call("/v1/query/count", {})
 
 
+def steer(release: Release) -> None:
+    """Reprioritises, grants, ends, cancels and deletes the batches of a long lane."""
+    release.act("RELEASE", "plain")
+    release.act("PRIORITIZE", "plain", priority=3)
+    for lease in release.call("/v1/leases", {"worker": "u", "slots": 40})["leases"][:30]:
+        release.report(lease["jobId"], "complete", exitCode=0)
+    for verb in ("CANCEL", "DELETE"):
+        release.act(verb, "plain")
+        for queue in ("", "plain"):
+            release.call("/v1/query/count", {"queue": queue})
+
+
 def main(launcher: str, port: str, archive: str) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         release = Release(launcher, port, Path(scratch, "cluster"))
@@ -126,6 +147,7 @@ def main(launcher: str, port: str, archive: str) -> None:
         kept = Path(shutil.copytree(release.home, Path(scratch, "kept")))
         with release.serving():
             ask(release, sweep)
+            steer(release)
         (kept / "calls.json").write_text(json.dumps(release.calls, indent=1))
         shutil.make_archive(archive.removesuffix(".zip"), "zip", kept)
 

@@ -42,7 +42,7 @@ class StoredByReleasesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
+  @ValueSource(strings = {"0.1.0", "71fcb14"})
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release) throws Exception {
     unpack(Path.of("src/test/resources/releases", release + ".zip"));
     JsonNode calls = JSON.readTree(dir.resolve("calls.json").toFile());
