@@ -101,7 +101,7 @@ final class CrowdsTest {
     lab.sim.runFor(60_000);
 
     assertThat(lab.servers())
-        .allSatisfy(server -> assertThat(workersAt(server)).isBetween(600, 770));
+        .allSatisfy(server -> assertThat(workersAt(server)).isBetween(630, 735));
     assertThat(workers).allMatch(worker -> worker.link().openedAtMs().size() <= 3);
     assertThat(lab.truth.requeued()).isZero();
   }
