@@ -7,13 +7,19 @@ package squall.server;
  * @param backlogLimit unfinished jobs above which submissions are refused; 0 for no limit
  * @param bufferBytes memory for calls that wait for a partition, all kinds together
  * @param heavySaveBytesPerSecond the allowance for checkpoints that are large or frequent
+ * @param smallQueuesAtOnce acts on a queue skip the first slice, so that a simulation's small
+ *     queues are treated as large ones are
  */
 public record FrontConfig(
-    int leaseMs, long backlogLimit, long bufferBytes, long heavySaveBytesPerSecond) {
+    int leaseMs,
+    long backlogLimit,
+    long bufferBytes,
+    long heavySaveBytesPerSecond,
+    boolean smallQueuesAtOnce) {
   /** With three replicas each disk writes three times this, which a slow one can still do. */
   public static final long HEAVY_SAVE_BYTES_PER_SECOND = 16 << 20;
 
   public FrontConfig(int leaseMs, long backlogLimit, long bufferBytes) {
-    this(leaseMs, backlogLimit, bufferBytes, HEAVY_SAVE_BYTES_PER_SECOND);
+    this(leaseMs, backlogLimit, bufferBytes, HEAVY_SAVE_BYTES_PER_SECOND, false);
   }
 }

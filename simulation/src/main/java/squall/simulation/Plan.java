@@ -34,7 +34,7 @@ record Plan(
 
   static Plan of(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split().split();
-    Setup setup = setup(random);
+    Setup setup = setup(random, seed % 2 == 0);
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(faults, random);
     return new Plan(
@@ -53,7 +53,7 @@ record Plan(
         setup.replicas() > 1 && random.nextInt(4) == 0);
   }
 
-  private static Setup setup(RandomGenerator random) {
+  private static Setup setup(RandomGenerator random, boolean smallQueuesAtOnce) {
     int replicas = random.nextInt(5) == 0 ? 5 : random.nextInt(40) == 0 ? 1 : 3;
     return new Setup(
         replicas + pick(random, 0, 0, 0, 1, replicas == 5 ? 0 : 2),
@@ -62,7 +62,8 @@ record Plan(
         random.nextInt(40) == 0 ? 30_000 : 5_000,
         random.nextInt(6) == 0 ? random.nextInt(5, 60) : 0,
         random.nextInt(4) == 0 ? 64 << 10 : 256 << 20,
-        random.nextInt(10) == 0 ? Tuning.DEFAULT : tinyTuning(random));
+        random.nextInt(10) == 0 ? Tuning.DEFAULT : tinyTuning(random),
+        smallQueuesAtOnce);
   }
 
   /** Saves, cuts of the log, snapshots and votings-out then happen all the time. */

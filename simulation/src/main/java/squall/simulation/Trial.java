@@ -75,6 +75,9 @@ final class Trial {
     nemesis.heal();
     wire.setMishapChance(0);
     unruly.forEach(UnrulyWorker::stop);
+    if (plan.steering() && plan.setup().smallQueuesAtOnce() && stage.oneIn(2)) {
+      cancelAQueueUnderAFault(nemesis);
+    }
     workers.add(new SimWorker(stage, simulation.servers(), RESCUE_SLOTS));
     simulation.await("the last repair", () -> nemesis.isDone() && steerer.isIdle());
     if (plan.lastingFault()) {
@@ -91,6 +94,16 @@ final class Trial {
     if (stage.oneIn(10)) {
       deleteAllUnderFaults(nemesis);
     }
+  }
+
+  private void cancelAQueueUnderAFault(Nemesis nemesis) {
+    simulation.await(
+        "the last submissions", () -> nemesis.isDone() && simulation.submitter().isIdle());
+    steerer.cancelAnyQueue();
+    simulation.runFor(stage.between(0, 300));
+    nemesis.cause(
+        stage.any(List.of(Fault.CRASH_MID_WRITE, Fault.DISK_LOSS, Fault.POWER_LOSS_EVERYWHERE)));
+    simulation.await("the cancel", () -> wire.isIdle() && nemesis.isDone());
   }
 
   private void deleteAllUnderFaults(Nemesis nemesis) {

@@ -22,6 +22,7 @@ final class SeedsTest {
     assertThat(failures).withFailMessage(report.toString(StandardCharsets.UTF_8)).isEmpty();
     assertThat(search.tallies())
         .containsKeys(
+            "acts at once",
             "changes of servers",
             "disks lost",
             "grants under a cap",

@@ -53,7 +53,8 @@ public final class SquallServer {
             Math.toIntExact(config.cluster().lease().toMillis()),
             config.cluster().backlogLimit(),
             shareOfHeap(512 << 20),
-            config.heavySaveBytesPerSecond());
+            config.heavySaveBytesPerSecond(),
+            /* smallQueuesAtOnce= */ false);
     node =
         Node.start(
             platform, config.node(), Front.machines(config.cluster().partitions(), () -> diskLow));

@@ -65,6 +65,21 @@ public final class Steerer {
         _ -> {});
   }
 
+  /** No submission may be under way until this is answered, or it could be cancelled unasked. */
+  public void cancelAnyQueue() {
+    String queue = stage.any(Campaign.QUEUES);
+    List<String> ids =
+        submitter.receipts().stream()
+            .filter(receipt -> receipt.queue().equals(queue))
+            .flatMap(receipt -> receipt.ids().stream())
+            .toList();
+    if (!ids.isEmpty()) {
+      stage.history().mayBeCancelled(ids);
+      Selector all = Selector.newBuilder().setQueue(queue).build();
+      act(Verb.VERB_CANCEL, all, () -> stage.history().cancelled(ids));
+    }
+  }
+
   /** Every job must have ended. */
   public void deleteAll() {
     stage.history().beginDeletions();

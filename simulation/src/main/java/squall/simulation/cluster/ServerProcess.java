@@ -40,7 +40,12 @@ public final class ServerProcess {
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
     FrontConfig limits =
-        new FrontConfig(setup.leaseMs(), setup.backlogLimit(), setup.bufferBytes());
+        new FrontConfig(
+            setup.leaseMs(),
+            setup.backlogLimit(),
+            setup.bufferBytes(),
+            FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
+            setup.smallQueuesAtOnce());
     front = Front.start(platform.newLoop("front"), node, limits);
     transport = platform.newLoop("transport");
   }

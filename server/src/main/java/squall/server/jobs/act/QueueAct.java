@@ -90,7 +90,8 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Formats format
 
   private CompletableFuture<Long> slices(
       int partition, long fromBatch, long changedSoFar, CompletableFuture<Boolean> atOnce) {
-    return slice(partition, fromBatch, fromBatch != 0 && atOnce.getNow(false))
+    boolean large = fromBatch != 0 || parts.config().smallQueuesAtOnce();
+    return slice(partition, fromBatch, large && atOnce.getNow(false))
         .thenCompose(slice -> send(partition, deed.step("slice", fromBatch).setActOnQueue(slice)))
         .thenCompose(
             reply -> {
