@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.replication.ClusterView.ServerView;
 import squall.replication.SimCluster.Box;
 
@@ -117,12 +118,12 @@ class ClusterTest {
     assertThat(leader.node().leadsHere(0)).isFalse();
   }
 
-  @Test
-  void aLeaderWaitsForNoFollowerThatHasBeenDeclaredLost() {
-    var cluster = SimCluster.of(3, 1, 3, Tuning.DEFAULT);
-    Box leader = cluster.leader(0);
-    Box away = cluster.others(leader).getFirst();
-    Box lost = cluster.others(leader).getLast();
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void aLeaderWaitsForNoFollowerThatHasBeenDeclaredLost(String name) {
+    var cluster = SimCluster.of(3, 6, 3, Tuning.DEFAULT);
+    Box lost = cluster.box(name);
+    Box away = cluster.others(lost).getFirst();
     cluster.world.network().isolate(away.host);
     cluster.world.runFor(35_000);
     lost.losePower();
