@@ -98,6 +98,34 @@ final class FailoverTest {
     assertThat(lab.stage.nowMs() - sentMs).isBetween((long) LEASE_MS, LEASE_MS + 1_000L);
   }
 
+  /** Each stall begins at the same moment between two ticks. */
+  @ParameterizedTest
+  @CsvSource({"true, 10", "false, 10", "false, 60", "false, 110", "false, 160"})
+  void theLeaseClockCountsAtMostASecondOfEachStall(boolean leaderStalls, int firstAfterMs) {
+    Lab lab = new Lab(1);
+    SimServer leader = lab.leaderOf(0);
+    List<SimServer> others = lab.servers().stream().filter(it -> !it.equals(leader)).toList();
+    others.getFirst().crash(Crash.KILL, HOUR_MS);
+    lab.sim.runFor(6_000);
+    lab.submit(Lab.ENDLESS);
+    long askedMs = lab.stage.nowMs();
+    Lease lease = lab.lease(1).getFirst();
+    int stalls = 12;
+    int stallMs = 1_380;
+    lab.sim.runFor(firstAfterMs);
+
+    for (int stall = 0; stall < stalls; stall++) {
+      lab.sim.runFor(stall == 0 ? 0 : 2_000 - stallMs);
+      SimServer stalled = leaderStalls ? leader : others.getLast();
+      stalled.host().pause();
+      lab.sim.runFor(stallMs);
+      stalled.host().resume();
+    }
+    lab.sim.await("an expiry", () -> !lab.isLive(lease));
+
+    assertThat(lab.stage.nowMs() - askedMs).isGreaterThan(LEASE_MS + stalls * (stallMs - 1_000L));
+  }
+
   @Test
   void orphansAreRequeuedInTimeWhenTheirLeaderDiesWithThem() {
     Lab lab = new Lab(3);

@@ -72,6 +72,8 @@ final class Ticker {
   }
 
   private void answered(int elapsedMs) {
+    // The end of a stall is not counted either.
+    countedUntilMs = Math.max(countedUntilMs, loop.nowMs() - (MAX_UNANSWERED_MS - unansweredMs));
     unansweredMs -= elapsedMs;
     if (unansweredMs == 0 && partition.hasOverdue()) {
       loop.schedule(SLICE_PAUSE_MS, this::tick);
