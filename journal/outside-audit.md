@@ -34,6 +34,11 @@ suspected the check's allowance of one tick for each outage. But a trial with no
 second paused for 1.5 s, a 5 s lease that was renewed at the thaw was lost 4.22 s after the renewal was sent. The tick that spans
 the pause seems to land after the renewal. The check stays as it is.
 
+Commit `1e2f092` put a due tick ahead of other commands. The same trial then found no short lease in 540; the shortest lasted 5.03 s.
+But the same run still broke `full-term`, once and by 0.01 s, where it had broken it three times and by up to 0.64 s. That lease of 30 s
+began 2.8 s after a thaw and was gone within 34.88 s, of which 7.89 s were three stalls. So the clock counted at least 3.01 s of them,
+against the promised second of each. Six stalls of 1.6 s on an idle cluster did not show it: they proved only 0.31 to 0.88 s a stall.
+
 ## What we got wrong
 
 - A cancel that answered "running" passed, since order compares only different calls. A planted breach showed it.
