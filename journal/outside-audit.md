@@ -39,6 +39,20 @@ But the same run still broke `full-term`, once and by 0.01 s, where it had broke
 began 2.8 s after a thaw and was gone within 34.88 s, of which 7.89 s were three stalls. So the clock counted at least 3.01 s of them,
 against the promised second of each. Six stalls of 1.6 s on an idle cluster did not show it: they proved only 0.31 to 0.88 s a stall.
 
+Commit `4d599bc` counts no more than a second of any stall, where the clock had counted up to 1.2 s. The same run then kept `full-term`
+over 7,104 grants. Its cores were more crowded than before, which widens the bounds, so it could more easily miss 0.01 s.
+
+That run broke `action-record` instead. One cancel of a running job was sent to server 1 at 328.45 s, and timed out. The server was frozen
+from about 328.6 s to 331.79 s, with another dead. The record of actions shows that cancel twice, at 328.57 s and 331.92 s. No client repeated it, so
+we suspect that the server did at the thaw. The check stays as it is.
+
+## Too many clusters for the cores
+
+Three runs on `1e2f092`, two to every three cores, each ended because a restarted server missed the 120 s allowed for recovery. It took 40 to 60 s
+to listen, and then let every `/healthz` time out for over a minute, although its log said that it was serving. `squall cluster status` showed
+it up soon after. On `4d599bc`, with four clusters starting on the same cores, one server missed that limit in a rolling restart, and 22 calls failed.
+We suspect a cold JVM with under half a core and a full load of impatient callers, but have not shown it. The limits stay as they are.
+
 ## What we got wrong
 
 - A cancel that answered "running" passed, since order compares only different calls. A planted breach showed it.
@@ -47,3 +61,6 @@ against the promised second of each. Six stalls of 1.6 s on an idle cluster did 
   made during an outage that never reached it. No protocol can rule that out, so they are now counted apart.
 - We took every released attempt for a worker's release. A server also takes back a lease whose caller hung up before it was
   sent, so that is now allowed, but only for a lease that no worker received.
+- We took three missing servers of five for a certain outage. But a member that is silent for 30 s is voted out, so two of the three that are
+  left may answer. That raised 307 false alarms of `no-majority` and 16 of `full-term` in one run. An outage is now certain only if the
+  running servers are no majority of the fewest voters that may be left. Nothing changes for three replicas.
