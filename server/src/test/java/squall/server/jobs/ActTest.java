@@ -46,6 +46,18 @@ class ActTest {
   }
 
   @Test
+  void aCancelWhoseAnswerIsLostOnItsWayIsOnRecordOnce() {
+    String job = desk.submit(job("x"));
+    for (int partition = 0; partition < 4; partition++) {
+      desk.cluster.partition(partition).loseAnswers(1);
+    }
+
+    desk.call(JobsService::cancelJob, Desk.request(job));
+
+    assertThat(record(id(job))).containsExactly("tester cancel");
+  }
+
+  @Test
   void cancellingAJobGivesItAsItNowStands() {
     String done = desk.submit(job("x"));
     desk.end(desk.lease(1), _ -> "");

@@ -58,7 +58,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier, Formats for
                 job -> {
                   Rights.checkQueue(token, job.getSpec().getQueue());
                   return !JobCounts.hasEnded(job)
-                      ? send(deed, job.getSpec())
+                      ? send(keyed(deed), job.getSpec())
                           .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
                       : completedFuture(job);
                 });
