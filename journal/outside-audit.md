@@ -46,12 +46,37 @@ That run broke `action-record` instead. One cancel of a running job was sent to 
 from about 328.6 s to 331.79 s, with another dead. The record of actions shows that cancel twice, at 328.57 s and 331.92 s. No client repeated it, so
 we suspect that the server did at the thaw. The check stays as it is.
 
+Commit `3062d1d` records a cancel once, though its entry is sent again. On it the same run held all 40 checks, and so did every shape
+with all 21 faults: 1.5 million calls and 865,169 jobs in all. A seed does not fix the timing, so that run may not have met the same race.
+
 ## Too many clusters for the cores
 
-Three runs on `1e2f092`, two to every three cores, each ended because a restarted server missed the 120 s allowed for recovery. It took 40 to 60 s
-to listen, and then let every `/healthz` time out for over a minute, although its log said that it was serving. `squall cluster status` showed
-it up soon after. On `4d599bc`, with four clusters starting on the same cores, one server missed that limit in a rolling restart, and 22 calls failed.
-We suspect a cold JVM with under half a core and a full load of impatient callers, but have not shown it. The limits stay as they are.
+Before that, up to nine clusters shared ten cores, at a load average over 200. Four runs broke `outcomes`, because a restarted server
+missed the 120 s allowed for recovery. The first three ended there, and the fourth was stopped later, so none has a census.
+
+| `run` | Commit | Fault | Listened after | Answered again after about |
+|---|---|---|---|---|
+| `--seed 15 --lease-seconds 30` | `1e2f092` | `damaged-disk` | 46 s | 140 s |
+| `--seed 11 --cluster five` | `1e2f092` | `kill` | 54 s | 135 s |
+| `--seed 14 --cluster narrow` | `1e2f092` | `kill` | 58 s | 140 s |
+| `--seed 21`, with 11 of the faults | `4d599bc` | `rolling-restart` | 45 s | 140 s |
+
+The fourth also broke `rolling-restart` 22 times. Its restarts began while all three servers were still cold, and already let nearly every call time out.
+`--seed 12 --cluster four-tls` on `1e2f092` shared those cores too, took 33 minutes, and held all 40 checks. Three shorter runs on `4d599bc` were stopped
+before their census.
+
+**Starvation set it off.** A thread dump of another slow restart in the fourth run shows half a core over 70 s, a third of it spent compiling. The two
+threads that serve clients were runnable, had had 7% of a core each, and no thread was blocked. The logs show no stuck recovery: each server had caught up
+within 7 s of listening. With four cores to each cluster, the first three runs passed on `3062d1d`, with the same seeds and limits.
+
+**But the server copes badly with it.** For 80 to 90 s after it listened, it answered almost none of its 20 to 30 calls a second, nor `/healthz`.
+Its warm peers on the same cores answered as many, with medians of 0.03 to 0.6 s. In the first run it logged ten tokens as created 10 to 33 s
+after they were asked for, although each caller had hung up after 1.5 s. The fourth run shows six such. So it was working through a backlog of abandoned calls.
+
+[The guarantees](../docs/guarantees.md#what-follows-from-them) say that such a call is dropped, unless a leader already has it. The records cannot show when a leader
+got these, so a breach is likely but not proved. Of 26 submissions that were abandoned there and never repeated, none was seen again. We suspect
+that calls wait, unread, before the server starts to count their 4 s, and that making a token does not ask whether its caller has left.
+No check covers that promise, since a call with no answer may take effect at any time. The limits stay as they are.
 
 ## What we got wrong
 
@@ -64,3 +89,5 @@ We suspect a cold JVM with under half a core and a full load of impatient caller
 - We took three missing servers of five for a certain outage. But a member that is silent for 30 s is voted out, so two of the three that are
   left may answer. That raised 307 false alarms of `no-majority` and 16 of `full-term` in one run. An outage is now certain only if the
   running servers are no majority of the fewest voters that may be left. Nothing changes for three replicas.
+  A second model checked this against the servers' logs. Two servers died at 364.7 s and were voted out from 395.0 s, and all 307 answers came after 397.8 s.
+  The six stalls before the vote still count as outages, and had no answer. The check allows 29 s, as silence begins at the last message before a fault.
