@@ -48,7 +48,7 @@ a grant whose answer was lost in one then waited out its lease, which is why gra
 
 ## The submissions' p99
 
-On separate VMs at x1, every gate but this one is met. On one machine, with no tunnel, this one is met too. [Saves and snapshots](saves-and-snapshots.md) were the first cause. The rest is on VMs of 4
+On separate VMs at x1, every gate but this one was met, at 340 ms. On one machine, with no tunnel, it was 72 ms. [Saves and snapshots](saves-and-snapshots.md) were the first cause. The rest is on VMs of 4
 virtual cores whose network is a tunnel, which costs about 35 µs a packet and most of a core. Their speed changes by the minute, and by up
 to two times: one loop of Python took 0.37 to 0.74 s on idle VMs. Runs on different VMs cannot be compared, which cost us several
 before we switched designs every 10 s inside one run.
@@ -89,24 +89,42 @@ cannot be much fewer while a save must be accepted within 3 s.
 
 Pauses looked like the whole tail, and removing them did not help: concurrent collectors take the cores that the load needs.
 
-## A collapse
+## From 340 ms to 50
 
-Three servers at x2.4 had lost one, and the host took a quarter of another's CPU for 25 s. The cluster did not come back in the 130 s
-that were left. Nothing accepted was lost, but nothing was requeued either, so promise 5 broke. The collector, generational
-Shenandoah, took 56% of the CPU.
+[A starved server](starved-server.md) showed that waiting renewals were six objects a lease. Four changes followed. Each figure is the worst window's p99
+in one run with TLS, and VMs differ by more than some of these steps, so the table shows a course and proves no single step.
 
-Two causes were plain in the code. Each worker sent all its unanswered checkpoints to every server that it tried, five times the usual
-bytes. And a waiting renewal was charged 16 bytes of memory, a tenth of what it takes. Both are mended, and the collector is G1.
+| After | 5 × 4 cores, x1 | 3 × 4 | 9 × 4 |
+|---|---|---|---|
+| Renewals as numbers; workers' messages handled on the beat; replicas apply in turns | 110 ms | 84 at x0.6 | 62 at x1.5 |
+| One beat for all links; workers even out | 103 | 63 at x0.8 | 90 at x2 |
+| No unloading of classes | 50; 66 with a warned zone | 81 at x1; 391 at x1.2 | 493 at x2.5 |
 
-We then starved a server on purpose, once, on one machine: x2.4 on three servers of 8 cores, one of them killed, and 16 busy loops on
-another's cores for 25 s. The cluster came back unaided about 20 s after they ended, and no healthy machine lost a lease. But
-submissions waited up to 43 s, and **promise 5 broke again**: the checker listed 100 orphans, and the longest requeue was 63.6 s. A
-third of its cores should have let that server do part of the load, and it did almost none. The rig fell behind too. The cause is not
-yet known.
+- **Workers were not even.** We had taken that for granted, as each picks a server at random. On nine servers they held from 757 to 10,736 each:
+  whichever was slowest to start lost its workers for good. Servers now point workers at emptier ones. An order to move *anywhere* was the simpler design, but it
+  would churn for ever where workers know only some of the servers.
+- **The server with 757 workers still used half its CPU.** A link with few commands hardly lingered, so entries grew with servers times
+  partitions. With one beat, nine servers carried a third more load on no more CPU: 701 s each against 719.
+- **Remark pauses reached 113 ms,** and nearly all of one that we took apart went to looking for classes to unload.
+
+Fifteen later starts of 40,000 machines or more, with TLS, lost no lease, where three of seven had before. The stampede went from 3.1 s to 0.55 s, but on
+servers of twice the cores and with a far larger rig, so the rig may have been what was slow.
+
+## Three large servers: not understood
+
+Three servers of 4 cores hold x1, and 15 of 8 hold x10, but three of 8 miss the p99 at x2. It jumps to between 120 and 280 ms every few seconds, with
+a third of the CPU idle.
+
+| Guess | Test | Outcome |
+|---|---|---|
+| The collector | Its log | No pause over 70 ms |
+| Saves, which copy 170,000 jobs | 36 partitions, not 12 | 232 ms against 311, in the same pattern. At x2.5 with 48, 1,303 ms |
+| The same, or syncs | Logged every long task on the replica loops, the front and the log | Four over 60 ms in 95 s, and not when the p99 jumped |
+| Lost packets, since a retransmission waits 200 ms | The kernel's counters | No timeout in 135 s |
+
+That leaves the network's threads, the tunnel and the rig's clients.
 
 ## Still open
 
-- **The p99 at x1 on such VMs.** Servers are 65 to 75% busy after the loss of one, and every stage queues.
-- **A start of 40,000 TLS connections at once** takes 26 to 96 s to settle. In three of the seven starts whose figure we kept, 36,000 to 73,000 leases were lost on
-  healthy machines. The rig's hosts were saturated too, so whose fault it is remains unknown.
-- **`stampede.toml`** on five such VMs filled slots in 3.1 s at p99. The first wave met cold compilers on both sides, and the second took about 1 s.
+- Nine servers hold twice what three do, not 2.4 times. A submission or a read is still six messages that share nothing, at any size.
+- A stop with TERM sends all of a server's workers away within a second, and submissions then took up to 1.8 s.

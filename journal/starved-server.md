@@ -8,7 +8,7 @@ worker sent all its unanswered checkpoints to every server that it tried, and a 
 
 Mending those was not enough. With 16 busy loops on a survivor's 8 cores for 25 s, the longest requeue was 63.6 s.
 
-The lease clock moves by logged ticks of at most a second, one at a time. Where an entry takes 4 s, it runs at a quarter of its speed.
+The lease clock moved by logged ticks of at most a second, one at a time. Where an entry took 4 s, it ran at a quarter of its speed.
 
 ## A smaller copy
 
@@ -33,6 +33,16 @@ No healthy machine lost a lease in any of them. The host was about a third quick
 - **Workers made it worse.** A checkpoint could wait 4 s in a server, which is as long as a worker waits in silence. So they
   reconnected, from the slow server to the other and back.
 - **Each pause of over a second cost an election,** though with two servers left it could choose nobody else. Terms went from 2 to 22 in 35 s.
+
+## What the fix broke, and what it showed
+
+- **The wait for a last follower never ended** if that server was declared lost meanwhile. Once out of the directory it stopped growing silent. Eight of
+  35,000 simulated seeds failed to heal, where the 300 that run with the tests had all passed.
+- **A lease could end 0.8 s early.** [The audit](outside-audit.md) found that with its new faults, and it was an old bug. With one tick in flight, the tick after a stall
+  followed a renewal into the log and charged it for time before it was sent. A margin of 0.8 s on every lease would have delayed every requeue. So ticks are now
+  pipelined, and a due one goes ahead of other commands.
+- **That in turn counted up to 1.2 s of a stall,** as the next tick added its end. Our first test of it passed without the fix: the error averages to
+  nothing unless the stalls keep step with the ticks.
 
 ## Options that were not built
 
