@@ -3,8 +3,10 @@ package squall.simulation.cluster;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import squall.api.ServerMessage;
@@ -75,6 +77,10 @@ public final class SimLink implements Link {
   /** One direction of a stream. */
   private final class Pipe {
     private final Gate gate;
+
+    /** Timers for the same millisecond may fire in any order, and a stream keeps its own. */
+    private final Queue<Runnable> onTheWay = new ArrayDeque<>();
+
     private long lastArrivalMs;
 
     Pipe(Gate gate) {
@@ -83,7 +89,8 @@ public final class SimLink implements Link {
 
     void send(Runnable arrival) {
       lastArrivalMs = Math.max(lastArrivalMs, stage.nowMs() + wire.drawDelayMs());
-      stage.after(lastArrivalMs - stage.nowMs(), () -> gate.pass(arrival));
+      onTheWay.add(arrival);
+      stage.after(lastArrivalMs - stage.nowMs(), () -> gate.pass(onTheWay.remove()));
     }
   }
 
