@@ -122,7 +122,16 @@ a third of the CPU idle.
 | The same, or syncs | Logged every long task on the replica loops, the front and the log | Four over 60 ms in 95 s, and not when the p99 jumped |
 | Lost packets, since a retransmission waits 200 ms | The kernel's counters | No timeout in 135 s |
 
-That leaves the network's threads, the tunnel and the rig's clients.
+That leaves the network's threads, the tunnel and the rig's clients. On one machine, with no tunnel, such servers come close at x2.5. There we timed the
+four changes above against the commit before them, in turn, on a file cut to 200 s. The host was short of CPU, and the rig fell behind in five of the six runs.
+
+| | Worst window's p99, ms | CPU of all three servers, s |
+|---|---|---|
+| Before, `71fcb14` | 82; 309; 101 | 2,379; 2,362; 2,307 |
+| After, `3062d1d` | 92; 131; 131 | 2,139; 2,327; 2,244 |
+
+So on three servers they gain about 5% of the CPU and nothing that shows in the p99. Some of the fall from 340 ms may be quicker VMs. An earlier full run at x3 on
+one machine met every gate but the p99, at 1,073 ms.
 
 ## Still open
 
