@@ -81,12 +81,10 @@ final class FailoverTest {
   void aLeaseThatIsRenewedAsAStallEndsLastsItsWholeTime(boolean leaderStalls, int stallMs) {
     Lab lab = new Lab(1);
     SimServer leader = lab.leaderOf(0);
-    List<SimServer> others = lab.servers().stream().filter(it -> !it.equals(leader)).toList();
-    others.getFirst().crash(Crash.KILL, HOUR_MS);
-    lab.sim.runFor(6_000);
+    SimServer follower = lastFollower(lab, leader);
     lab.submit(Lab.ENDLESS);
     Lease lease = lab.lease(1).getFirst();
-    SimServer stalled = leaderStalls ? leader : others.getLast();
+    SimServer stalled = leaderStalls ? leader : follower;
     stalled.host().pause();
     lab.sim.runFor(stallMs);
 
@@ -104,9 +102,7 @@ final class FailoverTest {
   void theLeaseClockCountsAtMostASecondOfEachStall(boolean leaderStalls, int firstAfterMs) {
     Lab lab = new Lab(1);
     SimServer leader = lab.leaderOf(0);
-    List<SimServer> others = lab.servers().stream().filter(it -> !it.equals(leader)).toList();
-    others.getFirst().crash(Crash.KILL, HOUR_MS);
-    lab.sim.runFor(6_000);
+    SimServer follower = lastFollower(lab, leader);
     lab.submit(Lab.ENDLESS);
     long askedMs = lab.stage.nowMs();
     Lease lease = lab.lease(1).getFirst();
@@ -116,7 +112,7 @@ final class FailoverTest {
 
     for (int stall = 0; stall < stalls; stall++) {
       lab.sim.runFor(stall == 0 ? 0 : 2_000 - stallMs);
-      SimServer stalled = leaderStalls ? leader : others.getLast();
+      SimServer stalled = leaderStalls ? leader : follower;
       stalled.host().pause();
       lab.sim.runFor(stallMs);
       stalled.host().resume();
@@ -215,5 +211,13 @@ final class FailoverTest {
 
     assertThat(lab.stillHeldBy(workers)).isEqualTo(80);
     assertThat(lab.truth.requeued()).isZero();
+  }
+
+  /** Kills one follower of three servers, and gives the other, which every majority then needs. */
+  private static SimServer lastFollower(Lab lab, SimServer leader) {
+    List<SimServer> others = lab.servers().stream().filter(it -> !it.equals(leader)).toList();
+    others.getFirst().crash(Crash.KILL, HOUR_MS);
+    lab.sim.runFor(6_000);
+    return others.getLast();
   }
 }
