@@ -5,15 +5,16 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.List;
 import squall.core.proto.Commands;
-import squall.core.proto.Order;
 
 /**
  * The layout of a log entry: a format byte, the length of the commands, the commands, and then the
  * data of their checkpoints. That data is never parsed or copied; a job remembers where it is.
  */
-public record Entry(Commands commands, int dataOffset) {
-  /** The latest format. An entry that needs nothing of it has format 1, which all versions read. */
-  public static final byte FORMAT = 2;
+public record Entry(int format, Commands commands, int dataOffset) {
+  /**
+   * Every new entry has this format. Earlier ones are still replayed, by the rules of their time.
+   */
+  public static final byte FORMAT = 3;
 
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
@@ -21,7 +22,7 @@ public record Entry(Commands commands, int dataOffset) {
     int size = commands.getSerializedSize();
     int dataSize = checkpoints.stream().mapToInt(ByteString::size).sum();
     ByteBuffer entry = ByteBuffer.allocate(PREFIX_BYTES + size + dataSize);
-    entry.put(formatOf(commands)).putInt(size);
+    entry.put(FORMAT).putInt(size);
     Codecs.write(commands, entry);
     checkpoints.forEach(data -> data.copyTo(entry));
     return UnsafeByteOperations.unsafeWrap(entry.array());
@@ -36,20 +37,12 @@ public record Entry(Commands commands, int dataOffset) {
               .formatted(format, FORMAT));
     }
     int end = PREFIX_BYTES + prefix.getInt();
-    return new Entry(Codecs.parse(Commands.parser(), entry.substring(PREFIX_BYTES, end)), end);
+    return new Entry(
+        format, Codecs.parse(Commands.parser(), entry.substring(PREFIX_BYTES, end)), end);
   }
 
   /** The checksum that travels with a checkpoint, from the server that received it. */
   public static int checksum(ByteString data) {
     return InPlaceChecksum.of(data);
-  }
-
-  private static byte formatOf(Commands commands) {
-    for (Order order : commands.getOrdersList()) {
-      if (order.getActOnQueue().hasAtOnce()) {
-        return FORMAT;
-      }
-    }
-    return 1;
   }
 }

@@ -13,6 +13,12 @@ final class Now {
   /** The bytes of the entry that is being applied; empty between entries. */
   ByteString entry = ByteString.EMPTY;
 
+  /**
+   * The format of the entry that is being applied. A rule that came with a later format must not
+   * change what an earlier entry did, since that was acknowledged.
+   */
+  int format = Entry.FORMAT;
+
   /** The lease clock, which moves only by ticks. */
   long clockMs;
 

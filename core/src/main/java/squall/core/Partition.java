@@ -53,6 +53,7 @@ public final class Partition {
     Now now = state.now;
     now.index = index;
     now.entry = bytes;
+    now.format = entry.format();
     now.wallMs = commands.getWallMs();
     now.leaseMs = commands.getLeaseMs();
     now.shipment = commands.getShipment();

@@ -96,7 +96,7 @@ final class Scans {
   void select(ScanQuery query, QueryReply.Builder reply) {
     Scope scope = query.getScope();
     Family family = family(scope.getBatch(), scope);
-    reply.setMissing(family == null).setFolded(true);
+    reply.setMissing(family == null);
     if (family != null) {
       Selection selection = state.selection(scope.getFilter());
       reply.setBitmap(
@@ -145,7 +145,7 @@ final class Scans {
   private Batches.Slice slice(ScanQuery query, QueryReply.Builder reply) {
     Scope scope = query.getScope();
     if (scope.getBatch() != 0) {
-      reply.setMissing(family(scope.getBatch(), scope) == null).setFolded(true);
+      reply.setMissing(family(scope.getBatch(), scope) == null);
       return new Batches.Slice(LongList.of(scope.getBatch()), 0);
     }
     Batches.Slice slice =

@@ -9,7 +9,7 @@ import squall.core.proto.Image;
  */
 final class State {
   /** Data of the earlier formats is valid in this one too, so nothing is converted. */
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;

@@ -110,6 +110,9 @@ final class Shard {
     }
   }
 
+  /** The format of the entries that follow. */
+  byte format = Entry.FORMAT;
+
   Shard() {
     this(0, 1);
   }
@@ -125,7 +128,8 @@ final class Shard {
   Replies apply(Commands.Builder commands, ByteString... checkpoints) {
     index++;
     commands.setWallMs(++wallMs).setLeaseMs(LEASE_MS);
-    ByteString entry = Entry.encode(commands.build(), List.of(checkpoints));
+    ByteString encoded = Entry.encode(commands.build(), List.of(checkpoints));
+    ByteString entry = ByteString.copyFrom(new byte[] {format}).concat(encoded.substring(1));
     Replies replies = steady.apply(entry, true);
     assertThat(restless.apply(entry, true)).isEqualTo(replies);
     var _ = follower.apply(entry, false);

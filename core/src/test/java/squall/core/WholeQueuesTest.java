@@ -9,9 +9,6 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Verb;
 import squall.core.proto.Act;
-import squall.core.proto.ActOnQueue;
-import squall.core.proto.AtOnce;
-import squall.core.proto.Commands;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
@@ -85,13 +82,6 @@ class WholeQueuesTest {
     assertThat(follow(small).getJobsCount()).isEqualTo(1);
   }
 
-  @Test
-  void anOlderVersionIsRefusedOnlyEntriesThatItWouldMisread() {
-    ActOnQueue.Builder order = ActOnQueue.newBuilder().setQueue("default");
-    assertThat(entryFormat(order)).isEqualTo(1);
-    assertThat(entryFormat(order.setAtOnce(AtOnce.getDefaultInstance()))).isEqualTo(2);
-  }
-
   /** Batches of one job each. */
   private List<Long> submit(JobSpec.Builder spec, int count) {
     Submit.Builder all = Submit.newBuilder();
@@ -107,12 +97,6 @@ class WholeQueuesTest {
     FollowQuery.Builder query = FollowQuery.newBuilder().setLimit(10_000).setBrief(true);
     return shard.query(
         Query.newBuilder().setFollow(query.setScope(Scope.newBuilder().setBatch(batch))));
-  }
-
-  private static int entryFormat(ActOnQueue.Builder order) {
-    Commands.Builder commands = Commands.newBuilder();
-    commands.addOrdersBuilder().setActOnQueue(order);
-    return Entry.encode(commands.build(), List.of()).byteAt(0);
   }
 
   private static Act.Builder act(Verb verb) {

@@ -40,7 +40,6 @@ import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
-import squall.server.fleet.Formats;
 import squall.server.fleet.Machines;
 import squall.server.jobs.act.ActionLog;
 import squall.server.jobs.act.Acts;
@@ -86,7 +85,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     following = new Following(parts, finder);
     failures = new Failures(finder);
     explainer = new Explainer(parts, finder, obstacles);
-    acts = new Acts(parts, finder, courier, new Formats(parts));
+    acts = new Acts(parts, finder, courier);
     actionLog = new ActionLog(finder);
     new Watcher(parts, finder, courier).start();
   }

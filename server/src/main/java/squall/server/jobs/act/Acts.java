@@ -24,7 +24,6 @@ import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.chores.Courier;
-import squall.server.fleet.Formats;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
 import squall.server.jobs.find.Standings;
@@ -33,7 +32,7 @@ import squall.server.jobs.input.Keys;
 import squall.server.jobs.input.Rights;
 
 /** Cancels, holds, releases, reprioritises and deletes jobs, and leaves a record of who did. */
-public record Acts(FrontParts parts, Finder finder, Courier courier, Formats formats) {
+public record Acts(FrontParts parts, Finder finder, Courier courier) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ActReply>> act(ActRequest request, Token token) {
@@ -66,7 +65,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier, Formats for
 
   private CompletableFuture<Long> onQueue(Deed deed) {
     Rights.checkQueue(deed.token(), deed.target().scope().getQueue());
-    return Calls.afterSaving(new QueueAct(parts, finder, courier, formats, keyed(deed)).run());
+    return Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run());
   }
 
   private CompletableFuture<Long> onBatch(Deed deed) {

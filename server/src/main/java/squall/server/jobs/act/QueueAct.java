@@ -20,7 +20,6 @@ import squall.server.FrontParts;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
-import squall.server.fleet.Formats;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
@@ -31,7 +30,7 @@ import squall.server.jobs.find.SweepIndex;
  * step has its own key, so a repeat finishes what was left. A partition with more than one slice is
  * asked to do the rest at once. It runs on the front's loop.
  */
-record QueueAct(FrontParts parts, Finder finder, Courier courier, Formats formats, Deed deed) {
+record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
   private static final int SWEEPS_IN_STEP = 100;
 
   /** Gives the number of jobs changed. */
@@ -83,22 +82,21 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Formats format
   private CompletableFuture<Long> slices() {
     List<Integer> partitions = deed.target().partitions();
     boolean whole = deed.target().isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
-    CompletableFuture<Boolean> atOnce = whole ? formats.allReadLatest() : completedFuture(false);
     return Calls.all(partitions.stream().map(p -> courier.flush(p).thenApply(_ -> true)).toList())
-        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0, atOnce))));
+        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0, whole))));
   }
 
   private CompletableFuture<Long> slices(
-      int partition, long fromBatch, long changedSoFar, CompletableFuture<Boolean> atOnce) {
+      int partition, long fromBatch, long changedSoFar, boolean whole) {
     boolean large = fromBatch != 0 || parts.config().smallQueuesAtOnce();
-    return slice(partition, fromBatch, large && atOnce.getNow(false))
+    return slice(partition, fromBatch, large && whole)
         .thenCompose(slice -> send(partition, deed.step("slice", fromBatch).setActOnQueue(slice)))
         .thenCompose(
             reply -> {
               long changed = changedSoFar + reply.getChanged();
               return reply.getNextBatch() == 0
                   ? completedFuture(changed)
-                  : slices(partition, reply.getNextBatch(), changed, atOnce);
+                  : slices(partition, reply.getNextBatch(), changed, whole);
             });
   }
 

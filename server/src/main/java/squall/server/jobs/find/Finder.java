@@ -134,15 +134,7 @@ public final class Finder {
 
   /** Asks one partition about a target's jobs. */
   public CompletableFuture<QueryReply> ask(Target target, int partition, Query query) {
-    return ask(target.batch(), partition, query, QueryReply::getMissing, target.id())
-        .thenApply(
-            reply -> {
-              if (target.scope().getRerunsCount() > 0 && !reply.getFolded()) {
-                throw Refusal.Kind.UNAVAILABLE.because(
-                    "A server is too old to fold reruns in. Finish upgrading the servers.");
-              }
-              return reply;
-            });
+    return ask(target.batch(), partition, query, QueryReply::getMissing, target.id());
   }
 
   /** Asks a job's partition about it. */
