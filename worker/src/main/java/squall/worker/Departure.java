@@ -15,10 +15,14 @@ final class Departure {
   /** Spreads the checkpoints of a whole zone that was warned in one instant. */
   private static final long SPREAD_MS = 8_000;
 
+  /** A cloud repeats its notice, and the time left in each is rounded. */
+  private static final long SAME_WARNING_MS = 3_000;
+
   private final Scheduler scheduler;
   private final Claims claims;
   private final Runnable onTimeUp;
   private final Alarm handBack;
+  private long deadlineMs = Long.MAX_VALUE;
   private long handBackAtMs = Long.MAX_VALUE;
 
   Departure(Scheduler scheduler, Claims claims, Runnable onTimeUp) {
@@ -32,8 +36,12 @@ final class Departure {
     return handBackAtMs != Long.MAX_VALUE;
   }
 
-  /** A later warning can only bring the departure forward. */
+  /** A later warning counts only if it names an earlier end. */
   void warn(long warningMs) {
+    if (scheduler.nowMs() + warningMs > deadlineMs - SAME_WARNING_MS) {
+      return;
+    }
+    deadlineMs = scheduler.nowMs() + warningMs;
     long delayMs =
         warningMs <= SHORT_WARNING_MS
             ? 0

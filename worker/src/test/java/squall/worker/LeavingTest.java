@@ -7,8 +7,11 @@ import static squall.api.Outcome.OUTCOME_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import squall.api.Order;
 import squall.api.ServerMessage;
@@ -50,6 +53,22 @@ class LeavingTest {
     time.advance(11_000);
     assertThat(endless.outcomes()).containsExactly(OUTCOME_RELEASED);
     assertThat(late.executions).isZero();
+  }
+
+  @Test
+  void machinesThatHearOneNoticeAgainAndAgainStillLeaveAtDifferentTimes() {
+    List<FakeMachine> zone = Stream.generate(() -> new FakeMachine(cluster, 1)).limit(40).toList();
+    cluster.sweep(44, HOUR);
+    time.advance(100);
+    Set<Long> leftSoFar = new HashSet<>();
+    for (int seconds = 120; seconds > 20; seconds--) {
+      for (FakeMachine each : zone) {
+        each.worker.leave(Duration.ofSeconds(seconds));
+      }
+      time.advance(1_000);
+      leftSoFar.add(zone.stream().filter(each -> each.exit != null).count());
+    }
+    assertThat(leftSoFar).contains(0L, 40L).hasSizeGreaterThan(6);
   }
 
   @Test
