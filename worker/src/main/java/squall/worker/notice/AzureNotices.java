@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Azure's scheduled events, which also tell of neighbouring machines. */
 final class AzureNotices implements NoticeSource {
@@ -24,6 +25,12 @@ final class AzureNotices implements NoticeSource {
 
   private final Metadata metadata;
   private String machine = "";
+
+  /**
+   * The IDs of events that have been under way since we first asked. Such an event is what started
+   * this machine, and stays listed for a while after the boot.
+   */
+  private @Nullable List<String> past;
 
   /** The first call switches the service on, which can take two minutes. */
   private Duration timeout = Duration.ofSeconds(130);
@@ -48,7 +55,16 @@ final class AzureNotices implements NoticeSource {
       String path = "/metadata/instance/compute/name?api-version=2021-02-01&format=text";
       machine = metadata.call("GET", path, HEADERS, timeout).ok().body();
     }
+    List<String> started =
+        events.stream()
+            .filter(event -> Metadata.text(event, "EventStatus").equals("Started"))
+            .map(event -> Metadata.text(event, "EventId"))
+            .toList();
+    List<String> ignored =
+        past == null ? started : past.stream().filter(started::contains).toList();
+    past = ignored;
     return events.stream()
+        .filter(event -> !ignored.contains(Metadata.text(event, "EventId")))
         .filter(this::namesUs)
         .map(AzureNotices::timeLeft)
         .min(Comparator.naturalOrder());

@@ -110,6 +110,21 @@ class NoticesTest {
     assertThat(source(Cloud.AZURE).ask()).contains(Duration.ZERO);
   }
 
+  @Test
+  void azureIgnoresTheEventThatStartedTheMachineButNotTheNext() throws IOException {
+    String started =
+        """
+        {"Events": [{"EventId": "%s", "EventStatus": "Started", "EventType": "Reboot",
+          "Resources": ["vm1"], "NotBefore": ""}]}
+        """;
+    NoticeSource azure = source(Cloud.AZURE);
+    body = started.formatted("before");
+    assertThat(azure.ask()).isEmpty();
+    assertThat(azure.ask()).isEmpty();
+    body = started.formatted("next");
+    assertThat(azure.ask()).contains(Duration.ZERO);
+  }
+
   @ParameterizedTest
   @EnumSource
   void errorsAndGarbageAreNeitherANoticeNorAnAllClear(Cloud cloud) {
