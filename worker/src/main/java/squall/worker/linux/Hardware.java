@@ -19,12 +19,35 @@ public final class Hardware {
   public static long memoryBytes() throws IOException {
     String total = Files.readAllLines(Path.of("/proc/meminfo")).getFirst();
     long bytes = Long.parseLong(total.replaceAll("\\D", "")) << 10;
-    bytes = Math.min(bytes, limit(CGROUPS.resolve("memory/memory.limit_in_bytes")));
-    for (String line : lines(Path.of("/proc/self/cgroup"))) {
-      Path group = line.startsWith("0::/") ? CGROUPS.resolve(line.substring(4)) : null;
-      for (; group != null && group.startsWith(CGROUPS); group = group.getParent()) {
-        bytes = Math.min(bytes, limit(group.resolve("memory.max")));
+    return Math.min(bytes, memoryLimit(CGROUPS, lines(Path.of("/proc/self/cgroup"))));
+  }
+
+  /** The lowest limit on the groups that these lines of /proc/PID/cgroup name, or above them. */
+  static long memoryLimit(Path cgroups, List<String> memberships) throws IOException {
+    long bytes = Long.MAX_VALUE;
+    for (String line : memberships) {
+      String[] fields = line.split(":", 3);
+      if (fields[1].isEmpty()) {
+        bytes = Math.min(bytes, lowestLimit(cgroups, fields[2], "memory.max"));
+      } else if (List.of(fields[1].split(",", -1)).contains("memory")) {
+        Path mount = cgroups.resolve("memory");
+        bytes = Math.min(bytes, lowestLimit(mount, fields[2], "memory.limit_in_bytes"));
       }
+    }
+    return bytes;
+  }
+
+  private static long lowestLimit(Path mount, String group, String file) throws IOException {
+    // A container may have only its own part of the tree mounted, which drops the path's start.
+    List<String> names = List.of(group.substring(1).split("/", -1));
+    Path folder = mount;
+    for (int dropped = 0; dropped < names.size() && folder.equals(mount); dropped++) {
+      Path guess = mount.resolve(String.join("/", names.subList(dropped, names.size())));
+      folder = Files.isDirectory(guess) ? guess : mount;
+    }
+    long bytes = Long.MAX_VALUE;
+    for (; folder != null && folder.startsWith(mount); folder = folder.getParent()) {
+      bytes = Math.min(bytes, limit(folder.resolve(file)));
     }
     return bytes;
   }
