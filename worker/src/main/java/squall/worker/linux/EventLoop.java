@@ -19,10 +19,19 @@ import java.util.function.Consumer;
  * One thread that waits for descriptors, timers and tasks. It sleeps in poll() until one is ready,
  * so jobs cost no thread each and an idle worker costs no CPU. Only {@link #execute} and {@link
  * #stop} may be called from other threads.
+ *
+ * <p>Its clock stands still while the machine is frozen, so that no time limit is used up by a
+ * pause, a suspend or a migration.
  */
 public final class EventLoop implements Executor {
   private static final int POLLIN = 1;
   private static final int POLLFD_BYTES = 8;
+
+  /** The most that the clock moves between two readings. */
+  private static final long LONGEST_GAP_MS = 1_000;
+
+  /** While a timer is set the clock is read this often, so a longer gap means a freeze. */
+  private static final int TICK_MS = 500;
 
   private record Watch(Descriptor descriptor, Runnable onReadable) {}
 
@@ -35,6 +44,9 @@ public final class EventLoop implements Executor {
   private final Thread thread;
   private MemorySegment pollSet = MemorySegment.NULL;
   private long timersMade;
+  private long clockMs;
+  private long readAtMs = System.nanoTime() / 1_000_000;
+  private long turn;
   private boolean stopped;
 
   /** A task that throws ends the thread, and {@code onCrash} is told. */
@@ -79,13 +91,23 @@ public final class EventLoop implements Executor {
     thread.join(1_000);
   }
 
-  private static long nowMs() {
-    return System.nanoTime() / 1_000_000;
+  /** The time for which the loop has been awake. */
+  public long nowMs() {
+    long realMs = System.nanoTime() / 1_000_000;
+    long gapMs = realMs - readAtMs;
+    readAtMs = realMs;
+    clockMs += Math.min(gapMs, LONGEST_GAP_MS);
+    return clockMs;
+  }
+
+  /** Counts the times that it has woken. Every event of this turn happened before it began. */
+  public long turn() {
+    return turn;
   }
 
   private void run() {
     while (!stopped) {
-      poll(timers.isEmpty() ? -1 : Math.clamp(timers.first().dueMs - nowMs(), 0, 3_600_000));
+      poll(timers.isEmpty() ? -1 : Math.clamp(timers.first().dueMs - nowMs(), 0, TICK_MS));
       // After the descriptors: a job that ended while we were paused has not timed out.
       long nowMs = nowMs();
       while (!timers.isEmpty() && timers.first().dueMs <= nowMs) {
@@ -106,6 +128,7 @@ public final class EventLoop implements Executor {
       pollSet.setAtIndex(JAVA_INT, 2L * i + 1, POLLIN);
     }
     Libc.POLL.call(pollSet.address(), count, timeoutMs);
+    turn++;
     for (int i = 0; i < count; i++) {
       Watch watch = watches.get(i);
       if (pollSet.getAtIndex(JAVA_INT, 2L * i + 1) != POLLIN && watch.descriptor().isOpen()) {

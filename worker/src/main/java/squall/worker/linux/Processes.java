@@ -14,6 +14,8 @@ import java.util.StringTokenizer;
 
 /** What /proc says of processes. One that has gone has no children, mark or memory. */
 public final class Processes {
+  public static final long UNREADABLE_MARK = 0;
+
   /** The kernel hands orphans to our first thread, which starts no process of its own. */
   private static final String ORPHANS = childList(Self.PID, String.valueOf(Self.PID));
 

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
@@ -149,10 +150,15 @@ final class ProcessTree {
   }
 
   private List<Integer> members() {
+    return members(0);
+  }
+
+  private List<Integer> members(long orphansAgeMs) {
     // The root first: a process that is orphaned meanwhile is then seen twice rather than never.
     List<Integer> pids = Processes.withDescendants(rootLives() ? List.of(root.pid()) : List.of());
-    List<Integer> orphans = Processes.withDescendants(supervisor.orphansOf(mark));
-    orphans.removeAll(pids);
+    supervisor.orphans.refresh(orphansAgeMs);
+    List<Integer> orphans = Processes.withDescendants(supervisor.orphans.of(mark));
+    orphans.removeAll(new HashSet<>(pids));
     pids.addAll(orphans);
     return pids;
   }
@@ -194,7 +200,7 @@ final class ProcessTree {
   }
 
   private void sample(int limitMib) {
-    long usedMib = memory.sample(members(), limitMib) >> 10;
+    long usedMib = memory.sample(members(LIMITED_SAMPLE_MS), limitMib) >> 10;
     if (limitMib > 0 && usedMib > limitMib && !killing) {
       onOutOfMemory(usedMib, limitMib);
     }
@@ -244,7 +250,9 @@ final class ProcessTree {
     if (gone) {
       return;
     }
-    if (supervisor.orphansOf(mark).isEmpty()) {
+    // The first look, with an age of 0, is at a list made after the command's exit.
+    supervisor.orphans.refresh(nextInMs / 2);
+    if (supervisor.orphans.noneOf(mark)) {
       end();
       return;
     }

@@ -3,15 +3,12 @@ package squall.worker.process;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
-import squall.worker.linux.Processes;
 import squall.worker.linux.Spawner;
 
 /** Starts process trees, and says which of them each orphan belongs to. Lives on the event loop. */
@@ -21,6 +18,7 @@ final class Supervisor {
 
   final EventLoop loop;
   final Duration grace;
+  final Orphans orphans;
 
   /** Scratch space for reading pipes. */
   final byte[] chunk = new byte[Descriptor.CHUNK_BYTES];
@@ -34,6 +32,7 @@ final class Supervisor {
     this.loop = loop;
     this.marks = marks;
     this.grace = grace;
+    orphans = new Orphans(loop, this::charge);
     nothing = Descriptor.open(Path.of("/dev/null"));
   }
 
@@ -72,23 +71,11 @@ final class Supervisor {
     runChore(Command.chore(Workspace.REMOVE, folder.toString()), Output.withoutSecrets(), then);
   }
 
-  /** Reaps the orphans that have ended, and returns the living ones that bear a mark. */
-  List<Integer> orphansOf(long mark) {
-    List<Integer> living = new ArrayList<>();
-    boolean reaped = false;
-    for (int pid : Processes.orphans()) {
-      long found = Processes.mark(pid);
-      ProcessTree tree = trees.get(found);
-      Child.Remains remains = Child.reap(pid).orElse(null);
-      if (remains != null && tree != null) {
-        tree.charge(remains);
-      } else if (remains == null && found == mark) {
-        living.add(pid);
-      }
-      reaped |= remains != null && found == mark;
+  private void charge(long mark, Child.Remains remains) {
+    ProcessTree tree = trees.get(mark);
+    if (tree != null) {
+      tree.charge(remains);
     }
-    // One that has just ended may have left us its own children since the list was read.
-    return reaped ? orphansOf(mark) : living;
   }
 
   void forget(long mark) {
@@ -104,7 +91,7 @@ final class Supervisor {
         REAP_MS,
         () -> {
           reaping = false;
-          orphansOf(Spawner.UNMARKED);
+          orphans.refresh(REAP_MS / 2);
           keepReaping();
         });
   }
