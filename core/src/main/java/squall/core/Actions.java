@@ -33,7 +33,7 @@ final class Actions {
     if (batch == null || (order.hasIndex() && !batch.all().contains(order.getIndex()))) {
       return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
     }
-    if (!batch.spec().getQueue().startsWith(order.getQueuePrefix())) {
+    if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
     }
     if (act.getVerb() == Verb.VERB_DELETE && !batch.hasEnded()) {

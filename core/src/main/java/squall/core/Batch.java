@@ -1,11 +1,17 @@
 package squall.core;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
@@ -28,8 +34,17 @@ final class Batch {
   /** A sweep larger than this has lanes of its own, so that nothing waits behind it. */
   private static final int LARGE_SWEEP = 10_000;
 
+  private static final Interner<Traits> TRAITS = Interners.newWeakInterner();
+
+  // A million running jobs may be a million batches, so what most have in common is shared.
+  private static final RoaringBitmap NO_JOBS = new RoaringBitmap();
+  private static final RoaringBitmap ONLY_JOB = RoaringBitmap.bitmapOf(0);
+  private static final Counts ONE_QUEUED = Counts.newBuilder().setTotal(1).setQueued(1).build();
+
+  /** The few settings that are needed too often to be looked up. */
+  private record Traits(String queue, int slots, int cap) {}
+
   final long id;
-  final BatchHeader header;
 
   /** Its header is stored with its progress, not under a key of its own. */
   final boolean holdsHeader;
@@ -37,11 +52,13 @@ final class Batch {
   final int total;
   final long journalStart;
 
-  final List<Pool> pools = new ArrayList<>(1);
-  final RoaringBitmap succeeded;
-  final RoaringBitmap failed;
-  final RoaringBitmap flaky;
-  final Map<String, RoaringBitmap> cancelledByReason = new TreeMap<>();
+  // Only this class changes these five.
+  List<Pool> pools;
+  RoaringBitmap succeeded;
+  RoaringBitmap failed;
+  RoaringBitmap flaky;
+  private Map<String, RoaringBitmap> cancelledByReason = Map.of();
+
   final List<Long> reruns;
   final @Nullable Usage usage;
 
@@ -54,9 +71,6 @@ final class Batch {
   /** Jobs that a decree has cancelled, and that the journal has yet to list. */
   @Nullable RoaringBitmap unlisted;
 
-  /** Jobs that have been granted and have not ended. Never rely on this map's order. */
-  final Int2ObjectMap<Started> started = new Int2ObjectOpenHashMap<>(0);
-
   int running;
   int ended;
 
@@ -66,31 +80,41 @@ final class Batch {
   /** What its stored progress adds to the {@link Tallies}. */
   Counts tallied = Counts.getDefaultInstance();
 
-  // These follow from the rest, and are worked out when first wanted.
-  private @Nullable RoaringBitmap all;
-  private @Nullable Shape shape;
-  private long leaseBytesAtMost;
+  /** Its {@link #footprint} when {@link Batches} last counted it. */
+  int countedBytes;
 
-  Batch(long id, BatchHeader header, BatchProgress progress) {
+  private final SettingsCache cache;
+  private final Traits traits;
+
+  // The jobs that have been granted and have not ended: in a map, unless it has only one job.
+  private @Nullable Int2ObjectMap<Started> started;
+  private @Nullable Started onlyStarted;
+
+  /** Worked out when first wanted. */
+  private @Nullable RoaringBitmap all;
+
+  /** It gives its header to the cache, and asks there from then on. */
+  Batch(long id, BatchHeader header, BatchProgress progress, SettingsCache cache) {
     this.id = id;
-    this.header = header;
+    this.cache = cache;
+    JobSpec spec = cache.add(id, header).header.getSpec();
+    int cap = header.getSweep().getOptions().getMaxRunning();
+    traits = TRAITS.intern(new Traits(spec.getQueue(), Math.max(1, spec.getSlots()), cap));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
     asOf = progress.getAsOf();
     unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
-    succeeded = Codecs.bitmap(progress.getSucceeded());
-    failed = Codecs.bitmap(progress.getFailed());
-    flaky = Codecs.bitmap(progress.getFlaky());
-    reruns = new ArrayList<>(progress.getRerunsList());
+    succeeded = indexes(progress.getSucceeded());
+    failed = indexes(progress.getFailed());
+    flaky = indexes(progress.getFlaky());
+    reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
+    all = total == 1 && !header.hasSweep() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
-    for (StoredPool pool : progress.getPoolsList()) {
-      Pool.Kind kind = new Pool.Kind(pool.getPriority(), pool.getHeld(), pool.getSuspect());
-      pools.add(new Pool(kind, Codecs.bitmap(pool.getJobs())));
-    }
+    pools = progress.getPoolsList().stream().map(Batch::decode).toList();
     for (Cancelled group : progress.getCancelledList()) {
-      cancelledByReason.put(group.getReason(), Codecs.bitmap(group.getJobs()));
+      addCancelled(group.getReason(), Codecs.bitmap(group.getJobs()));
     }
     ended = succeeded.getCardinality() + failed.getCardinality() + cancelledCount();
   }
@@ -110,7 +134,7 @@ final class Batch {
       progress.setUnlisted(Codecs.encode(unlisted));
     }
     if (holdsHeader) {
-      progress.setHeader(header);
+      progress.setHeader(header());
     }
     for (Pool pool : pools) {
       progress.addPools(
@@ -127,35 +151,30 @@ final class Batch {
     return (usage == null ? progress : progress.setUsage(usage.encode())).build();
   }
 
+  /** It may be read from the store, as may all that follows from it. */
+  BatchHeader header() {
+    return settings().header;
+  }
+
+  Settings settings() {
+    return cache.of(this);
+  }
+
   JobSpec spec() {
-    return header.getSpec();
+    return header().getSpec();
   }
 
-  /** Its spec without a command, which only a sweep's has. */
-  JobSpec settings() {
-    return header.hasSweep() ? spec().toBuilder().clearCommand().build() : spec();
+  String queue() {
+    return traits.queue;
   }
 
-  Shape shape() {
-    if (shape == null) {
-      shape = Shapes.of(spec());
-    }
-    return shape;
-  }
-
-  /** Of one of its jobs' leases, without a checkpoint or earlier attempts. */
-  long leaseBytesAtMost() {
-    if (leaseBytesAtMost == 0) {
-      long values = header.getLargestRowBytes() + Parameters.largestInline(header.getSweep());
-      long copies = 1 + Parameters.countBraces(spec().getCommandList());
-      leaseBytesAtMost = 128 + spec().getSerializedSize() + copies * values;
-    }
-    return leaseBytesAtMost;
+  int slots() {
+    return traits.slots;
   }
 
   /** The most of its jobs that may run at once, or 0. A capped sweep is never spread. */
   int cap() {
-    return header.getSweep().getOptions().getMaxRunning();
+    return traits.cap;
   }
 
   boolean hasEnded() {
@@ -163,11 +182,12 @@ final class Batch {
   }
 
   LaneKey laneKey(Pool.Kind kind) {
-    boolean ownLanes = cap() != 0 || header.getSweep().getTotal() > LARGE_SWEEP;
+    boolean ownLanes = cap() != 0 || header().getSweep().getTotal() > LARGE_SWEEP;
+    Shape shape = settings().shape();
     return LaneKey.newBuilder()
-        .setQueue(spec().getQueue())
+        .setQueue(queue())
         .setPriority(kind.priority())
-        .setShape(kind.suspect() ? shape().toBuilder().setSuspect(true).build() : shape())
+        .setShape(kind.suspect() ? shape.toBuilder().setSuspect(true).build() : shape)
         .setSweep(ownLanes ? id : 0)
         .build();
   }
@@ -195,6 +215,88 @@ final class Batch {
     return pools.stream().filter(pool -> pool.jobs().contains(index)).findFirst().orElse(null);
   }
 
+  void addPool(Pool pool) {
+    pools =
+        pools.isEmpty() ? List.of(pool) : Stream.concat(pools.stream(), Stream.of(pool)).toList();
+  }
+
+  /** It must be one of its pools. */
+  void removePool(Pool pool) {
+    pools =
+        pools.size() == 1
+            ? List.of()
+            : pools.stream().filter(other -> !other.kind().equals(pool.kind())).toList();
+  }
+
+  void clearPools() {
+    pools = List.of();
+  }
+
+  void addSucceeded(int index, boolean wasFlaky) {
+    succeeded = with(succeeded, index);
+    flaky = wasFlaky ? with(flaky, index) : flaky;
+  }
+
+  void addFailed(int index) {
+    failed = with(failed, index);
+  }
+
+  void addCancelled(String reason, RoaringBitmap jobs) {
+    cancelledByReason = cancelledByReason.isEmpty() ? new TreeMap<>() : cancelledByReason;
+    cancelledByReason.computeIfAbsent(reason, _ -> new RoaringBitmap()).or(jobs);
+  }
+
+  /** Null unless that job has been granted and has not ended. */
+  @Nullable Started started(int index) {
+    if (onlyStarted != null) {
+      return onlyStarted.index == index ? onlyStarted : null;
+    }
+    return started == null ? null : started.get(index);
+  }
+
+  /** All such jobs. Never rely on their order. */
+  Collection<Started> started() {
+    if (onlyStarted != null) {
+      return List.of(onlyStarted);
+    }
+    return started == null ? List.of() : started.values();
+  }
+
+  boolean hasStarted() {
+    return onlyStarted != null || (started != null && !started.isEmpty());
+  }
+
+  void addStarted(Started job) {
+    if (total == 1) {
+      onlyStarted = job;
+    } else {
+      started = started == null ? new Int2ObjectOpenHashMap<>(0) : started;
+      started.put(job.index, job);
+    }
+  }
+
+  void removeStarted(Started job) {
+    onlyStarted = null;
+    if (started != null && started.remove(job.index) != null && started.isEmpty()) {
+      started = null; // A map never shrinks by much.
+    }
+  }
+
+  /** About the heap that it takes, without its settings and its started jobs. */
+  int footprint() {
+    long sets = footprint(succeeded) + footprint(failed) + footprint(flaky);
+    for (Pool pool : pools) {
+      sets += footprint(pool.jobs());
+    }
+    for (RoaringBitmap jobs : cancelledByReason.values()) {
+      sets += footprint(jobs);
+    }
+    // The set of all its jobs may be as large as the rest together.
+    long more = total == 1 ? 0 : sets + 2 * Footprints.INDEX_SET;
+    return Ints.saturatedCast(
+        Footprints.BARE_BATCH + sets + more + (usage == null ? 0 : Footprints.USAGE));
+  }
+
   /** Null unless that job was cancelled. */
   @Nullable String cancelReason(int index) {
     for (var group : cancelledByReason.entrySet()) {
@@ -216,7 +318,7 @@ final class Batch {
       union.or(succeeded);
       union.or(failed);
       pools.forEach(pool -> union.or(pool.jobs()));
-      started.keySet().forEach((int index) -> union.add(index));
+      started().forEach(job -> union.add(job.index));
       union.runOptimize();
       all = union;
     }
@@ -226,11 +328,11 @@ final class Batch {
   /** The started jobs among these, by index. It takes time by the smaller of the two sets. */
   List<Started> startedAmong(RoaringBitmap indexes) {
     List<Started> found = new ArrayList<>();
-    if (indexes.cardinalityExceeds(started.size())) {
-      started.values().stream().filter(job -> indexes.contains(job.index)).forEach(found::add);
+    if (indexes.cardinalityExceeds(started().size())) {
+      started().stream().filter(job -> indexes.contains(job.index)).forEach(found::add);
       found.sort(Started.BY_ID);
     } else {
-      indexes.stream().mapToObj(started::get).filter(job -> job != null).forEach(found::add);
+      indexes.stream().mapToObj(this::started).filter(job -> job != null).forEach(found::add);
     }
     return found;
   }
@@ -251,8 +353,11 @@ final class Batch {
 
   /** Its counts as its progress alone shows them, in which a started job is simply queued. */
   Counts storedCounts() {
+    if (total == 1 && ended == 0 && heldCount(0) == 0) {
+      return ONE_QUEUED;
+    }
     Counts counts = counts(false);
-    return started.isEmpty()
+    return !hasStarted()
         ? counts
         : counts.toBuilder().setQueued(total - ended).setRunning(0).setHeld(heldCount(0)).build();
   }
@@ -268,11 +373,28 @@ final class Batch {
     if (pooled < queued) {
       held +=
           (int)
-              started.values().stream()
-                  .filter(j -> j.held && j.phase == Phase.PHASE_BACKING_OFF)
-                  .count();
+              started().stream().filter(j -> j.held && j.phase == Phase.PHASE_BACKING_OFF).count();
     }
     return held;
+  }
+
+  private static Pool decode(StoredPool stored) {
+    Pool.Kind kind = new Pool.Kind(stored.getPriority(), stored.getHeld(), stored.getSuspect());
+    return new Pool(kind, Codecs.bitmap(stored.getJobs()));
+  }
+
+  private static RoaringBitmap indexes(ByteString stored) {
+    return stored.isEmpty() ? NO_JOBS : Codecs.bitmap(stored);
+  }
+
+  private static RoaringBitmap with(RoaringBitmap jobs, int index) {
+    RoaringBitmap own = jobs.isEmpty() ? new RoaringBitmap() : jobs;
+    own.add(index);
+    return own;
+  }
+
+  private static long footprint(RoaringBitmap jobs) {
+    return jobs.isEmpty() ? 0 : Footprints.INDEX_SET + 2 * jobs.getLongSizeInBytes();
   }
 
   private int cancelledCount() {

@@ -26,9 +26,10 @@ import squall.core.proto.BatchProgress;
  */
 final class Batches {
   private static final int RECENT = 256;
+  private static final int RECENT_BYTES = 4 << 20;
+  private static final int DIRTY_BATCH_BYTES = 512;
   private static final byte[] OPEN = {0};
   private static final byte[] ENDED = {1};
-  private static final byte[] NOT_YET_SAVED = {};
 
   /** Up to this size a header is rewritten with its progress, so that one look-up finds both. */
   private static final int SMALL_HEADER_BYTES = 512;
@@ -42,16 +43,21 @@ final class Batches {
   private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Batch> dirty = new ArrayList<>();
+  private final SettingsCache settings;
+  private long activeBytes;
+  private long recentBytes;
+  private long pinnedSinceSaveBytes;
 
   Batches(Store store, Tallies tallies, Decrees decrees) {
     this.store = store;
+    settings = new SettingsCache(store);
     this.tallies = tallies;
     this.decrees = decrees;
   }
 
   @Nullable Started started(long batch, int index) {
     Batch found = active.get(batch);
-    return found == null ? null : found.started.get(index);
+    return found == null ? null : found.started(index);
   }
 
   /** Do not keep a batch that is not {@link #changed} while finding others: it may be read anew. */
@@ -93,16 +99,24 @@ final class Batches {
 
   Batch create(long id, BatchHeader header, BatchProgress progress) {
     boolean small = header.getSerializedSize() <= SMALL_HEADER_BYTES;
-    Batch batch =
-        new Batch(id, header, small ? progress.toBuilder().setHeader(header).build() : progress);
+    BatchProgress first = small ? progress.toBuilder().setHeader(header).build() : progress;
+    Batch batch = new Batch(id, header, first, settings);
     if (!small) {
       store.put(Keys.header(id), header.toByteArray());
     }
-    // A slice must find its key at once.
-    store.put(Keys.progress(id), NOT_YET_SAVED);
+    // A slice must find its key at once, and the cache its header.
+    store.put(Keys.progress(id), first.toByteArray());
     store.put(inQueue(batch), batch.hasEnded() ? ENDED : OPEN);
     changed(batch);
     return batch;
+  }
+
+  /** Counts the memory of a batch that is {@link #changed}, after its sets have grown. */
+  void recount(Batch batch) {
+    int more = batch.footprint() - batch.countedBytes;
+    batch.countedBytes += more;
+    activeBytes += more;
+    pinnedSinceSaveBytes += more;
   }
 
   void allEnded(Batch batch) {
@@ -111,16 +125,17 @@ final class Batches {
 
   void delete(Batch batch) {
     tallies.update(batch, Counts.getDefaultInstance());
+    var _ = batch.settings(); // Its callers may still ask for them.
     batch.dirty = false;
-    active.remove(batch.id);
-    recent.remove(batch.id);
+    unpin(batch);
+    removeRecent(batch.id);
     if (!batch.holdsHeader) {
       store.delete(Keys.header(batch.id));
     }
     store.delete(Keys.progress(batch.id));
     store.delete(inQueue(batch));
     // A scan costs more than all the rest, and a queue may have a million batches to delete.
-    int pages = batch.header.hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);
+    int pages = batch.header().hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);
     for (int page = 0; page < pages; page++) {
       store.delete(Keys.commands(batch.id, page));
     }
@@ -180,16 +195,23 @@ final class Batches {
 
   /** In no particular order. */
   void forEachStarted(Consumer<Started> visitor) {
-    active.values().forEach(batch -> batch.started.values().forEach(visitor));
+    active.values().forEach(batch -> batch.started().forEach(visitor));
   }
 
   /** Leaves only the {@link #active} ones in memory. */
   void forgetRecent() {
     recent.clear();
+    recentBytes = 0;
   }
 
-  int dirtyCount() {
-    return dirty.size();
+  /** About the memory that a save could free. */
+  long unsavedBytes() {
+    return Math.max((long) DIRTY_BATCH_BYTES * dirty.size(), pinnedSinceSaveBytes);
+  }
+
+  /** About the heap that the {@link #active} ones take, without their started jobs. */
+  long activeBytes() {
+    return activeBytes;
   }
 
   void save() {
@@ -199,19 +221,35 @@ final class Batches {
         decrees.stamp(batch);
         store.put(Keys.progress(batch.id), batch.progress().toByteArray());
         tallies.update(batch, batch.storedCounts());
-        if (batch.started.isEmpty()) {
-          active.remove(batch.id);
+        if (batch.hasStarted()) {
+          recount(batch);
+        } else {
+          unpin(batch);
         }
       }
     }
     dirty.clear();
+    pinnedSinceSaveBytes = 0;
     tallies.save();
   }
 
   private void pin(Batch batch) {
     if (active.put(batch.id, batch) == null) {
-      recent.remove(batch.id);
+      removeRecent(batch.id);
+      batch.countedBytes = 0;
+      recount(batch);
     }
+  }
+
+  private void unpin(Batch batch) {
+    if (active.remove(batch.id) != null) {
+      activeBytes -= batch.countedBytes;
+    }
+  }
+
+  private void removeRecent(long id) {
+    Batch batch = recent.remove(id);
+    recentBytes -= batch == null ? 0 : batch.countedBytes;
   }
 
   private @Nullable Batch inMemory(long id) {
@@ -235,17 +273,19 @@ final class Batches {
             : Codecs.parse(
                 BatchHeader.parser(),
                 Objects.requireNonNull(headers.apply(id), "A batch's header is missing"));
-    Batch batch = new Batch(id, header, progress);
+    Batch batch = new Batch(id, header, progress, settings);
     decrees.catchUp(batch);
     batch.tallied = batch.storedCounts();
-    recent.put(id, batch);
-    if (recent.size() > RECENT) {
-      recent.removeFirst();
+    batch.countedBytes = batch.footprint();
+    recentBytes += batch.countedBytes;
+    while (!recent.isEmpty() && (recent.size() >= RECENT || recentBytes > RECENT_BYTES)) {
+      removeRecent(recent.firstLongKey());
     }
+    recent.put(id, batch);
     return batch;
   }
 
   private static byte[] inQueue(Batch batch) {
-    return Keys.inQueue(batch.spec().getQueueBytes(), batch.id);
+    return Keys.inQueue(ByteString.copyFromUtf8(batch.queue()), batch.id);
   }
 }

@@ -67,7 +67,7 @@ final class Decrees {
   /** For a batch that has just been read from the store. */
   void catchUp(Batch batch) {
     for (Decree decree : pending) {
-      if (decree.getIndex() > batch.asOf && isFor(decree, batch.spec().getQueue())) {
+      if (decree.getIndex() > batch.asOf && isFor(decree, batch.queue())) {
         obey(batch, decree.getAct());
       }
     }
@@ -80,14 +80,14 @@ final class Decrees {
 
   /** Only its pools are concerned: started jobs were dealt with when the decree was issued. */
   private static void obey(Batch batch, Act act) {
-    List<Pool> pools = List.copyOf(batch.pools);
-    batch.pools.clear();
+    List<Pool> pools = batch.pools;
+    batch.clearPools();
     if (!isCancel(act)) {
       pools.forEach(pool -> rejoin(batch, pool, act.getPriority()));
     } else if (!pools.isEmpty()) {
       RoaringBitmap jobs = new RoaringBitmap();
       pools.forEach(pool -> jobs.or(pool.jobs()));
-      batch.cancelledByReason.computeIfAbsent(act.getReason(), _ -> new RoaringBitmap()).or(jobs);
+      batch.addCancelled(act.getReason(), jobs);
       batch.ended += jobs.getCardinality();
       batch.unlisted = jobs;
     }
@@ -97,7 +97,7 @@ final class Decrees {
     Pool.Kind kind = new Pool.Kind(priority, pool.kind().held(), pool.kind().suspect());
     Pool alike = batch.pool(kind);
     if (alike == null) {
-      batch.pools.add(new Pool(kind, pool.jobs()));
+      batch.addPool(new Pool(kind, pool.jobs()));
     } else {
       alike.jobs().or(pool.jobs());
     }

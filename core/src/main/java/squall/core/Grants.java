@@ -51,7 +51,7 @@ final class Grants {
       }
       Started job = ledger.start(lane, batch, pool, grant.getWorker());
       left--;
-      bytesLeft -= JobViews.leaseBytesAtMost(job);
+      bytesLeft -= views.leaseBytesAtMost(job);
       if (answer != null) {
         answer.addLeases(views.lease(job));
       }

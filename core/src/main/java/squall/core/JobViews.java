@@ -26,25 +26,35 @@ final class JobViews {
   private final Rows rows;
   private final Records records;
   private final Checkpoints checkpoints;
+  private final Attempts attempts;
 
   /** That of the last lease. */
   private SharedPart shared = new SharedPart(0, 0, ByteString.EMPTY);
 
   private record SharedPart(long batch, int priority, ByteString bytes) {}
 
-  JobViews(Now now, Queues queues, Rows rows, Records records, Checkpoints checkpoints) {
+  JobViews(
+      Now now,
+      Queues queues,
+      Rows rows,
+      Records records,
+      Checkpoints checkpoints,
+      Attempts attempts) {
     this.now = now;
     this.queues = queues;
     this.rows = rows;
     this.records = records;
     this.checkpoints = checkpoints;
+    this.attempts = attempts;
   }
 
-  /** Known to every replica without reading anything. */
-  static long leaseBytesAtMost(Started job) {
-    return job.batch.leaseBytesAtMost()
+  /** Every replica works it out, without building the lease. Earlier releases left out columns. */
+  long leaseBytesAtMost(Started job) {
+    Settings settings = job.batch.settings();
+    return settings.leaseBytesAtMost()
+        + (now.format < 3 ? 0 : settings.columnBytes())
         + job.checkpointSize
-        + (long) ATTEMPT_BYTES * job.earlier.size();
+        + (long) ATTEMPT_BYTES * job.attemptCount;
   }
 
   /** A serialized Lease. Two messages end to end are read as one, so neighbours share a part. */
@@ -57,8 +67,8 @@ final class JobViews {
             .setEpoch(job.epoch)
             .setTtlMs(now.leaseMs)
             .setLosses(job.losses);
-    job.earlier.forEach(own::addAttempts);
-    if (batch.header.hasSweep()) {
+    attempts.of(job).forEach(own::addAttempts);
+    if (batch.header().hasSweep()) {
       own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));
     } else {
       rows.command(batch, job.index).forEach(own::addCommandBytes);
@@ -76,7 +86,7 @@ final class JobViews {
       Lease.Builder lease =
           Lease.newBuilder()
               .setSpec(settings(batch, job.priority, params))
-              .setSetupKey(batch.shape().getSetupKey());
+              .setSetupKey(batch.settings().shape().getSetupKey());
       shared = new SharedPart(batch.id, job.priority, lease.build().toByteString());
     }
     return shared.bytes;
@@ -85,10 +95,10 @@ final class JobViews {
   /** The batch must have that job. */
   Job job(Batch batch, int index, boolean brief) {
     Job.Builder job = Job.newBuilder().setId(new JobId(batch.id, index).toString());
-    if (batch.header.hasSweep()) {
+    if (batch.header().hasSweep()) {
       job.setIndex(index);
     }
-    Started started = batch.started.get(index);
+    Started started = batch.started(index);
     Pool pool = started == null ? batch.poolOf(index) : null;
     int priority;
     if (started != null) {
@@ -105,7 +115,7 @@ final class JobViews {
     if (brief) {
       return job.clearAttempts().clearCheckpoint().build();
     }
-    if (job.getState() == JobState.JOB_STATE_QUEUED && queues.isHeld(batch.spec().getQueue())) {
+    if (job.getState() == JobState.JOB_STATE_QUEUED && queues.isHeld(batch.queue())) {
       job.setHeld(true);
     }
     Map<String, String> params = params(batch, index);
@@ -113,14 +123,14 @@ final class JobViews {
             settings(batch, priority, params).toBuilder()
                 .addAllCommand(command(batch, index, params)))
         .putAllParams(params)
-        .setSubmittedMs(batch.header.getSubmittedMs())
-        .setSubmittedBy(batch.header.getSubmittedBy())
+        .setSubmittedMs(batch.header().getSubmittedMs())
+        .setSubmittedBy(batch.header().getSubmittedBy())
         .build();
   }
 
   Map<String, String> params(Batch batch, int index) {
-    return batch.header.hasSweep()
-        ? Parameters.of(batch.header.getSweep(), index, rows.of(batch, index))
+    return batch.header().hasSweep()
+        ? Parameters.of(batch.header().getSweep(), index, rows.of(batch, index))
         : Map.of();
   }
 
@@ -132,8 +142,8 @@ final class JobViews {
         .setPeakMemoryMib(verdict.getPeakMemoryMib());
   }
 
-  private static void describe(Job.Builder job, Started started) {
-    job.setEpoch(started.epoch).addAllAttempts(started.earlier);
+  private void describe(Job.Builder job, Started started) {
+    job.setEpoch(started.epoch).addAllAttempts(attempts.of(started));
     if (started.isRunning()) {
       job.setState(JobState.JOB_STATE_RUNNING).addAttempts(started.attempt());
     } else {
@@ -185,7 +195,7 @@ final class JobViews {
   }
 
   private List<String> command(Batch batch, int index, Map<String, String> params) {
-    if (!batch.header.hasSweep()) {
+    if (!batch.header().hasSweep()) {
       return rows.of(batch, index);
     }
     return batch.spec().getCommandList().stream()
@@ -195,7 +205,8 @@ final class JobViews {
 
   /** Its spec without the command. A sweep's timeouts were checked when it was submitted. */
   private static JobSpec settings(Batch batch, int priority, Map<String, String> params) {
-    JobSpec settings = batch.settings();
+    JobSpec settings =
+        batch.header().hasSweep() ? batch.spec().toBuilder().clearCommand().build() : batch.spec();
     if (priority != settings.getPriority()) {
       settings = settings.toBuilder().setPriority(priority).build();
     }

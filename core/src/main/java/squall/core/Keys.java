@@ -44,6 +44,11 @@ final class Keys {
     return table('X', 12).putLong(batch).putInt(index).array();
   }
 
+  /** The earlier attempts of a job that has not ended, if they are too large for memory. */
+  static byte[] attempts(long batch, int index) {
+    return table('Y', 12).putLong(batch).putInt(index).array();
+  }
+
   /** The start of the keys of a batch's records. */
   static byte[] allEnded(long batch) {
     return numbered('E', batch);

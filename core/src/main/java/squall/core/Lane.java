@@ -187,7 +187,7 @@ final class Lane {
   private static LaneEntry entry(Batch batch) {
     return LaneEntry.newBuilder()
         .setBatch(batch.id)
-        .setSubmittedMs(batch.header.getSubmittedMs())
+        .setSubmittedMs(batch.header().getSubmittedMs())
         .build();
   }
 }

@@ -162,7 +162,21 @@ final class Leases {
   }
 
   private static boolean isRelease(Verdict verdict) {
-    return verdict.getOutcomeValue() >= Outcome.OUTCOME_RELEASED_VALUE;
+    return switch (verdict.getOutcome()) {
+      case OUTCOME_RELEASED, OUTCOME_SETUP_FAILED, OUTCOME_MACHINE_IN_DOUBT -> true;
+      case OUTCOME_UNSPECIFIED,
+          OUTCOME_SUCCEEDED,
+          OUTCOME_FAILED,
+          OUTCOME_TIMEOUT,
+          OUTCOME_OUT_OF_MEMORY,
+          OUTCOME_CHECKPOINT_TOO_LARGE,
+          OUTCOME_LAUNCH_FAILED,
+          OUTCOME_KILLS_MACHINES,
+          OUTCOME_CANCELLED,
+          OUTCOME_LOST,
+          UNRECOGNIZED ->
+          false;
+    };
   }
 
   /** Uses up a retry, if the attempt failed and the job has one. */
@@ -195,7 +209,8 @@ final class Leases {
 
   /** A spread sweep's parts are added up elsewhere; one part may reach the limit by itself. */
   private void enforceFailureLimit(Batch batch) {
-    int limit = batch.header.getSweep().getOptions().getMaxFailures();
+    int limit =
+        BatchIds.isSweep(batch.id) ? batch.header().getSweep().getOptions().getMaxFailures() : 0;
     if (limit > 0 && batch.failed.cardinalityExceeds(limit - 1L)) {
       ledger.cancel(batch, batch.all(), "the sweep reached its limit of " + limit + " failures");
     }

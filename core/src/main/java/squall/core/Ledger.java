@@ -1,6 +1,5 @@
 package squall.core;
 
-import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -27,9 +26,13 @@ final class Ledger {
   private final Records records;
   private final Journal journal;
   private final Checkpoints checkpoints;
+  private final Attempts attempts;
 
   /** Jobs that are running or backing off. */
   private int timed;
+
+  /** Jobs that have been granted and have not ended. */
+  private int started;
 
   Ledger(
       Now now,
@@ -38,7 +41,8 @@ final class Ledger {
       Timers timers,
       Records records,
       Journal journal,
-      Checkpoints checkpoints) {
+      Checkpoints checkpoints,
+      Attempts attempts) {
     this.now = now;
     this.batches = batches;
     this.queues = queues;
@@ -46,15 +50,21 @@ final class Ledger {
     this.records = records;
     this.journal = journal;
     this.checkpoints = checkpoints;
+    this.attempts = attempts;
   }
 
   boolean hasTimers() {
     return timed > 0;
   }
 
+  int started() {
+    return started;
+  }
+
   /** Puts back a job that was saved with the partition. */
   void restore(Started job) {
-    job.batch.started.put(job.index, job);
+    job.batch.addStarted(job);
+    started++;
     timed += job.phase == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
       countRunning(job.batch, 1);
@@ -64,10 +74,11 @@ final class Ledger {
   /** New jobs join the back of their lane. */
   void admit(Batch batch, RoaringBitmap jobs) {
     if (batch.total > 0) {
-      queues.change(batch.spec().getQueue()).unfinished += batch.total;
+      queues.change(batch.queue()).unfinished += batch.total;
       Totals.Builder totals = queues.changeTotals();
       totals.setSubmitted(totals.getSubmitted() + batch.total);
       addToPool(batch, new Pool.Kind(batch.spec().getPriority(), false, false), jobs, false);
+      batches.recount(batch);
     }
   }
 
@@ -87,17 +98,22 @@ final class Ledger {
     int index = pool.jobs().first();
     pool.jobs().remove(index);
     if (pool.jobs().isEmpty()) {
-      batch.pools.remove(pool);
+      batch.removePool(pool);
       lane.removeFirst();
     }
     lane.waiting--;
     queues.dropIfEmpty(lane);
     batches.changed(batch);
-    Started job = batch.started.computeIfAbsent(index, _ -> new Started(batch, index));
+    Started job = batch.started(index);
+    if (job == null) {
+      job = new Started(batch, index);
+      batch.addStarted(job);
+      started++;
+    }
     job.phase = Phase.PHASE_RUNNING;
     job.epoch++;
     job.priority = pool.kind().priority();
-    job.worker = worker;
+    job.worker = Started.WORKERS.intern(worker);
     job.startedWallMs = now.wallMs;
     job.startedClockMs = now.clockMs;
     job.confirmed = false;
@@ -120,7 +136,7 @@ final class Ledger {
 
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
-    job.remember(attempt.setEndedMs(now.wallMs).build());
+    attempts.add(job, attempt.setEndedMs(now.wallMs).build());
     halt(job);
     if (pauseMs > 0) {
       job.phase = Phase.PHASE_BACKING_OFF;
@@ -143,9 +159,10 @@ final class Ledger {
   void finish(Started job, Verdict verdict) {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
-    (succeeded ? batch.succeeded : batch.failed).add(job.index);
-    if (succeeded && job.failures > 0) {
-      batch.flaky.add(job.index);
+    if (succeeded) {
+      batch.addSucceeded(job.index, job.failures > 0);
+    } else {
+      batch.addFailed(job.index);
     }
     if (batch.usage != null) {
       batch.usage.add(job.heldMs(now.clockMs), verdict);
@@ -158,7 +175,7 @@ final class Ledger {
   /** Cancels those of the jobs that have not ended, and returns how many. */
   int cancel(Batch batch, RoaringBitmap chosen, String reason) {
     RoaringBitmap cancelled = new RoaringBitmap();
-    for (Pool pool : List.copyOf(batch.pools)) {
+    for (Pool pool : batch.pools) {
       cancelled.or(takeFromPool(batch, pool, chosen));
     }
     for (Started job : batch.startedAmong(chosen)) {
@@ -167,7 +184,7 @@ final class Ledger {
     }
     int count = cancelled.getCardinality();
     if (count > 0) {
-      batch.cancelledByReason.computeIfAbsent(reason, _ -> new RoaringBitmap()).or(cancelled);
+      batch.addCancelled(reason, cancelled);
       journal.addAll(batch.id, cancelled);
       countEnded(batch, count);
     }
@@ -177,7 +194,7 @@ final class Ledger {
   /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
   int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Pool.Kind> change) {
     int changed = 0;
-    for (Pool pool : List.copyOf(batch.pools)) {
+    for (Pool pool : batch.pools) {
       Pool.Kind kind = change.apply(pool.kind());
       if (!kind.equals(pool.kind())) {
         RoaringBitmap moved = takeFromPool(batch, pool, chosen);
@@ -212,7 +229,8 @@ final class Ledger {
   private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
     Ended.Builder record =
         Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch).setPriority(job.priority);
-    job.earlier.forEach(record::addEarlier);
+    attempts.of(job).forEach(record::addEarlier);
+    attempts.drop(job);
     if (verdict != null) {
       record
           .setVerdict(verdict)
@@ -228,7 +246,8 @@ final class Ledger {
     }
     records.add(job.batch.id, record.build());
     halt(job);
-    job.batch.started.remove(job.index);
+    job.batch.removeStarted(job);
+    started--;
   }
 
   private void countEnded(Batch batch, int jobs) {
@@ -237,7 +256,7 @@ final class Ledger {
     if (batch.hasEnded()) {
       batches.allEnded(batch);
     }
-    QueueState queue = queues.change(batch.spec().getQueue());
+    QueueState queue = queues.change(batch.queue());
     queue.unfinished -= jobs;
     queues.dropIfIdle(queue);
     Totals.Builder totals = queues.changeTotals();
@@ -246,9 +265,9 @@ final class Ledger {
 
   private QueueState countRunning(Batch batch, int jobs) {
     batch.running += jobs;
-    QueueState queue = queues.change(batch.spec().getQueue());
+    QueueState queue = queues.change(batch.queue());
     queue.running += jobs;
-    queue.runningSlots += (long) jobs * Math.max(1, batch.spec().getSlots());
+    queue.runningSlots += (long) jobs * batch.slots();
     return queue;
   }
 
@@ -265,7 +284,7 @@ final class Ledger {
     Pool pool = batch.pool(kind);
     joinLane(batch, kind, jobs.getCardinality(), pool == null, atHead);
     if (pool == null) {
-      batch.pools.add(new Pool(kind, jobs));
+      batch.addPool(new Pool(kind, jobs));
     } else if (jobs.cardinalityExceeds(1)) {
       pool.jobs().or(jobs);
     } else {
@@ -279,7 +298,7 @@ final class Ledger {
     if (!taken.isEmpty()) {
       pool.jobs().andNot(taken);
       if (pool.jobs().isEmpty()) {
-        batch.pools.remove(pool);
+        batch.removePool(pool);
       }
       joinLane(batch, pool.kind(), -taken.getCardinality(), false, false);
       batches.changed(batch);

@@ -124,16 +124,16 @@ final class Queries {
         Part.newBuilder()
             .setBatch(batch.id)
             .setBlocked(batch.blocked)
-            .setCounts(batch.counts(state.queues.isHeld(batch.spec().getQueue())));
+            .setCounts(batch.counts(state.queues.isHeld(batch.queue())));
     batch.pools.stream()
         .filter(pool -> batch.isStartable(pool.kind()))
         .forEach(pool -> part.addLanes(batch.laneKey(pool.kind())));
     if (query.getHeader() && state.now.isHomeOf(batch.id)) {
-      part.setHeader(batch.header).addAllReruns(batch.reruns);
+      part.setHeader(batch.header()).addAllReruns(batch.reruns);
     }
     if (query.getDetail() && batch.usage != null) {
       Histogram heldMs = Codecs.histogram(ByteString.EMPTY);
-      batch.started.values().forEach(job -> Usage.record(heldMs, job.heldMs(state.now.clockMs)));
+      batch.started().forEach(job -> Usage.record(heldMs, job.heldMs(state.now.clockMs)));
       part.setUsage(batch.usage.encode()).setStartedMs(Codecs.encode(heldMs));
     }
     return part;
@@ -189,7 +189,7 @@ final class Queries {
     if (pool != null && batch.isStartable(pool.kind())) {
       place.setLane(batch.laneKey(pool.kind()));
     }
-    Started job = batch.started.get(ref.getIndex());
+    Started job = batch.started(ref.getIndex());
     if (job != null && job.phase == Phase.PHASE_BACKING_OFF) {
       place.setBackoffMs(Math.max(1, job.deadlineMs - state.now.clockMs));
     }

@@ -94,7 +94,7 @@ final class Queues {
 
   /** Notes whether a batch has any jobs that are held or blocked. */
   void noteSetAside(Batch batch, boolean hasAny) {
-    QueueState queue = queues.get(batch.spec().getQueue());
+    QueueState queue = queues.get(batch.queue());
     if (queue != null) {
       queue.noteSetAside(batch.id, hasAny);
     }

@@ -40,10 +40,10 @@ final class Rows {
 
   /** Empty for a sweep that has no rows. */
   List<String> of(Batch batch, int index) {
-    if (!batch.header.hasSweep()) {
+    if (!batch.header().hasSweep()) {
       return text(commandRow(batch, index));
     }
-    ByteString id = batch.header.getSweep().getRowsId();
+    ByteString id = batch.header().getSweep().getRowsId();
     return id.isEmpty()
         ? List.of()
         : text(row(Keys.rowsPage(id, JobId.sweepPage(index)), index - 1));
@@ -51,7 +51,7 @@ final class Rows {
 
   /** One page of a sweep's rows, as it is stored. Empty if there is none. */
   byte[] page(Batch sweep, int number) {
-    byte[] page = store.get(Keys.rowsPage(sweep.header.getSweep().getRowsId(), number));
+    byte[] page = store.get(Keys.rowsPage(sweep.header().getSweep().getRowsId(), number));
     return page == null ? NOTHING : page;
   }
 

@@ -121,15 +121,12 @@ final class Scans {
 
   static boolean covers(Scope scope, Batch batch) {
     return (scope.getBatch() == 0 || scope.getBatch() == batch.id)
-        && (scope.getQueue().isEmpty() || scope.getQueue().equals(batch.spec().getQueue()));
+        && (scope.getQueue().isEmpty() || scope.getQueue().equals(batch.queue()));
   }
 
   private static RoaringBitmap running(Batch batch) {
     return RoaringBitmap.bitmapOfUnordered(
-        batch.started.values().stream()
-            .filter(Started::isRunning)
-            .mapToInt(j -> j.index)
-            .toArray());
+        batch.started().stream().filter(Started::isRunning).mapToInt(j -> j.index).toArray());
   }
 
   private @Nullable Family family(long batch, Scope scope) {

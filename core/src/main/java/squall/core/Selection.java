@@ -46,7 +46,7 @@ public final class Selection {
       String key = condition.getKey();
       if (key.equalsIgnoreCase("state")) {
         picked = inStates(batch, picked, condition.getValue());
-      } else if (isColumn(batch.header.getSweep(), key)) {
+      } else if (isColumn(batch.header().getSweep(), key)) {
         columns.put(key, condition.getValue());
       } else if (!condition.getValue().equals(label(batch, key))) {
         return new RoaringBitmap();
@@ -62,7 +62,7 @@ public final class Selection {
 
   Counts count(Batch batch) {
     if (indexes == null && where.isEmpty()) {
-      return batch.counts(queues.isHeld(batch.spec().getQueue()));
+      return batch.counts(queues.isHeld(batch.queue()));
     }
     return count(batch, pick(batch));
   }
@@ -83,7 +83,7 @@ public final class Selection {
 
   /** Whether picking from this batch reads its rows. */
   boolean readsRows(Batch batch) {
-    return where.keySet().stream().anyMatch(key -> isColumn(batch.header.getSweep(), key));
+    return where.keySet().stream().anyMatch(key -> isColumn(batch.header().getSweep(), key));
   }
 
   private RoaringBitmap inStates(Batch batch, RoaringBitmap among, String states) {
@@ -102,7 +102,7 @@ public final class Selection {
       case "cancelled" -> RoaringBitmap.and(among, batch.cancelled());
       case "running" -> started(batch, among, Started::isRunning);
       case "queued" -> queued(batch, among, false);
-      case "held" -> queued(batch, among, !queues.isHeld(batch.spec().getQueue()));
+      case "held" -> queued(batch, among, !queues.isHeld(batch.queue()));
       default -> new RoaringBitmap();
     };
   }
@@ -127,7 +127,7 @@ public final class Selection {
       test =
           test.and(
               Parameters.has(
-                  batch.header.getSweep(),
+                  batch.header().getSweep(),
                   column.getKey(),
                   column.getValue(),
                   (place, value) -> new RowFilter(page -> rows.page(batch, page), place, value)));

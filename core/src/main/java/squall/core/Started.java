@@ -1,8 +1,10 @@
 package squall.core;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Limits;
@@ -15,7 +17,8 @@ final class Started implements Cloneable {
   static final Comparator<Started> BY_ID =
       Comparator.comparingLong((Started job) -> job.batch.id).thenComparingInt(job -> job.index);
 
-  private static final int KEPT_ATTEMPTS = 20;
+  /** Keeps one copy of a name for all the jobs of that worker. */
+  static final Interner<String> WORKERS = Interners.newWeakInterner();
 
   final Batch batch;
   final int index;
@@ -40,8 +43,9 @@ final class Started implements Cloneable {
 
   boolean progressed;
 
-  // The attempts before it.
-  List<Attempt> earlier = List.of();
+  // The attempts before it, which Attempts reads and writes. They are null here if stored.
+  byte attemptCount;
+  byte @Nullable [] attempts;
   long heldBeforeMs;
 
   /** Leases lost in a row with no checkpoint between. */
@@ -67,9 +71,9 @@ final class Started implements Cloneable {
     this.index = index;
   }
 
-  Started(Batch batch, StoredStarted stored, String worker) {
+  Started(Batch batch, StoredStarted stored) {
     this(batch, stored.getIndex());
-    this.worker = worker;
+    worker = WORKERS.intern(stored.getWorker());
     phase = stored.getPhase();
     epoch = stored.getEpoch();
     priority = stored.getPriority();
@@ -80,7 +84,8 @@ final class Started implements Cloneable {
     confirmed = stored.getConfirmed();
     shipment = stored.getShipment();
     progressed = stored.getProgressed();
-    earlier = List.copyOf(stored.getEarlierList());
+    attemptCount = (byte) (stored.getEarlierCount() + stored.getStoredAttempts());
+    attempts = stored.getEarlierCount() == 0 ? null : Attempts.encode(stored.getEarlierList());
     heldBeforeMs = stored.getHeldBeforeMs();
     losses = stored.getLosses();
     failures = stored.getFailures();
@@ -118,7 +123,8 @@ final class Started implements Cloneable {
         .setConfirmed(confirmed)
         .setShipment(shipment)
         .setProgressed(progressed)
-        .addAllEarlier(earlier)
+        .addAllEarlier(attempts == null ? List.of() : Attempts.decode(attempts))
+        .setStoredAttempts(attempts == null ? attemptCount : 0)
         .setHeldBeforeMs(heldBeforeMs)
         .setLosses(losses)
         .setFailures(failures)
@@ -153,12 +159,6 @@ final class Started implements Cloneable {
   /** The attempt in hand, so far. */
   Attempt.Builder attempt() {
     return Attempt.newBuilder().setEpoch(epoch).setWorker(worker).setStartedMs(startedWallMs);
-  }
-
-  /** Leaves room for the last attempt among those that are kept. */
-  void remember(Attempt attempt) {
-    int forgotten = Math.max(0, earlier.size() + 2 - KEPT_ATTEMPTS);
-    earlier = Stream.concat(earlier.stream().skip(forgotten), Stream.of(attempt)).toList();
   }
 
   CheckpointInfo checkpointInfo() {

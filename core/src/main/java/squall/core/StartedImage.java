@@ -2,9 +2,7 @@ package squall.core;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -42,12 +40,12 @@ final class StartedImage {
   }
 
   void restore(Ledger ledger) {
-    Map<String, String> workers = new HashMap<>();
+
     for (int number = 0; number < chunks; number++) {
       byte[] chunk = Objects.requireNonNull(store.get(Keys.startedChunk(number)));
       for (StoredStarted job : Codecs.parse(StartedChunk.parser(), chunk).getJobsList()) {
-        String worker = workers.computeIfAbsent(job.getWorker(), name -> name);
-        ledger.restore(new Started(batches.pin(job.getBatch()), job, worker));
+
+        ledger.restore(new Started(batches.pin(job.getBatch()), job));
         jobs++;
       }
     }

@@ -14,8 +14,6 @@ final class State {
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
 
-  private static final int DIRTY_BATCH_BYTES = 512;
-
   /** A deleted job's disk is freed only after a save, which an idle partition would never make. */
   private static final int DELETED_JOB_BYTES = 4_096;
 
@@ -66,7 +64,8 @@ final class State {
     records = new Records(store);
     journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
     checkpoints = new Checkpoints(store, now);
-    ledger = new Ledger(now, batches, queues, timers, records, journal, checkpoints);
+    Attempts attempts = new Attempts(store);
+    ledger = new Ledger(now, batches, queues, timers, records, journal, checkpoints, attempts);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees);
     rows = new Rows(store, now);
     files = new ShippedFiles(store);
@@ -74,7 +73,7 @@ final class State {
     watches = new Watches(store, queues);
     outbox = new Outbox(store, now, queues, image.getOutbox());
     policies = new Policies(now, queues, outbox);
-    views = new JobViews(now, queues, rows, records, checkpoints);
+    views = new JobViews(now, queues, rows, records, checkpoints, attempts);
     started = new StartedImage(store, batches, checkpoints, image.getChunks());
     started.restore(ledger);
   }
@@ -84,7 +83,7 @@ final class State {
   }
 
   boolean wantsSave() {
-    long unsaved = records.unsavedBytes() + (long) DIRTY_BATCH_BYTES * batches.dirtyCount();
+    long unsaved = records.unsavedBytes() + batches.unsavedBytes();
     unsaved += DELETED_JOB_BYTES * deletedSinceSave;
     return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * (imageBytes + started.bytes()));
   }

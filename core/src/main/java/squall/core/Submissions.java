@@ -98,20 +98,20 @@ final class Submissions {
 
   /** Its jobs must all have ended. */
   void delete(Batch batch) {
-    ByteString rowsId = batch.header.getSweep().getRowsId();
+    ByteString rowsId = batch.header().getSweep().getRowsId();
     if (!rowsId.isEmpty()) {
       state.rows.release(rowsId);
     }
     if (now.isHomeOf(batch.id)) {
-      state.keys.batchDeleted(batch.header.getKey());
+      state.keys.batchDeleted(batch.header().getKey());
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }
     state.records.forget(batch.id);
     state.batches.delete(batch);
-    if (batch.header.hasSweep() && now.isHomeOf(batch.id)) {
+    if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {
       state.store.delete(Keys.sweep(batch.id));
-      Batch original = state.batches.find(batch.header.getSweep().getRerunOf());
+      Batch original = state.batches.find(batch.header().getSweep().getRerunOf());
       if (original != null && original.reruns.remove(batch.id)) {
         state.batches.changed(original);
       }

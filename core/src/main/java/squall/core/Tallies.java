@@ -33,7 +33,7 @@ final class Tallies {
   /** The batch's stored progress is about to have these counts. */
   void update(Batch batch, Counts now) {
     if (complete) {
-      for (String name : new String[] {ALL, batch.spec().getQueue()}) {
+      for (String name : new String[] {ALL, batch.queue()}) {
         replace(unsaved.computeIfAbsent(name, this::stored), batch.tallied, now);
       }
       batch.tallied = now;
@@ -74,8 +74,8 @@ final class Tallies {
       }
     }
     for (Batch batch : active) {
-      if (counted.test(batch.spec().getQueue())) {
-        boolean held = queues.isHeld(batch.spec().getQueue());
+      if (counted.test(batch.queue())) {
+        boolean held = queues.isHeld(batch.queue());
         replace(sum, held ? allHeld(batch.tallied) : batch.tallied, batch.counts(held));
       }
     }

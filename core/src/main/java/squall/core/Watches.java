@@ -23,7 +23,7 @@ final class Watches {
 
   void begin(Batch batch) {
     boolean counted = BatchIds.isSpread(batch.id);
-    int maxFailures = counted ? batch.header.getSweep().getOptions().getMaxFailures() : 0;
+    int maxFailures = counted ? batch.header().getSweep().getOptions().getMaxFailures() : 0;
     if (batch.blocked || maxFailures > 0) {
       change(
           batch.id,

@@ -105,13 +105,13 @@ final class WholeQueues {
   private Collection<Batch> singleOut(String queue, List<Long> named) {
     Map<Long, Batch> singled = new TreeMap<>();
     for (Batch batch : inMemory(queue)) {
-      if (!batch.started.isEmpty()) {
+      if (batch.hasStarted()) {
         singled.put(batch.id, batch);
       }
     }
     for (long id : named) {
       Batch batch = batches.find(id);
-      if (batch != null && batch.spec().getQueue().equals(queue)) {
+      if (batch != null && batch.queue().equals(queue)) {
         batches.changed(batch);
         singled.put(id, batch);
       }
@@ -178,6 +178,6 @@ final class WholeQueues {
   }
 
   private List<Batch> inMemory(String queue) {
-    return batches.active().stream().filter(b -> b.spec().getQueue().equals(queue)).toList();
+    return batches.active().stream().filter(b -> b.queue().equals(queue)).toList();
   }
 }

@@ -1,0 +1,49 @@
+package squall.core;
+
+import squall.api.Axis;
+import squall.api.JobSpec;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.LaneKey;
+import squall.core.proto.Shape;
+
+/** Estimates of the heap that a partition's objects take, in bytes. They err on the high side. */
+final class Footprints {
+  /** A started job, the copy that a save makes of it, and a few short attempts. */
+  static final int STARTED_JOB = 400;
+
+  /** A batch that has no set of indexes of its own, as when it is one running job. */
+  static final int BARE_BATCH = 150;
+
+  /** A set of indexes, besides twice its encoded size. */
+  static final int INDEX_SET = 250;
+
+  /** A sweep's histograms. */
+  static final int USAGE = 4_000;
+
+  static final int QUEUE = 1_200;
+
+  private static final int LANE = 1_200;
+  private static final int HEADER = 500;
+  private static final int MAP_ENTRY = 150;
+  private static final int TEXT = 50;
+
+  private Footprints() {}
+
+  /** Its bytes count twice, since a parsed message may keep those that it came from. */
+  static long of(BatchHeader header) {
+    JobSpec spec = header.getSpec();
+    long entries = (long) spec.getEnvCount() + spec.getTagsCount() + spec.getRequireCount();
+    long texts = (long) spec.getCommandCount() + header.getSweep().getColumnsCount();
+    for (Axis axis : header.getSweep().getProductList()) {
+      texts += axis.getValuesCount();
+    }
+    return HEADER + 2L * header.getSerializedSize() + MAP_ENTRY * entries + TEXT * texts;
+  }
+
+  /** Of a lane with this key. */
+  static long of(LaneKey key) {
+    Shape shape = key.getShape();
+    long needs = (long) shape.getRequireCount() + shape.getSecretsCount();
+    return LANE + 2L * key.getSerializedSize() + MAP_ENTRY * needs;
+  }
+}
