@@ -151,12 +151,12 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private Sweep sweep(String id) {
     Counts counts = tally(select(id));
     return sweeps.getOrDefault(id, Sweep.getDefaultInstance()).toBuilder()
-        .setTotal(counts.getTotal())
-        .setQueued(counts.getQueued())
-        .setRunning(counts.getRunning())
-        .setSucceeded(counts.getSucceeded())
-        .setFailed(counts.getFailed())
-        .setCancelled(counts.getCancelled())
+        .setTotal((int) counts.getTotal())
+        .setQueued((int) counts.getQueued())
+        .setRunning((int) counts.getRunning())
+        .setSucceeded((int) counts.getSucceeded())
+        .setFailed((int) counts.getFailed())
+        .setCancelled((int) counts.getCancelled())
         .build();
   }
 

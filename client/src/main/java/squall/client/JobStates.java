@@ -34,7 +34,7 @@ public final class JobStates {
     return JobCounts.hasEnded(job);
   }
 
-  public static int ended(Counts counts) {
+  public static long ended(Counts counts) {
     return counts.getSucceeded() + counts.getFailed() + counts.getCancelled();
   }
 

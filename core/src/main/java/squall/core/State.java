@@ -56,7 +56,7 @@ final class State {
     now.clockMs = image.getClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
-    tallies = new Tallies(store, image.getTallied() || image.getTotals().getSubmitted() == 0);
+    tallies = new Tallies(store, Tallies.areCompleteIn(image));
     decrees = new Decrees(now, image.getDecreesList());
     batches = new Batches(store, tallies, decrees);
     queues = new Queues(store, now, image);

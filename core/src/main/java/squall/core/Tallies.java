@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import squall.api.Counts;
+import squall.core.proto.Image;
 
 /**
  * The counts of each queue's stored batches, and of all together, so that counting takes time by
@@ -20,10 +21,17 @@ final class Tallies {
   private final boolean complete;
   private final Map<String, Counts.Builder> unsaved = new HashMap<>();
 
-  /** They are not complete if Squall 0.1.0 has stored batches here, and are then not kept. */
+  /** Unless they are complete they are not kept. */
   Tallies(Store store, boolean complete) {
     this.store = store;
     this.complete = complete;
+  }
+
+  /** Squall 0.1.0 kept none, and formats before 4 kept them in 32 bits. */
+  static boolean areCompleteIn(Image image) {
+    long submitted = image.getTotals().getSubmitted();
+    return submitted == 0
+        || (image.getTallied() && (image.getFormat() >= 4 || submitted < 1L << 32));
   }
 
   boolean areComplete() {
@@ -83,7 +91,7 @@ final class Tallies {
   }
 
   private static Counts allCancelled(Counts stored) {
-    int cancelled = stored.getCancelled() + stored.getQueued();
+    long cancelled = stored.getCancelled() + stored.getQueued();
     return stored.toBuilder().setCancelled(cancelled).clearQueued().clearHeld().build();
   }
 

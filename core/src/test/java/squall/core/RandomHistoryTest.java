@@ -111,10 +111,10 @@ class RandomHistoryTest {
         shard.query(Query.newBuilder().setCount(ScanQuery.getDefaultInstance())).getCounts();
     assertThat(counts).isEqualTo(shard.countByScan(""));
     List<QueueHint> queues = shard.hints().getQueuesList();
-    assertThat(queues.stream().mapToInt(QueueHint::getRunning).sum())
+    assertThat(queues.stream().mapToLong(QueueHint::getRunning).sum())
         .isEqualTo(counts.getRunning());
     assertThat(queues.stream().mapToLong(QueueHint::getUnfinished).sum())
-        .isEqualTo(counts.getQueued() + (long) counts.getRunning());
+        .isEqualTo(counts.getQueued() + counts.getRunning());
   }
 
   private void submit(Shard shard) {

@@ -14,6 +14,7 @@ import squall.core.proto.Image;
 import squall.core.proto.Order;
 import squall.core.proto.Scope;
 import squall.core.proto.SetPolicy;
+import squall.core.proto.SweepDefinition;
 
 class TalliesTest {
   private final Shard shard = new Shard();
@@ -61,6 +62,17 @@ class TalliesTest {
     submit("a", 4);
     shard.restless.restart(0);
     assertThat(count("a").getTotal()).isEqualTo(7);
+  }
+
+  @Test
+  void countsPassThirtyTwoBits() {
+    var sweep = SweepDefinition.newBuilder().setIndexes("1-100000000").setTotal(100_000_000);
+    for (int i = 0; i < 43; i++) {
+      shard.submit(Shard.sweep(Shard.spec(), sweep));
+    }
+
+    assertThat(count("").getQueued()).isEqualTo(4_300_000_000L);
+    assertThat(shard.countByScan("default").getTotal()).isEqualTo(4_300_000_000L);
   }
 
   private long submit(String queue, int jobs) {

@@ -49,7 +49,7 @@ public final class JobText {
     return Text.count(counts.getTotal(), "job") + states;
   }
 
-  private static void part(StringJoiner parts, int count, String state, int some, String kind) {
+  private static void part(StringJoiner parts, long count, String state, long some, String kind) {
     if (count > 0) {
       String aside = some == 0 ? "" : " (" + Text.count(some) + " " + kind + ")";
       parts.add(Text.count(count) + " " + state + aside);

@@ -79,7 +79,7 @@ final class Watch {
   }
 
   private String describe(Counts counts) {
-    int ended = JobStates.ended(counts);
+    long ended = JobStates.ended(counts);
     String failed =
         counts.getFailed() == 0 ? "" : ", " + Text.count(counts.getFailed()) + " failed";
     String held = counts.getHeld() == 0 ? "" : ", " + Text.count(counts.getHeld()) + " held";
@@ -94,7 +94,7 @@ final class Watch {
             outlook(counts.getTotal() - ended));
   }
 
-  private String outlook(int unfinished) {
+  private String outlook(long unfinished) {
     double perSecond = rate.perSecond();
     String speed = String.format(Locale.ROOT, perSecond < 10 ? ", %.1f/s" : ", %,.0f/s", perSecond);
     if (!detail.hasForecast()) {

@@ -93,9 +93,9 @@ final class Users implements AutoCloseable {
     Counts found =
         clients.getFirst().call(JobsGrpc.getCountMethod(), Selector.getDefaultInstance());
     require(
-        Integer.toUnsignedLong(found.getTotal()) == stock.records()
-            && Integer.toUnsignedLong(found.getQueued()) == stock.waiting()
-            && Integer.toUnsignedLong(found.getSucceeded()) == stock.ended(),
+        found.getTotal() == stock.records()
+            && found.getQueued() == stock.waiting()
+            && found.getSucceeded() == stock.ended(),
         "Of %d jobs %d have ended, but the servers count %s"
             .formatted(stock.records(), stock.ended(), found));
   }

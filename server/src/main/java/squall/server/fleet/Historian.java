@@ -136,8 +136,8 @@ final class Historian {
             .setJoins(joins)
             .setLosses(results.silent().size() > silentBefore ? 0 : losses)
             .setRequeues((int) (totals.getRequeued() - before.getRequeued()))
-            .setSubmitted((int) (totals.getSubmitted() - before.getSubmitted()))
-            .setEnded((int) (totals.getEnded() - before.getEnded()))
+            .setSubmitted(totals.getSubmitted() - before.getSubmitted())
+            .setEnded(totals.getEnded() - before.getEnded())
             .build();
     silentBefore = results.silent().size();
     remember(latest);

@@ -134,7 +134,7 @@ final class Desk {
   }
 
   int count(Selector.Builder selector) {
-    return call(JobsService::count, selector.build()).getTotal();
+    return Math.toIntExact(call(JobsService::count, selector.build()).getTotal());
   }
 
   long act(Verb verb, Selector.Builder selector) {

@@ -217,7 +217,7 @@ class SweepTest {
 
     assertThat(desk.call(JobsService::count, family.build()))
         .extracting(Counts::getQueued, Counts::getFailed, Counts::getSucceeded, Counts::getReruns)
-        .containsExactly(2, 1, 3 * seeds - 3, 3);
+        .containsExactly(2L, 1L, 3L * seeds - 3, 3);
     assertThat(desk.list(family, 7))
         .hasSize(3 * seeds)
         .filteredOn(job -> job.getIndex() <= 9 && job.getIndex() % 3 != 2)

@@ -86,7 +86,7 @@ public final class StartRules {
     }
   }
 
-  private void checkCap(String what, int running, int cap) {
+  private void checkCap(String what, long running, int cap) {
     trace.count("grants under a cap", 1);
     trace.require(
         running <= cap, Check.MAY_START, "%s runs %d with a cap of %d.", what, running, cap);

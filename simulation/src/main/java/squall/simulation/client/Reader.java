@@ -78,7 +78,7 @@ public final class Reader {
     stage.trace().require(right, Check.COUNTS, "Read %s after %s, of %s", read, before, truth);
   }
 
-  private static boolean inOrder(int least, int value, int most) {
+  private static boolean inOrder(long least, long value, long most) {
     return least <= value && value <= most;
   }
 

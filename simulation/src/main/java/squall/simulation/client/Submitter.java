@@ -89,7 +89,7 @@ public final class Submitter {
     stage.trace().note("accepted %s and %d more", ids.getFirst(), ids.size() - 1);
     stage.trace().count("jobs", ids.size());
     if (!receipt.sweep().isEmpty()) {
-      int saved = stage.audit().truth().counts(receipt.sweep()).getTotal();
+      long saved = stage.audit().truth().counts(receipt.sweep()).getTotal();
       stage
           .trace()
           .require(

@@ -27,23 +27,32 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import squall.api.Counts;
 import squall.server.call.Refusal;
 
 /** Replies and errors as JSON, Armeria's own errors included. */
 final class JsonReplies implements ServerErrorHandler {
   private static final Logger LOG = LoggerFactory.getLogger(JsonReplies.class);
+  private static final Pattern QUOTED_NUMBER = Pattern.compile("\"(\\d+)\"");
   private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer().alwaysPrintFieldsWithNoPresence().omittingInsignificantWhitespace();
 
   static HttpResponse of(Message reply) {
     try {
-      return respond(ResponseHeaders.builder(HttpStatus.OK), PRINTER.print(reply)).toHttpResponse();
+      return respond(ResponseHeaders.builder(HttpStatus.OK), print(reply)).toHttpResponse();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A reply has no form in JSON.", e);
     }
+  }
+
+  /** Counts stay far below 2^53, so they are plain numbers, like a sweep's. */
+  private static String print(Message reply) throws InvalidProtocolBufferException {
+    String json = PRINTER.print(reply);
+    return reply instanceof Counts ? QUOTED_NUMBER.matcher(json).replaceAll("$1") : json;
   }
 
   static HttpResponse refusal(ServiceRequestContext call, StatusRuntimeException refusal) {

@@ -112,7 +112,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
         .read(finder, List.of(target.batch()))
         .thenAccept(
             batches -> {
-              int size = batches.getFirst().counts().getTotal();
+              int size = Math.toIntExact(batches.getFirst().counts().getTotal());
               if (deed.named() < size) {
                 throw notAllNamed(target.batch(), size);
               }

@@ -32,7 +32,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
    * @param blocked they wait for their {@code after}
    * @param atCap their sweep runs as many as it may
    */
-  record Waiting(String id, JobSpec spec, int held, boolean blocked, boolean atCap) {}
+  record Waiting(String id, JobSpec spec, long held, boolean blocked, boolean atCap) {}
 
   public CompletableFuture<List<ExplainReply>> of(Standing sweep) {
     Counts counts = sweep.counts();

@@ -36,7 +36,7 @@ public record Standing(long batch, List<Part> parts) {
     return sum.build();
   }
 
-  public int unfinished() {
+  public long unfinished() {
     Counts counts = counts();
     return counts.getQueued() + counts.getRunning();
   }

@@ -1,5 +1,6 @@
 package squall.server.jobs.read;
 
+import static java.lang.Math.toIntExact;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
@@ -92,7 +93,7 @@ public final class SweepReads {
         .get(question.sweep)
         .thenCompose(
             standing ->
-                RecentOutlooks.isBusy(standing.counts().getRunning())
+                RecentOutlooks.isBusy(toIntExact(standing.counts().getRunning()))
                     ? describe(standing, recent)
                     : details.get(question));
   }
@@ -103,7 +104,7 @@ public final class SweepReads {
         .thenCompose(
             standing -> {
               Sweep outlook = outlook(standing, question.deadlineMs);
-              outlooks.keep(question, standing.counts().getRunning(), outlook);
+              outlooks.keep(question, toIntExact(standing.counts().getRunning()), outlook);
               return describe(standing, outlook);
             });
   }
@@ -168,14 +169,14 @@ public final class SweepReads {
     List<Long> reruns = standing.home().getRerunsList();
     return Sweep.newBuilder()
         .setId(BatchIds.sweepText(standing.batch()))
-        .setTotal(counts.getTotal())
-        .setQueued(counts.getQueued())
-        .setRunning(counts.getRunning())
-        .setSucceeded(counts.getSucceeded())
-        .setFailed(counts.getFailed())
-        .setCancelled(counts.getCancelled())
-        .setHeld(counts.getHeld())
-        .setFlaky(counts.getFlaky())
+        .setTotal(toIntExact(counts.getTotal()))
+        .setQueued(toIntExact(counts.getQueued()))
+        .setRunning(toIntExact(counts.getRunning()))
+        .setSucceeded(toIntExact(counts.getSucceeded()))
+        .setFailed(toIntExact(counts.getFailed()))
+        .setCancelled(toIntExact(counts.getCancelled()))
+        .setHeld(toIntExact(counts.getHeld()))
+        .setFlaky(toIntExact(counts.getFlaky()))
         .setJob(header.getSpec())
         .setOptions(header.getSweep().getOptions())
         .addAllColumns(header.getSweep().getColumnsList())

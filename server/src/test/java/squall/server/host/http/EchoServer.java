@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import squall.api.CompleteRequest;
+import squall.api.Counts;
 import squall.api.Done;
 import squall.api.Job;
 import squall.api.JobRequest;
@@ -27,6 +28,7 @@ import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
 import squall.api.LeasesGrpc;
 import squall.api.Role;
+import squall.api.Selector;
 import squall.api.ServerMessage;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
@@ -147,6 +149,11 @@ final class EchoServer implements AutoCloseable {
     @Override
     public void getJob(JobRequest request, StreamObserver<Job> caller) {
       answer(caller, Job.newBuilder().setId(request.getId()).build());
+    }
+
+    @Override
+    public void count(Selector request, StreamObserver<Counts> caller) {
+      answer(caller, Counts.newBuilder().setTotal(4_300_000_000L).build());
     }
 
     @Override

@@ -47,6 +47,12 @@ class JsonApiTest {
     assertReply(server.post(USER, "/v1/jobs", body), 200, "user");
   }
 
+  @Test
+  void countsAreNumbersHoweverLarge() {
+    assertReply(
+        server.post(USER, "/v1/query/count", "{}"), 200, "\"total\":4300000000,\"queued\":0,");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"s1:7", "s1%3A7"})
   void anIdMayHoldAColon(String id) {
