@@ -15,6 +15,18 @@ import squall.cli.output.Text;
  * "files", and its checkpoint, if any, in "checkpoint.saved", both beside itself.
  */
 final class DeskScript {
+  /** An earlier run may have left a mount in a folder that is about to be deleted. */
+  private static final String REFUSE_MOUNTS =
+      """
+      for folder in work setup checkpoint; do
+        if sed 's/\\\\040/ /g' /proc/self/mountinfo 2>/dev/null |
+          grep -qF -e " $(pwd -P)/$folder " -e " $(pwd -P)/$folder/"; then
+          echo "Something is mounted in $desk/$folder. Unmount it first." >&2
+          exit 2
+        fi
+      done\
+      """;
+
   private DeskScript() {}
 
   static String of(Job job) {
@@ -31,6 +43,7 @@ final class DeskScript {
     }
     script.add("export SQUALL_CHECKPOINT=\"$desk/checkpoint\" SQUALL_RESULT=\"$desk/result.json\"");
     script.add("export SQUALL_JOB_DIR=\"$desk/work\" SQUALL_WORKER=\"$(uname -n)\"");
+    script.add(REFUSE_MOUNTS);
     script.add("rm -rf work checkpoint result.json").add("cp -Rp files work");
     script.add("if [ -f checkpoint.saved ]; then cp checkpoint.saved checkpoint; fi");
     if (!spec.getSetupScript().isEmpty()) {

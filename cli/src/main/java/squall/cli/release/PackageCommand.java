@@ -1,6 +1,5 @@
 package squall.cli.release;
 
-import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.google.common.hash.Hashing;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import squall.api.FileTrees;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
@@ -52,7 +52,7 @@ final class PackageCommand implements Callable<Integer> {
         publish(new Archive(edition, processor, checkout, build, scratch).make(), folder);
       }
     } finally {
-      MoreFiles.deleteRecursively(scratch, ALLOW_INSECURE);
+      FileTrees.delete(scratch);
     }
     return ExitCode.OK;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import squall.api.FileTrees;
 import squall.cli.Terminal;
 import squall.rig.part.Processes;
 
@@ -32,22 +33,22 @@ final class RunFolder implements AutoCloseable {
 
   @Override
   public synchronized void close() throws IOException {
-    Processes.deleteTree(path.resolve("cluster"));
-    Processes.deleteTree(path.resolve("jobs"));
+    FileTrees.delete(path.resolve("cluster"));
+    FileTrees.delete(path.resolve("jobs"));
     try (var files = Files.list(path)) {
       logsWanted &= files.findAny().isPresent();
     }
     if (logsWanted) {
       terminal.note("The logs are in " + path);
     } else {
-      Processes.deleteTree(path);
+      FileTrees.delete(path);
     }
   }
 
   private synchronized void clearIfInterrupted() {
     try {
       if (Files.exists(path.resolve("cluster")) || Files.exists(path.resolve("accepted-ids"))) {
-        Processes.deleteTree(path);
+        FileTrees.delete(path);
       }
     } catch (IOException e) {
       terminal.warn("Could not remove " + path + ": " + e.getMessage());

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import squall.api.FileTrees;
 import squall.rig.fill.Findings.Size;
 import squall.rig.fill.Findings.Speed;
-import squall.rig.part.Processes;
 import squall.rig.scenario.Scenario;
 import squall.rig.servers.LocalCluster;
 
@@ -89,12 +89,12 @@ public final class Fill {
 
   private void measureEmpty() throws IOException, InterruptedException {
     Path scratch = folder.resolve("empty");
-    Processes.deleteTree(scratch);
+    FileTrees.delete(scratch);
     try (Subject subject = Subject.start(options, scratch)) {
       empty.add(subject.speed(plan.measure()));
       note("New: %s, ending with %,d records", empty.getLast().describe(), subject.stock.records());
     } finally {
-      Processes.deleteTree(scratch.resolve("cluster"));
+      FileTrees.delete(scratch.resolve("cluster"));
     }
   }
 

@@ -1,8 +1,6 @@
 package squall.rig.part;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -119,12 +117,6 @@ public final class Processes {
   /** 0 if the system does not say. */
   public static long availableMemoryBytes() {
     return kibLine(Path.of("/proc/meminfo"), "MemAvailable:");
-  }
-
-  public static void deleteTree(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
   }
 
   private static long kibLine(Path file, String label) {

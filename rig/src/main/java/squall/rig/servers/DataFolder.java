@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import squall.rig.part.Processes;
+import squall.api.FileTrees;
 
 /** A server's disk, which may be changing while it is looked at. */
 record DataFolder(Path path) {
@@ -26,12 +26,12 @@ record DataFolder(Path path) {
   }
 
   void empty() throws IOException {
-    Processes.deleteTree(path);
+    FileTrees.delete(path);
     Files.createDirectories(path);
   }
 
   void replaceWith(Path copy) throws IOException {
-    Processes.deleteTree(path);
+    FileTrees.delete(path);
     Files.move(copy, path);
   }
 
@@ -40,7 +40,7 @@ record DataFolder(Path path) {
    * to be frozen only while the files that changed meanwhile are copied again.
    */
   void copyTo(Path copy, Runnable freeze, Runnable thaw) throws IOException {
-    Processes.deleteTree(copy);
+    FileTrees.delete(copy);
     Map<File, Long> settled = new HashMap<>();
     // File times are coarse, so a file that changed just now may change again unnoticed.
     long quietSinceMs = System.currentTimeMillis() - 100;
@@ -64,7 +64,7 @@ record DataFolder(Path path) {
     for (File gone : settled.keySet()) {
       Path stale = copy.resolve(path.relativize(gone.toPath()));
       if (Files.isDirectory(stale)) {
-        Processes.deleteTree(stale);
+        FileTrees.delete(stale);
       }
       Files.deleteIfExists(stale);
     }

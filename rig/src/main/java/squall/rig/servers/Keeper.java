@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import squall.api.FileTrees;
 import squall.client.ServerUrl;
 import squall.rig.history.Event;
 import squall.rig.history.ServerChange;
@@ -94,7 +95,7 @@ public final class Keeper implements Actor {
     if (mine) {
       begin(number, fault.effect());
     } else {
-      Processes.deleteTree(oldDisk);
+      FileTrees.delete(oldDisk);
     }
     setCut(hit, fault.effect(), true);
     if (fault.effect() != Effect.KILL) {

@@ -42,17 +42,4 @@ record JobFolder(Path root) {
     }
     user.give(root);
   }
-
-  /** Removes it if the job left nothing of its own, and says whether that was so. */
-  boolean removeIfBare() {
-    if (!work().toFile().delete()) {
-      return false;
-    }
-    if (root.toFile().delete()) {
-      return true;
-    }
-    checkpoint().toFile().delete();
-    result().toFile().delete();
-    return root.toFile().delete();
-  }
 }

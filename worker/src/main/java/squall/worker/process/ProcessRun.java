@@ -283,11 +283,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
               data,
               verdict.cpuMs(),
               verdict.peakMemoryMib());
-      if (folder.removeIfBare()) {
-        end(ending);
-      } else {
-        machine.supervisor().remove(folder.root(), () -> end(ending));
-      }
+      machine.supervisor().remove(folder.root(), () -> end(ending));
     }
   }
 }

@@ -130,7 +130,7 @@ final class SetupCache {
     private void measure() {
       Output size = Output.withoutSecrets();
       supervisor.runChore(
-          Command.chore("du -sk -- \"$1\" 2>/dev/null | cut -f1", folder.toString()),
+          Command.chore("du -skx -- \"$1\" 2>/dev/null | cut -f1", folder.toString()),
           size,
           () -> {
             String kib = size.tail().strip();

@@ -5,6 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
@@ -26,6 +29,8 @@ final class Supervisor {
   private final Marks marks;
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
+  private final Executor removers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("squall-remover").daemon().factory());
   private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
@@ -66,9 +71,18 @@ final class Supervisor {
     }
   }
 
-  /** Removes a folder in another process, since a large one would hold up every job. */
+  /** Removes a folder on another thread, since a large one would hold up every job. */
   void remove(Path folder, Runnable then) {
-    runChore(Command.chore(Workspace.REMOVE, folder.toString()), Output.withoutSecrets(), then);
+    removers.execute(
+        () -> {
+          try {
+            FileTrees.delete(folder);
+          } catch (IOException _) {
+            // What is left, such as a mount point, is tried again when the worker ends.
+          } finally {
+            loop.execute(then);
+          }
+        });
   }
 
   private void charge(long mark, Child.Remains remains) {

@@ -1,11 +1,13 @@
 package squall.worker.process;
 
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
@@ -17,16 +19,12 @@ import squall.worker.linux.Spawner;
  *
  * <p>The watchdog is a shell that waits on a pipe which only the worker holds open. However the
  * worker ends, the pipe closes; the shell then kills every process with one of the worker's marks
- * and removes the folder. If it was killed too, the next worker to start finds the folder unlocked
- * and does the same.
+ * and removes the folder, with {@link FileTrees}, as rm would go into mounts. If it was killed too,
+ * the next worker to start finds the folder unlocked and does the same.
  */
 final class Workspace {
   private static final String NAME = "squall-worker-";
   private static final long CLEAR_UP_MS = 10_000;
-
-  /** Removes the folder $1, even if a job made parts of it read-only. */
-  static final String REMOVE =
-      "rm -rf -- \"$1\" || { chmod -R u+rwx -- \"$1\"; rm -rf -- \"$1\"; }";
 
   /** Killed processes that nobody has reaped stay listed, so it stops when the list is steady. */
   private static final String WATCHDOG =
@@ -40,8 +38,8 @@ final class Workspace {
         for file in $marked; do file=${file#/proc/}; kill -KILL "${file%/limits}"; done
         killed=$marked
       done
-      """
-          + REMOVE;
+      rmdir -- "$1" || LC_ALL=C.UTF-8 "$3" -XX:+UseSerialGC -XX:-UsePerfData -cp "$4" "$5" "$1"
+      """;
 
   private final Path folder;
   private final Descriptor lock;
@@ -103,12 +101,27 @@ final class Workspace {
   private record Watchdog(Child shell, Descriptor leash) {
     static Watchdog start(Path folder) throws IOException {
       String prefix = String.valueOf(folder.getFileName()).substring(NAME.length());
-      Command command = Command.chore(WATCHDOG, folder.toString(), prefix);
+      Command command =
+          Command.chore(
+              WATCHDOG, folder.toString(), prefix, java(), classPath(), FileTrees.class.getName());
       Descriptor.Pipe leash = Descriptor.Pipe.open();
       try (Descriptor input = leash.reader();
           Descriptor nowhere = Descriptor.open(Path.of("/dev/null"))) {
         return new Watchdog(
             Spawner.spawn(command, Spawner.UNMARKED, input, nowhere), leash.writer());
+      }
+    }
+
+    private static String java() {
+      return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    private static String classPath() throws IOException {
+      try {
+        return Path.of(FileTrees.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+            .toString();
+      } catch (URISyntaxException e) {
+        throw new IOException(e);
       }
     }
 

@@ -2,7 +2,6 @@ package squall.server.host.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import squall.api.FileTrees;
 import squall.api.Role;
 import squall.api.Token;
 import squall.platform.real.FileDisk;
@@ -100,7 +100,7 @@ public record ClusterFolder(Path root) {
 
   /** Takes back what {@link #issue} wrote. */
   public void withdraw(Server server) throws IOException {
-    MoreFiles.deleteRecursively(root.resolve(server.name()));
+    FileTrees.delete(root.resolve(server.name()));
   }
 
   public void save(ClusterConfig config) throws IOException {
