@@ -1,6 +1,7 @@
 package squall.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,7 +41,10 @@ public interface Machine {
    */
   default void supplement(BiConsumer<byte[], Supplier<byte[]>> put) {}
 
-  /** This replica now leads, and has applied all that earlier leaders committed. */
+  /**
+   * This replica now leads, and has applied all that earlier leaders committed. What it proposes in
+   * this call is the first command of the term.
+   */
   void lead(Leadership leadership);
 
   /**
@@ -72,6 +76,12 @@ public interface Machine {
   interface Leadership {
     /** Rises with each leader of the partition. */
     long term();
+
+    /**
+     * Tells the listener, now and on each change, each voter's start ID: a random number that is
+     * new whenever its replica starts. It is 0 for a voter that has not followed in this term.
+     */
+    void watchStarts(Consumer<Map<String, Long>> listener);
 
     /**
      * Appends a command ahead of those that wait, in this term or never. The callback runs on the

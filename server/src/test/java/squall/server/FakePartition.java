@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -93,6 +94,11 @@ public final class FakePartition {
     @Override
     public long term() {
       return 1;
+    }
+
+    @Override
+    public void watchStarts(Consumer<Map<String, Long>> listener) {
+      listener.accept(Map.of("only", 1L));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package squall.replication.replica;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class Leader implements Applier.Audience {
   private final Steering steering;
   private final Handover handover;
   private final Quorum quorum;
+  private final Starts starts;
   private boolean ready;
   private boolean due;
   private boolean closed;
@@ -49,6 +51,7 @@ final class Leader implements Applier.Audience {
     steering = new Steering(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);
     quorum = new Quorum(seat, consensus, feeds);
+    starts = new Starts(seat);
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
@@ -89,6 +92,7 @@ final class Leader implements Applier.Audience {
     if (feed != null && message.getTerm() > term) {
       consensus.observeTerm(message.getTerm());
     } else if (feed != null && message.getTerm() == term) {
+      starts.heard(from, message.getStart());
       feed.receive(message);
       countAcknowledgements();
       wake();
@@ -99,7 +103,11 @@ final class Leader implements Applier.Audience {
     if (feeds.of(from) != null && report.getTerm() > term && !report.getPolling()) {
       consensus.observeTerm(report.getTerm());
     } else {
-      quorum.heard(from, report.getTerm() == term && report.getLeader().equals(seat.site.self));
+      boolean follows = report.getTerm() == term && report.getLeader().equals(seat.site.self);
+      quorum.heard(from, follows);
+      if (follows) {
+        starts.heard(from, report.getStart());
+      }
     }
   }
 
@@ -116,6 +124,7 @@ final class Leader implements Applier.Audience {
     quorum.tick();
     feeds.tick();
     reads.tick();
+    starts.followMembership();
     proposals.dropExpired();
     if (handover.shouldResign()) {
       LOG.warn("Giving up {}, which cannot commit while this server leads it.", seat);
@@ -172,7 +181,7 @@ final class Leader implements Applier.Audience {
     }
     if (handover.underWay()) {
       handover.advance(proposals.allAnswered());
-    } else {
+    } else if (ready) {
       proposals.append();
     }
     feeds.pump();
@@ -200,6 +209,11 @@ final class Leader implements Applier.Audience {
     @Override
     public long term() {
       return term;
+    }
+
+    @Override
+    public void watchStarts(Consumer<Map<String, Long>> listener) {
+      starts.watch(listener);
     }
 
     @Override
