@@ -97,7 +97,8 @@ public final class Channels implements AutoCloseable {
     return builder.sslContext(tls != null ? tls : tlsContext(settings, provider));
   }
 
-  private static SslContext tlsContext(ConnectionSettings settings, SslProvider provider) {
+  /** The TLS context that recognises a cluster's servers, and asks them for HTTP/2. */
+  public static SslContext tlsContext(ConnectionSettings settings, SslProvider provider) {
     SslContextBuilder builder = SslContextBuilder.forClient();
     String pin = settings.token().pin();
     try {

@@ -29,6 +29,7 @@ final class Summary {
 
   static String of(Report report) {
     List<String> lines = new ArrayList<>(List.of(figures(report).toString(), ""));
+    report.floods().forEach(it -> lines.add("Flood of " + it.kind() + ": " + calls(it.calls())));
     report.gatesMissed().forEach(gate -> lines.add("Gate missed: " + gate));
     if (report.endedS() <= report.warmupS()) {
       lines.add("The run ended during its warm-up, so no gate was measured.");
@@ -86,6 +87,7 @@ final class Summary {
                     number(jobs.accepted()),
                     number(jobs.refused()),
                     number(jobs.ended())))
+        .row("Reads", calls(report.reads()))
         .row("Last result, s", lastResults(report))
         .row("Goodput", report.goodput() == null ? "-" : number(100 * report.goodput()) + "%")
         .row(
@@ -107,6 +109,16 @@ final class Summary {
                     number(rig.cpuSeconds()),
                     number(100 * rig.busiestThread()),
                     number(rig.timerLateMs().p99())));
+  }
+
+  private static String calls(Report.Calls it) {
+    return "%s offered, %s answered, %s refused, %s held back, %s failed"
+        .formatted(
+            number(it.offered()),
+            number(it.answered()),
+            number(it.refused()),
+            number(it.heldBack()),
+            number(it.failed()));
   }
 
   private static String lastResults(Report report) {

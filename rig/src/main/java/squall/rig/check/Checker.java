@@ -76,7 +76,8 @@ public final class Checker {
       case BATCH -> batch(event.getBatch(), event.getAtMs());
       case JOINED -> holders.joined(event.getMachine(), event.getJoined(), event.getAtMs());
       case SERVER -> outages.add(event.getAtMs(), event.getServer());
-      case VITALS, TROUBLE, READ_FAILED_DUE_MS, KIND_NOT_SET -> {}
+      case CALLS -> requireHint(event.getCalls().getHintMissing());
+      case VITALS, TROUBLE, KIND_NOT_SET -> {}
     }
   }
 
@@ -165,7 +166,12 @@ public final class Checker {
     }
     if (batch.getStep() == Batch.Step.STEP_IN_DOUBT) {
       inDoubt.addAll(batch.getTokensList());
-    } else if (batch.getStep() == Batch.Step.STEP_REFUSED_WITHOUT_HINT) {
+    }
+    requireHint(batch.getStep() == Batch.Step.STEP_REFUSED_WITHOUT_HINT);
+  }
+
+  private void requireHint(boolean missing) {
+    if (missing) {
       violations.add(Promise.REQUEUE_AND_REFUSE, "", "A refusal came with no retry hint.");
     }
   }

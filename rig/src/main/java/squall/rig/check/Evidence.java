@@ -99,7 +99,15 @@ public final class Evidence {
 
   /** The record of a status read. A job that was not found has no state. */
   public static Event.Builder read(Job job, long sentMs, long atMs) {
+    return read(job, sentMs, atMs, false);
+  }
+
+  /** The same, by a reader who may have had the answer to a cancel of this job. */
+  public static Event.Builder read(Job job, long sentMs, long atMs, boolean cancelled) {
     Read.Builder read = Read.newBuilder().setState(job.getState());
+    if (cancelled) {
+      read.setOwn(Read.Own.OWN_CANCEL);
+    }
     if (job.hasResult()) {
       var result = job.getResult();
       int exitCode = result.getExitCode();

@@ -46,7 +46,7 @@ public final class Fleet implements Actor {
   public void start(Consumer<Event> history) {
     Loops started = new Loops(options.threads(), script.clock(), history);
     loops = started;
-    started.watch(part, maker::connections);
+    started.watch(part.toString(), maker::connections);
     for (int i = 0; i < lives.size(); i++) {
       EventLoop loop = started.all().get(i % options.threads());
       Fate fate = new Fate(lives.get(i), started, loop, history);

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.client.Channels;
 import squall.rig.history.Event;
@@ -13,9 +14,12 @@ import squall.rig.part.Loops;
 import squall.rig.part.PartId;
 import squall.rig.part.Records;
 import squall.rig.part.Script;
+import squall.rig.scenario.Seeds;
 import squall.rig.scenario.Source;
+import squall.rig.traffic.KnownJobs;
+import squall.rig.traffic.Senders;
 
-/** One part's share of the submitters and readers. One loop owns all their state. */
+/** One part's share of the submitters, readers and floods. One loop owns all its submitters. */
 public final class Clients implements Actor {
   private static final int NETWORK_THREADS = 2;
   private static final long CHECK_DONE_EVERY_MS = 100;
@@ -23,11 +27,17 @@ public final class Clients implements Actor {
   private final PartId part;
   private final Script script;
   private final List<Submitter> submitters = new ArrayList<>();
+  private final KnownJobs known;
+  private final Senders senders;
   private @Nullable Desk desk;
 
   public Clients(PartId part, Script script) {
     this.part = part;
     this.script = script;
+    int all = submitting().stream().mapToInt(Source::submitters).sum();
+    int owned = (int) IntStream.range(0, all).filter(part::owns).count();
+    known = new KnownJobs(owned, Seeds.random(script.scenario().seed(), "readers " + part));
+    senders = new Senders(part, script, known);
   }
 
   @Override
@@ -37,30 +47,33 @@ public final class Clients implements Actor {
     Desk opened =
         new Desk(script, new Channels(script.cluster(), NETWORK_THREADS), loops, loop, history);
     desk = opened;
-    loops.watch(part, () -> 0);
+    loops.watch(part.toString(), () -> 0);
+    senders.start(history);
     opened.execute(() -> begin(opened));
   }
 
   private void begin(Desk desk) {
-    Readers readers = new Readers(desk, part, submitters);
     int number = 0;
-    for (Source source : script.scenario().sources()) {
+    for (Source source : submitting()) {
       for (int place = 0; place < source.submitters(); place++, number++) {
         if (part.owns(number)) {
-          submitters.add(new Submitter(desk, source, place, number, readers));
+          submitters.add(new Submitter(desk, source, place, number, submitters.size(), known));
         }
       }
     }
     submitters.forEach(Submitter::start);
-    readers.start();
     checkDone(desk, script.scenario().durationMs());
+  }
+
+  private List<Source> submitting() {
+    return script.scenario().sources().stream().filter(source -> !source.floodsCalls()).toList();
   }
 
   private void checkDone(Desk desk, long atMs) {
     desk.at(
         atMs,
         () -> {
-          if (submitters.stream().allMatch(Submitter::isDone)) {
+          if (submitters.stream().allMatch(Submitter::isDone) && senders.areSettled()) {
             desk.record(Records.at(script.clock()).setMark(Mark.MARK_SOURCES_DONE));
           } else {
             checkDone(desk, atMs + CHECK_DONE_EVERY_MS);
@@ -70,6 +83,7 @@ public final class Clients implements Actor {
 
   @Override
   public void stop() throws InterruptedException {
+    senders.stop();
     if (desk != null) {
       desk.close(() -> submitters.forEach(Submitter::giveUpAll));
     }

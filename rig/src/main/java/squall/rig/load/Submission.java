@@ -27,7 +27,7 @@ final class Submission {
   boolean inFlight;
 
   Submission(long runId, long token, int queue, int count, boolean sweep, long dueMs) {
-    this.key = "rig-" + Long.toHexString(runId ^ token);
+    this.key = Workload.key(runId, token);
     this.token = token;
     this.queue = queue;
     this.count = count;

@@ -8,17 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import squall.api.Job;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.client.ServerUrl;
 import squall.client.SquallClient;
 import squall.client.SquallException;
+import squall.rig.check.Evidence;
 import squall.rig.history.Batch;
 import squall.rig.history.Event;
 import squall.rig.history.Mark;
 import squall.rig.scenario.Seeds;
 import squall.rig.scenario.Source;
 import squall.rig.scenario.Workload;
+import squall.rig.traffic.KnownJobs;
 
 /**
  * One client of one source. A stream's batch goes out when it is due, whatever became of those
@@ -32,7 +35,8 @@ final class Submitter {
   private final Desk desk;
   private final Source source;
   private final int place;
-  private final Readers readers;
+  private final KnownJobs known;
+  private final int numberInPart;
   private final Workload workload;
   private final RandomGenerator random;
   private final long runId;
@@ -40,7 +44,6 @@ final class Submitter {
   private final Map<String, Submission> unsettled = new HashMap<>();
   private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
   private int lanesInUse;
-  private Readers.Own latest = Readers.Own.NONE;
 
   /**
    * Makes a submitter that has not started.
@@ -48,11 +51,12 @@ final class Submitter {
    * @param place its number among its source's submitters
    * @param number its number among all submitters
    */
-  Submitter(Desk desk, Source source, int place, int number, Readers readers) {
+  Submitter(Desk desk, Source source, int place, int number, int numberInPart, KnownJobs known) {
     this.desk = desk;
     this.source = source;
     this.place = place;
-    this.readers = readers;
+    this.numberInPart = numberInPart;
+    this.known = known;
     workload = new Workload(source);
     random = Seeds.random(desk.script.scenario().seed(), source.name() + " " + place);
     runId = desk.runId;
@@ -70,14 +74,6 @@ final class Submitter {
 
   boolean isDone() {
     return unsettled.isEmpty();
-  }
-
-  SquallClient client() {
-    return client;
-  }
-
-  Readers.Own latest() {
-    return latest;
   }
 
   void giveUpAll() {
@@ -209,7 +205,7 @@ final class Submitter {
       desk.trouble("A submission of " + submission.count + " got " + ids.size() + " IDs.");
       return;
     }
-    latest = new Readers.Own(ids.getLast(), false);
+    known.setLatest(numberInPart, new KnownJobs.Known(ids.getLast(), false));
     for (int from = 0; from < ids.size(); from += JOBS_IN_RECORD) {
       int until = Math.min(ids.size(), from + JOBS_IN_RECORD);
       var step = from == 0 ? Batch.Step.STEP_ACCEPTED : Batch.Step.STEP_ACCEPTED_MORE;
@@ -224,7 +220,7 @@ final class Submitter {
   }
 
   private void follow(String id, long token) {
-    readers.know(id);
+    known.add(id);
     RandomGenerator draws = new SplittableRandom(~token);
     if (draws.nextDouble() < source.cancel()) {
       long atMs = desk.nowMs() + (long) (draws.nextDouble() * source.cancelWithinMs());
@@ -237,14 +233,23 @@ final class Submitter {
   private void cancel(String id) {
     long sentMs = desk.nowMs();
     desk.record(Event.newBuilder().setAtMs(sentMs).setJob(id).setMark(Mark.MARK_CANCEL_ASKED));
-    Readers.Own cancelled = new Readers.Own(id, true);
     desk.when(
         client.cancelAsync(id),
         job -> {
-          desk.record(readers.seen(job, sentMs, cancelled));
-          latest = cancelled;
+          desk.record(Evidence.read(job, sentMs, desk.nowMs(), true));
+          known.setLatest(numberInPart, new KnownJobs.Known(id, true));
         },
-        failure -> readers.failed(id, sentMs, failure, () -> cancel(id)));
+        failure -> cancelFailed(id, sentMs, failure));
+  }
+
+  private void cancelFailed(String id, long sentMs, SquallException failure) {
+    if (failure.code() == Status.Code.NOT_FOUND) {
+      desk.record(Evidence.read(Job.newBuilder().setId(id).build(), sentMs, desk.nowMs()));
+    } else if (failure.isTemporary()) {
+      desk.at(desk.nowMs() + LEAST_WAIT_MS, () -> cancel(id));
+    } else {
+      desk.trouble("A cancel failed: " + failure.getMessage());
+    }
   }
 
   private Batch.Builder step(Submission submission, Batch.Step step) {

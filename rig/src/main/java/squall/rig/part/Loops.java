@@ -72,7 +72,7 @@ public final class Loops {
   }
 
   /** Starts to report the part's vitals. */
-  public void watch(PartId part, IntSupplier connections) {
+  public void watch(String part, IntSupplier connections) {
     for (EventLoop loop : loops) {
       Probe probe = new Probe(part, loop, connections);
       at(0, loop, () -> probe.run(Math.max(0, clock.nowMs())));
@@ -84,14 +84,14 @@ public final class Loops {
   }
 
   private final class Probe {
-    private final PartId part;
+    private final String part;
     private final EventLoop loop;
     private final IntSupplier connections;
     private final Vitals.Builder vitals = Vitals.newBuilder();
     private long reportedMs;
     private long threadNanos;
 
-    Probe(PartId part, EventLoop loop, IntSupplier connections) {
+    Probe(String part, EventLoop loop, IntSupplier connections) {
       this.part = part;
       this.loop = loop;
       this.connections = connections;
@@ -111,7 +111,7 @@ public final class Loops {
       long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       ProcessHandle self = ProcessHandle.current();
       vitals
-          .setPart(part.toString())
+          .setPart(part)
           .setProcess(PROCESS)
           .setBusiestThread((nanos - threadNanos) / 1e6f / (nowMs - reportedMs))
           .setCpuMs(Processes.cpuMs(self))

@@ -22,7 +22,7 @@ import squall.rig.history.Greeting;
  */
 public final class Part {
   /** The version of history.proto. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** The checker gives up on a part that is silent for this long. */
   public static final int LOST_AFTER_MS = 15_000;

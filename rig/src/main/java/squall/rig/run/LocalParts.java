@@ -20,10 +20,12 @@ import squall.rig.part.Script;
 import squall.rig.scenario.FleetPlan;
 import squall.rig.scenario.Scenario;
 import squall.rig.scenario.Source;
+import squall.rig.scenario.Traffic;
 import squall.rig.servers.Keeper;
 import squall.rig.servers.ServerProcess;
 import squall.rig.servers.Statuses;
 import squall.rig.servers.Targets;
+import squall.rig.traffic.Senders;
 
 /** Runs all the parts on this machine: as threads if the load is small, or else as processes. */
 final class LocalParts implements AutoCloseable {
@@ -32,6 +34,8 @@ final class LocalParts implements AutoCloseable {
 
   /** Up to this the load shares a heap with the checker, whose pauses are then still short. */
   private static final int MACHINES_BESIDE_CHECKER = 1_000;
+
+  private static final double LOOPS_BESIDE_CHECKER = 0.2;
 
   private final RunOptions.ThisHost options;
   private final Cast cast;
@@ -47,17 +51,20 @@ final class LocalParts implements AutoCloseable {
     // A vanished machine keeps its socket for a while after another has taken its place.
     long forSockets = Math.ceilDiv(sockets * 3 / 2, openFileLimit() * 9 / 10);
     long fleet = Math.max(forSockets, Math.ceilDiv(machines, MACHINES_IN_PROCESS));
-    double callsPerMs =
-        scenario.readers().perMs()
-            + scenario.sources().stream().mapToDouble(LocalParts::load).sum();
+    double callsPerMs = scenario.sources().stream().mapToDouble(LocalParts::load).sum();
+    double loops = scenario.traffic().stream().mapToDouble(Traffic::threads).sum();
+    double clients = Math.max(callsPerMs / CALLS_PER_MS_IN_PROCESS, loops / Senders.MAX_LOOPS);
     cast =
         new Cast(
             chosenOr(options.fleetParts(), fleet),
-            chosenOr(options.clientParts(), (long) Math.ceil(callsPerMs / CALLS_PER_MS_IN_PROCESS)),
+            chosenOr(options.clientParts(), (long) Math.ceil(clients)),
             keepers ? servers : 0,
             2,
             true);
-    inProcesses = cast.drivers().size() > 2 || machines > MACHINES_BESIDE_CHECKER;
+    inProcesses =
+        cast.drivers().size() > 2
+            || machines > MACHINES_BESIDE_CHECKER
+            || loops > LOOPS_BESIDE_CHECKER;
   }
 
   Cast cast() {
@@ -129,9 +136,9 @@ final class LocalParts implements AutoCloseable {
     Thread.ofPlatform().daemon().name("rig-" + part).start(play);
   }
 
-  /** A batch costs about as much as a read, and every 50 jobs in it as much again. */
+  /** Every 50 jobs in a batch cost about as much as its call. */
   private static double load(Source source) {
-    return source.jobsPerMs() / source.batch() + source.jobsPerMs() / 50;
+    return source.floodsCalls() ? 0 : source.jobsPerMs() / source.batch() + source.jobsPerMs() / 50;
   }
 
   private static int chosenOr(int chosen, long needed) {

@@ -21,7 +21,7 @@ public record Scenario(
     Fleet fleet,
     Reclaim reclaim,
     List<Source> sources,
-    Readers readers,
+    List<Traffic> traffic,
     List<FleetEvent> fleetEvents,
     List<ServerFault> serverFaults) {
 
@@ -43,9 +43,6 @@ public record Scenario(
   /** Machines taken back at random. The rate is that of a fleet at its cap. */
   public record Reclaim(double perMs, double warned, long warningMs) {}
 
-  /** Status reads, of which a share is a submitter reading its own latest change. */
-  public record Readers(double perMs, double own) {}
-
   /** No machines, jobs or faults: for a cluster whose load comes from elsewhere. */
   public static Scenario uneventful() {
     Fleet none = new Fleet(List.of(1), new Weights(1), new Weights(1), 0, 0, 0, 0, false);
@@ -61,7 +58,7 @@ public record Scenario(
         none,
         new Reclaim(0, 0, 0),
         List.of(),
-        new Readers(0, 0),
+        List.of(),
         List.of(),
         List.of());
   }

@@ -68,6 +68,7 @@ public final class ScenarioReader {
     top.require(top.has("fleet"), "a [fleet] table is required");
     Scenario.Fleet fleet = fleet(top.table("fleet"));
     EventReader events = new EventReader(top.tables("event"), pace, durationS, fleet.zones());
+    List<Source> sources = sources(durationS);
     Scenario scenario =
         new Scenario(
             top.whole("seed"),
@@ -80,8 +81,8 @@ public final class ScenarioReader {
             top.share("goodput_gate", 0.992),
             fleet,
             top.has("reclaim") ? reclaim(top.table("reclaim")) : new Scenario.Reclaim(0, 0, 0),
-            sources(durationS),
-            top.has("readers") ? readers(top.table("readers")) : new Scenario.Readers(0, 0),
+            sources,
+            new TrafficReader(pace, durationS).read(top, sources),
             events.fleetEvents(),
             events.serverFaults());
     top.finish();
@@ -134,18 +135,15 @@ public final class ScenarioReader {
     return reclaim;
   }
 
-  private Scenario.Readers readers(Table table) {
-    Scenario.Readers readers =
-        new Scenario.Readers(pace.perMs(table.number("rate_per_s")), table.share("own", 0.5));
-    table.finish();
-    return readers;
-  }
-
   private List<Source> sources(double durationS) {
     List<Source> sources = new ArrayList<>();
     for (Table table : top.tables("source")) {
       Source source = source(table, sources.size(), durationS);
       table.finish();
+      table.require(
+          !source.floodsCalls() || (source.batch() == 1 && source.cancel() == 0),
+          "a flood with a rate_per_s sends one job to a call and cancels none, so leave out batch"
+              + " and cancel");
       table.require(
           sources.stream().noneMatch(other -> other.name().equals(source.name())),
           "another source is already named " + source.name());
@@ -182,7 +180,8 @@ public final class ScenarioReader {
             table.share("fail", 0),
             runTime(table)),
         table.share("cancel", 0),
-        pace.ms(table.number("cancel_within_s", 60)));
+        pace.ms(table.number("cancel_within_s", 60)),
+        table.flag("flood"));
   }
 
   private RunTime runTime(Table source) {

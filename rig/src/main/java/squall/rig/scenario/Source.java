@@ -6,6 +6,7 @@ package squall.rig.scenario;
  * @param jobsPerMs 0 for a bulk
  * @param count 0 for a stream
  * @param weight the fair-share weight of each of its queues
+ * @param flood whether it is meant to be more than the servers can take
  */
 public record Source(
     String name,
@@ -22,7 +23,8 @@ public record Source(
     int slots,
     Recipe recipe,
     double cancel,
-    long cancelWithinMs) {
+    long cancelWithinMs,
+    boolean flood) {
 
   /** The checker keeps a job's source in one byte. */
   public static final int MAX_SOURCES = 256;
@@ -30,6 +32,11 @@ public record Source(
   /** Its place among the scenario's sources. */
   public int index() {
     return recipe.source();
+  }
+
+  /** Whether its jobs go out as {@link Traffic}, rather than through submitters. */
+  public boolean floodsCalls() {
+    return flood && jobsPerMs > 0;
   }
 
   /** The name of a queue, of which the first is 0. */

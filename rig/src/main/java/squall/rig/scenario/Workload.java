@@ -40,6 +40,11 @@ public final class Workload {
     return spec(queue, token).addCommand("{index}").build();
   }
 
+  /** The key of a submission, which no other run uses. */
+  public static String key(long runId, long token) {
+    return "rig-" + Long.toHexString(runId ^ token);
+  }
+
   /** The token of the job at one place in a batch or sweep. */
   public static long tokenAt(long token, int place) {
     return Seeds.mix(token, place);

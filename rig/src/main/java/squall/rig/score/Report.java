@@ -21,6 +21,8 @@ public record Report(
     List<String> gatesMissed,
     List<String> troubles,
     Jobs jobs,
+    Calls reads,
+    List<Flood> floods,
     long peakRunning,
     @Nullable Double goodput,
     @Nullable Double lastResultS,
@@ -52,6 +54,23 @@ public record Report(
       long attemptsAsProcesses,
       long checkpoints,
       long resumed) {}
+
+  /** What became of some calls. Those that were held back were never sent. */
+  public record Calls(long offered, long answered, long refused, long heldBack, long failed) {
+    static final Calls NONE = new Calls(0, 0, 0, 0, 0);
+
+    Calls plus(Calls more) {
+      return new Calls(
+          offered + more.offered,
+          answered + more.answered,
+          refused + more.refused,
+          heldBack + more.heldBack,
+          failed + more.failed);
+    }
+  }
+
+  /** One flood. */
+  public record Flood(String kind, Calls calls) {}
 
   /** Percentiles. */
   public record Spread(@Nullable Double p50, @Nullable Double p99, @Nullable Double max) {}
@@ -120,6 +139,8 @@ public record Report(
       @Nullable Double goodput,
       @Nullable Double submitP99Ms,
       @Nullable Double statusP99Ms,
+      Calls reads,
+      List<Calls> floods,
       List<@Nullable Double> serverCores,
       List<@Nullable Long> serverRssBytes,
       List<@Nullable Long> serverDiskBytes,

@@ -14,6 +14,7 @@ import squall.client.ServerUrl;
 import squall.rig.check.Findings;
 import squall.rig.check.Violation;
 import squall.rig.history.Batch;
+import squall.rig.history.Calls;
 import squall.rig.history.Event;
 import squall.rig.history.Mark;
 import squall.rig.history.Vitals;
@@ -33,6 +34,7 @@ public final class Scorekeeper implements Findings {
   private final Curves curves = new Curves();
   private final Latencies submits;
   private final Latencies reads;
+  private final TrafficLog traffic;
   private final ServerLog servers;
   private final RigHealth rig;
   private final Set<String> troubles = new LinkedHashSet<>();
@@ -61,6 +63,7 @@ public final class Scorekeeper implements Findings {
     sources = scenario.sources().stream().map(SourceTally::new).toList();
     submits = new Latencies(scenario.warmupMs(), pointMs);
     reads = new Latencies(scenario.warmupMs(), pointMs);
+    traffic = new TrafficLog(scenario.traffic(), pointMs);
     servers = new ServerLog(urls.stream().map(ServerUrl::toString).toList());
     rig = new RigHealth(scenario.warmupMs());
   }
@@ -75,12 +78,7 @@ public final class Scorekeeper implements Findings {
         resumed += event.getGranted().hasResume() ? 1 : 0;
       }
       case MARK -> marks.add(event.getMark());
-      case READ -> {
-        if (event.getRead().hasDueMs()) {
-          reads.add(event.getRead().getDueMs(), atMs);
-        }
-      }
-      case READ_FAILED_DUE_MS -> reads.add(event.getReadFailedDueMs(), atMs);
+      case CALLS -> calls(event.getCalls(), atMs);
       case BATCH -> batch(event.getBatch(), atMs);
       case SERVER -> onFault.accept(servers.add(atMs, event.getServer()));
       case VITALS -> {
@@ -91,7 +89,14 @@ public final class Scorekeeper implements Findings {
         }
       }
       case TROUBLE -> trouble(event.getTrouble());
-      case FINISHED, UNSIGNED, JOINED, KIND_NOT_SET -> {}
+      case READ, FINISHED, UNSIGNED, JOINED, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void calls(Calls calls, long atMs) {
+    traffic.add(atMs, calls);
+    for (int i = 0; traffic.isReads(calls.getTraffic()) && i < calls.getDueMsCount(); i++) {
+      reads.add(calls.getDueMs(i), calls.getDueMs(i) + calls.getTookMs(i));
     }
   }
 
@@ -104,8 +109,13 @@ public final class Scorekeeper implements Findings {
       case STEP_OFFERED ->
           curves.wantedSlots.change(
               batch.getDueMs(), (long) batch.getCount() * tally.source.slots());
-      case STEP_REFUSED -> refusedWarm += isWarm(atMs) ? batch.getCount() : 0;
-      case STEP_ACCEPTED, STEP_GIVEN_UP, STEP_IN_DOUBT -> submits.add(batch.getDueMs(), atMs);
+      case STEP_REFUSED ->
+          refusedWarm += isWarm(atMs) && !tally.source.flood() ? batch.getCount() : 0;
+      case STEP_ACCEPTED, STEP_GIVEN_UP, STEP_IN_DOUBT -> {
+        if (!tally.source.flood()) {
+          submits.add(batch.getDueMs(), atMs);
+        }
+      }
       default -> {}
     }
   }
@@ -246,6 +256,8 @@ public final class Scorekeeper implements Findings {
         gates(violations.size(), submitMs).goodput(goodput, scenario.goodputGate()).missed(),
         List.copyOf(troubles),
         jobs(readBack),
+        traffic.reads(),
+        traffic.floods(),
         drawn.peakRunning(),
         goodput,
         lastResultMs < 0 ? null : lastResultMs / 1000.0,
@@ -308,6 +320,8 @@ public final class Scorekeeper implements Findings {
               drawn.goodput(fromMs, atMs),
               submits.p99From(fromMs),
               reads.p99From(fromMs),
+              traffic.readsFrom(fromMs),
+              traffic.floodsFrom(fromMs),
               servers.cores(fromMs, atMs),
               servers.at(atMs, Vitals::getRssBytes),
               servers.at(atMs, Vitals::getDiskBytes),

@@ -1,9 +1,10 @@
 /**
  * @typedef {number | null} Figure
  * @typedef {{p50: Figure, p99: Figure, max: Figure}} Spread
+ * @typedef {{offered: number, answered: number, refused: number, heldBack: number}} Calls
  * @typedef {{atS: number, liveSlots: number, running: number, queued: number, goodput: Figure,
  *   submitP99Ms: Figure, statusP99Ms: Figure, serverCores: Figure[], serverRssBytes: Figure[],
- *   serverDiskBytes: Figure[], serverLogBytes: Figure[]}} Point
+ *   serverDiskBytes: Figure[], serverLogBytes: Figure[], reads: Calls}} Point
  * @typedef {{scale: number, speed: number, tls: boolean, warmupS: number, endedS: number,
  *   machines: number, connections: number, peakRunning: number, goodput: Figure,
  *   healthyLeasesLost: number, staleReportsRejected: number,
@@ -152,6 +153,13 @@ function plots() {
     ],
     true,
   );
+  const perSecond = 1 / (report.timeline[0]?.atS ?? 1);
+  plot("Status reads a second", [
+    ["offered", (point) => point.reads.offered * perSecond],
+    ["answered", (point) => point.reads.answered * perSecond],
+    ["refused", (point) => point.reads.refused * perSecond],
+    ["held back", (point) => point.reads.heldBack * perSecond],
+  ]);
   plotServers("Cores used by each server", (point) => point.serverCores, 1);
   plotServers("Resident memory of each server, MiB", (point) => point.serverRssBytes, MIB);
   plotServers("Disk of each server, MiB", (point) => point.serverDiskBytes, MIB);

@@ -1,0 +1,67 @@
+package squall.rig.traffic;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.util.function.Consumer;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.rig.check.Evidence;
+
+/** Makes status reads, and gives their answers to the checker. */
+final class StatusReads {
+  /** A flood's answers past this are only counted, or they would delay the checker. */
+  private static final int CHECKED_IN_SECOND = 10_000;
+
+  private final Share share;
+  private final double own;
+  private final Http2Headers method;
+  private long second;
+  private long checked;
+
+  StatusReads(Share share, double own) {
+    this.share = share;
+    this.own = own;
+    method = share.dialer().headers(JobsGrpc.getGetJobMethod());
+  }
+
+  KnownJobs.Known pick() {
+    return share.jobs().pick(share.random(), own);
+  }
+
+  /** Returns whether the connection had room. */
+  boolean start(Connection connection, KnownJobs.Known job, Consumer<Outcome> ended) {
+    long sentMs = share.nowMs();
+    return connection.call(
+        method,
+        JobRequest.newBuilder().setId(job.id()).build(),
+        (outcome, reply) -> {
+          if (outcome == Outcome.NOT_FOUND) {
+            record(Job.newBuilder().setId(job.id()).build(), job, sentMs);
+          } else if (outcome == Outcome.ANSWERED && isChecked()) {
+            record(parse(reply), job, sentMs);
+          }
+          ended.accept(outcome);
+        });
+  }
+
+  private boolean isChecked() {
+    long now = share.nowMs() / 1000;
+    checked = now == second ? checked + 1 : 0;
+    second = now;
+    return !share.traffic().flood() || checked * share.shares() < CHECKED_IN_SECOND;
+  }
+
+  private void record(Job answer, KnownJobs.Known job, long sentMs) {
+    share.record(Evidence.read(answer, sentMs, share.nowMs(), job.cancelled()));
+  }
+
+  private static Job parse(ByteString reply) {
+    try {
+      return Job.parseFrom(reply);
+    } catch (InvalidProtocolBufferException _) {
+      return Job.getDefaultInstance();
+    }
+  }
+}
