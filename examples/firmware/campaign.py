@@ -1,4 +1,4 @@
-"""Runs every test, shows what broke, tries those on the mended firmware, and gates the release.
+"""Runs every test, shows what broke, tries all on the mended firmware, and gates the release.
 
 It needs the `squall` package, and the lab's address in $LAB.
 """
@@ -32,7 +32,7 @@ def submit(client: Client) -> str:
     # The client is small enough to travel with the jobs, so the workers need only Python.
     package = Path(squall.__file__).parent
     files += [File(f"squall/{path.name}", path.read_bytes()) for path in package.glob("*.py")]
-    with open(HERE / "tests.csv", newline="") as table:
+    with open(HERE / "tests.csv", newline="", encoding="utf-8-sig") as table:
         return client.sweep(job, rows=csv.DictReader(table), files=files)
 
 
@@ -43,10 +43,14 @@ def main() -> int:
             if job.state is State.FAILED and job.result:
                 print(job.id, job.params["test"], job.result.outcome, job.result.data.get("log"))
 
-        if client.status(sweep).failed:
-            client.rerun(sweep, params={"firmware": "4.3"})
-        counts = client.wait(Selection(sweep, with_reruns=True))
-    print("Ship it." if counts.all_succeeded else "Do not ship it.")
+        candidate = "4.2"
+        if not client.wait(Selection(sweep, where={"firmware": candidate})).all_succeeded:
+            # A new build must pass every test, not only those that the last one failed.
+            every_test = {"firmware": candidate, "state": "succeeded,failed,cancelled"}
+            candidate = "4.3"
+            client.rerun(Selection(sweep, where=every_test), params={"firmware": candidate})
+        counts = client.wait(Selection(sweep, where={"firmware": candidate}, with_reruns=True))
+    print(f"Ship {candidate}." if counts.all_succeeded else "Do not ship it.")
     return 0 if counts.all_succeeded else 1
 
 

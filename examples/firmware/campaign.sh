@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs every test, shows what broke, tries those on the mended firmware, and gates the release.
+# Runs every test, shows what broke, tries all on the mended firmware, and gates the release.
 # It needs `squall` on the PATH and the lab's address in $LAB, and writes report.xml.
 set -eu
 here=$(dirname "$0")
@@ -10,12 +10,17 @@ sweep=$(squall submit --name firmware --queue firmware-nightly --each "$here/tes
   --env LAB --secret LICENCE_KEY --retry-on 75 --memory 128M --timeout '{limit}' \
   -- ./run-test.sh '{test}' '{firmware}' '{steps}')
 
-if ! squall wait "$sweep"; then
-  squall failures "$sweep"
-  squall rerun "$sweep" --set firmware=4.3
+squall wait "$sweep" || squall failures "$sweep"
+
+candidate=4.2
+if ! squall wait "$sweep" --where firmware=$candidate; then
+  # A new build must pass every test, not only those that the last one failed.
+  candidate=4.3
+  squall rerun "$sweep" --where firmware=4.2 --state succeeded,failed,cancelled \
+    --set firmware=$candidate
 fi
 
 verdict=0
-squall wait "$sweep" --with-reruns || verdict=$?
-squall results "$sweep" --with-reruns --format junit >report.xml
+squall wait "$sweep" --with-reruns --where firmware=$candidate || verdict=$?
+squall results "$sweep" --with-reruns --where firmware=$candidate --format junit >report.xml
 exit $verdict

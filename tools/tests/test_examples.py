@@ -94,7 +94,7 @@ class ExamplesTest(unittest.TestCase):
         self.rehearse([EXAMPLE / "campaign.sh"])
 
         cases = list(ElementTree.parse(self.folder / "report.xml").iter("testcase"))
-        self.assertEqual(len(cases), 12)
+        self.assertEqual(["firmware=4.3" in case.attrib["name"] for case in cases], [True] * 6)
         self.assertEqual([case for case in cases if case.find("failure") is not None], [])
 
     def test_the_python_campaign(self) -> None:

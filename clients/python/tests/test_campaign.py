@@ -3,6 +3,7 @@
 import itertools
 import os
 import sys
+import tempfile
 import unittest
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -99,8 +100,28 @@ class CampaignTest(unittest.TestCase):
         self.assertTrue(self.client.wait(rerun, timeout_s=60).all_succeeded)
         self.assertEqual([job.index for job in self.client.results(rerun)], [4, 5, 6])
         family = Selection(sweep, with_reruns=True)
-        self.assertEqual(self.client.wait(family, timeout_s=60).succeeded, 6)
-        self.assertEqual({job.params["firmware"] for job in self.client.results(family)}, {"good"})
+        counts = self.client.wait(family, timeout_s=60)
+        self.assertEqual((counts.succeeded, counts.failed, counts.all_succeeded), (6, 3, False))
+
+    def test_a_filter_on_state_passes_no_gate(self) -> None:
+        sweep = self.client.sweep(JobSpec(["test", "{index}", "=", "1"]), array="1-2")
+        self.client.wait(sweep, timeout_s=60)
+        passed = Selection(sweep, where={"State": "succeeded"})
+        counts = self.client.status(passed)
+        self.assertEqual((counts.total, counts.succeeded, counts.all_succeeded), (1, 1, False))
+        with self.assertRaisesRegex(ValueError, "no filter on state"):
+            self.client.wait(passed)
+
+    def test_a_pass_on_a_plain_rerun_is_flaky(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            sweep = self.client.sweep(JobSpec(["test", "-e", f"{folder}/ready"]), array="1")
+            self.client.wait(sweep, timeout_s=60)
+            Path(folder, "ready").touch()
+            self.client.rerun(sweep)
+            family = Selection(sweep, with_reruns=True)
+            counts = self.client.wait(family, timeout_s=60)
+        self.assertEqual((counts.all_succeeded, counts.flaky), (True, 1))
+        self.assertEqual([job.flaky for job in self.client.results(family)], [True])
 
     def test_rows_from_a_generator_come_back_in_order_over_many_pages(self) -> None:
         def rows() -> Iterator[dict[str, str]]:

@@ -107,7 +107,10 @@ class Client:
     def rerun(
         self, sweep: Target, *, params: Mapping[str, str] | None = None, key: str | None = None
     ) -> str:
-        """Makes a new sweep of a sweep's failed jobs, with some `params` changed."""
+        """Makes a new sweep of a sweep's failed jobs.
+
+        A job that `params` changes is another test, and clears no failure of the original.
+        """
         request = _submission(key, ()) | {"selector": _selector(sweep), "set": dict(params or {})}
         return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
 
@@ -129,6 +132,11 @@ class Client:
 
     def wait(self, target: Target, *, timeout_s: float | None = None) -> Counts:
         """Returns once every job has ended. A `TimeoutError` leaves the jobs alone."""
+        if isinstance(target, Selection) and "state" in map(str.lower, target.where or {}):
+            raise ValueError(
+                "wait takes no filter on state, which would leave out jobs that did not pass."
+                " Leave it out, or count by state with status."
+            )
         started = time.monotonic()
         while not (counts := self.status(target)).ended:
             waited_s = time.monotonic() - started

@@ -1,6 +1,6 @@
 """What the cluster says of jobs."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from enum import Enum
 
 from ._json import Json
@@ -56,6 +56,7 @@ class Job:
         index: Its place in its sweep.
         params: Its row, by column.
         result: Present once it has succeeded or failed.
+        flaky: It succeeded only after a failure: its own, or that of a job that it reruns.
         raw: The whole job object of the protocol, with its attempts and settings.
     """
 
@@ -66,6 +67,7 @@ class Job:
     params: dict[str, str]
     result: Result | None
     raw: Json
+    flaky: bool = False
 
     @staticmethod
     def from_json(job: Json) -> "Job":
@@ -77,6 +79,7 @@ class Job:
             params=job.get("params", {}),
             result=Result.from_json(job["result"]) if "result" in job else None,
             raw=job,
+            flaky=job.get("flaky", False),
         )
 
     def __repr__(self) -> str:
@@ -85,7 +88,12 @@ class Job:
 
 @dataclass(frozen=True, slots=True)
 class Counts:
-    """Jobs by state. The five add up to `total`."""
+    """Jobs by state. The five add up to `total`.
+
+    Attributes:
+        flaky: Part of `succeeded`.
+        filtered_by_state: The selection named states, so jobs that did not pass may be left out.
+    """
 
     total: int
     queued: int
@@ -93,6 +101,8 @@ class Counts:
     succeeded: int
     failed: int
     cancelled: int
+    flaky: int = 0
+    filtered_by_state: bool = False
 
     @property
     def ended(self) -> bool:
@@ -100,12 +110,14 @@ class Counts:
 
     @property
     def all_succeeded(self) -> bool:
-        """False if there are no jobs, so that a mistyped name passes no gate."""
-        return self.succeeded == self.total > 0
+        """A gate: false also if there are no jobs, or if they were chosen by their state."""
+        return self.succeeded == self.total > 0 and not self.filtered_by_state
 
     @staticmethod
     def from_json(counts: Json) -> "Counts":
-        return Counts(*(counts.get(field.name, 0) for field in fields(Counts)))
+        names = ("total", *(state.value for state in State), "flaky")
+        numbers = {name: int(counts.get(name, 0)) for name in names}
+        return Counts(**numbers, filtered_by_state=counts.get("filteredByState", False))
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,7 +20,8 @@ class JobSpec:
 
     Attributes:
         command: The program and its arguments. No shell is involved. In a sweep, "{index}" and
-            "{column}" are replaced for each job.
+            "{column}" are replaced for each job, here and in the values of `env`. Other settings
+            refuse them.
         queue: The unit of fair sharing.
         priority: Higher starts first.
         slots: Cores on one machine.
@@ -145,8 +146,9 @@ class Selection:
         id: A job or a sweep.
         indexes: Within a sweep.
         where: Each must hold. A key is "state", "name", a column or a tag.
-        with_reruns: For `status`, `wait` and `results`: folds in a sweep's reruns. At each index
-            the newest job stands for all before it.
+        with_reruns: For `status`, `wait` and `results`: folds in a sweep's reruns. Of jobs with
+            the same index and parameters the newest result counts, and one with other parameters
+            counts beside them.
     """
 
     id: str | None = None

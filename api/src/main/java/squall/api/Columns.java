@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a sweep's columns reach its jobs. Clients, servers and workers all go by these rules. */
 public final class Columns {
-  private static final String INDEX = "index";
+  static final String INDEX = "index";
   private static final Pattern FORBIDDEN = Pattern.compile("[{}=\\p{Cc}]");
   private static final Pattern NOT_IN_VARIABLE = Pattern.compile("[^\\p{L}\\p{N}_]");
 

@@ -61,31 +61,42 @@ class CampaignTest {
 
     assertThat(run.waitFor()).as(output).isZero();
     assertThat(output)
-        .contains("some failed", "2 jobs, exit code 1", "it fails here too", "ship it");
-    assertThat(desk.resolve("report.xml")).content().contains("tests=\"4\" failures=\"0\"");
+        .contains(
+            "some failed", "2 jobs, exit code 1", "it fails here too", "really broken", "ship 4.3");
+    assertThat(desk.resolve("report.xml")).content().contains("tests=\"2\" failures=\"0\"");
   }
 
   @Test
-  void newestRerunAtEachIndexDecides() {
+  void aPassOnOtherFirmwareDoesNotClearAFailure() {
     String first =
         cluster
-            .squall("submit --product fw=0 --product need=0..2 -- test {need} -le {fw}".split(" "))
+            .squall("submit --product fw=0 --product need=0..1 -- test {need} -le {fw}".split(" "))
             .ok();
     cluster.squall("wait", first);
-    String second = cluster.squall("rerun", first, "--set", "fw=1").ok();
+    String second = cluster.squall("rerun", first, "--set", "fw=1", "--wait").ok();
 
-    Launcher.Result oneLeft = cluster.squall("wait", first, "--with-reruns");
-    assertThat(oneLeft.out()).isEqualTo(first + ": 3 jobs: 2 succeeded, 1 failed\n");
-    assertThat(oneLeft.err()).contains("squall failures " + first + " --with-reruns");
-
-    String third = cluster.squall("rerun", second, "--set", "fw=2").ok();
-    cluster.squall("wait", first, "--with-reruns").ok();
-    assertThat(cluster.squall("wait", first).exitCode()).isEqualTo(ExitCode.FAILED);
+    Launcher.Result all = cluster.squall("wait", first, "--with-reruns");
+    assertThat(all.out()).isEqualTo(first + ": 3 jobs: 2 succeeded, 1 failed\n");
+    assertThat(all.err()).contains("squall failures " + first + " --with-reruns");
+    assertThat(all.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(cluster.squall("wait", first, "--with-reruns", "--where=fw=0").exitCode())
+        .isEqualTo(ExitCode.FAILED);
+    assertThat(cluster.squall("results", first, "--with-reruns", "--format=junit").ok())
+        .contains("tests=\"3\" failures=\"1\"");
     assertThat(
             cluster.squall("results", first, "--with-reruns", "--format=csv").ok().lines().skip(1))
         .map(row -> row.substring(0, row.indexOf(',')))
-        .containsExactly(first + ":1", second + ":2", third + ":3");
-    assertThat(cluster.squall("results", first, "--with-reruns", "--state=failed").ok()).isEmpty();
+        .containsExactly(first + ":1", first + ":2", second + ":2");
+  }
+
+  @Test
+  void variablesTakeTheirRowsValues() {
+    String sweep =
+        cluster
+            .squall("submit --product fw=a,b --env FW={fw}{index} --wait -- printenv FW".split(" "))
+            .ok();
+
+    assertThat(cluster.squall("logs", sweep + ":2").ok()).isEqualTo("b2");
   }
 
   @Test

@@ -23,6 +23,8 @@ import squall.api.ActRequest;
 import squall.api.Action;
 import squall.api.Checkpoint;
 import squall.api.Counts;
+import squall.api.FailuresReply;
+import squall.api.FailuresRequest;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.FollowReply;
@@ -212,6 +214,17 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
           String cursor = Integer.toString(offset(request.getCursor()) + page.size());
           return FollowReply.newBuilder().addAllJobs(page).setCursor(cursor).build();
         });
+  }
+
+  @Override
+  public void failures(FailuresRequest request, StreamObserver<FailuresReply> to) {
+    answer(
+        request,
+        to,
+        () ->
+            FailuresReply.newBuilder()
+                .setFailed((int) tally(select(request.getSelector())).getFailed())
+                .build());
   }
 
   @Override

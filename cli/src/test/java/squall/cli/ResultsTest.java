@@ -77,8 +77,21 @@ class ResultsTest {
     assertThat(row.get("run_ms")).isEqualTo("1500");
   }
 
-  private Document junit(String sweep) throws Exception {
-    String xml = desk.run("results", sweep, "--format", "junit").out();
+  @Test
+  void csvCellFitsASpreadsheetAndKeepsItsEnd() throws IOException {
+    Result.Builder result =
+        Result.newBuilder().setOutput("😀".repeat(20_000) + "\1".repeat(999) + "end");
+    cluster.addSweep("s2", "", job(1, JOB_STATE_FAILED).setResult(result));
+    String csv = desk.run("results", "s2", "--format", "csv").out();
+    CSVFormat format = CSVFormat.RFC4180.builder().setHeader().get();
+    assertThat(format.parse(new StringReader(csv)).getRecords().getFirst().get("output"))
+        .hasSizeBetween(32_760, 32_767)
+        .startsWith("...😀")
+        .endsWith("end");
+  }
+
+  private Document junit(String selection) throws Exception {
+    String xml = desk.run(("results --format junit " + selection).split(" ")).out();
     return DocumentBuilderFactory.newDefaultInstance()
         .newDocumentBuilder()
         .parse(new InputSource(new StringReader(xml)));
@@ -93,6 +106,24 @@ class ResultsTest {
     assertThat(report.getElementsByTagName("failure").getLength()).isEqualTo(1);
     assertThat(report.getElementsByTagName("system-out").item(0).getTextContent())
         .contains("<b>\"]]>", "é");
+  }
+
+  @Test
+  void junitFailureHoldsTheOutput() throws Exception {
+    assertThat(junit("s1").getElementsByTagName("failure").item(0).getTextContent())
+        .contains("exit code -1", "<b>\"]]>");
+  }
+
+  @Test
+  void junitOfJobsThatWereNotRunOrNotShownIsNotGreen() throws Exception {
+    for (String selection : List.of("s1 --indexes 2-3", "s1 --state succeeded")) {
+      Document report = junit(selection);
+      assertThat(report.getElementsByTagName("error").getLength()).isEqualTo(1);
+      assertThat(report.getDocumentElement().getAttribute("errors")).isEqualTo("1");
+      assertThat(report.getDocumentElement().getAttribute("tests")).isEqualTo("2");
+    }
+    assertThat(junit("s1 --indexes 1-2 --state failed").getElementsByTagName("error").getLength())
+        .isZero();
   }
 
   @Test

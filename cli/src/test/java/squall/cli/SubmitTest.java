@@ -58,6 +58,9 @@ class SubmitTest {
           --file no-such-file -- true         | does not exist
           --array 1-2 --deadline 25:00 -- true | not a deadline
           --array 1-2                         | No command
+          --product fw=1 --tag fw={fw} -- true | not replaced in a tag
+          --array 1-2 --name n{index} -- true | not replaced in the job's name
+          --product fw=1 --setup get{fw} -- true | SQUALL_PARAM_FW
           """)
   void badInputIsNamedAndSendsNothing(String arguments, String cause) {
     Desk.Run run = desk.run(("submit " + arguments).split(" "));

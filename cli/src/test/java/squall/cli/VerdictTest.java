@@ -15,8 +15,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
+import squall.api.Counts;
 import squall.api.Verb;
+import squall.client.JobStates;
 
 /** What scripts rely on: counts, exit codes, and which cluster and jobs a command touches. */
 @Timeout(60)
@@ -58,6 +62,37 @@ class VerdictTest {
   @Test
   void filterThatMatchesNothingDoesNotPassAGate() {
     assertThat(desk.run("wait", "s1", "--where", "fw=typo").exitCode()).isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void filterThatMatchesNothingGivesNoCleanReport() {
+    Desk.Run report = desk.run("results", "s1", "--where", "fw=typo", "--format", "junit");
+    assertThat(report)
+        .isEqualTo(
+            new Desk.Run(ExitCode.USAGE, "", "squall: No job matches s1 --where fw=typo.\n"));
+    assertThat(desk.run("failures", "s1", "--where", "fw=typo")).isEqualTo(report);
+  }
+
+  @Test
+  void noFailuresIsNotTakenForAPass() {
+    assertThat(desk.run("failures", "s1", "--where", "fw=b").err()).contains("1 cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--state=succeeded", "--state=queued,running", "--where=STATE=succeeded"})
+  void filterOnStateDoesNotPassAGate(String filter) {
+    Desk.Run wait = desk.run("wait", "s1", filter);
+    assertThat(wait.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(wait.err()).contains("no filter on state");
+  }
+
+  @Test
+  void clientsGateNeedsJobsThatWereNotChosenByState() {
+    Counts passed = Counts.newBuilder().setTotal(1).setSucceeded(1).build();
+    assertThat(JobStates.allSucceeded(passed)).isTrue();
+    assertThat(JobStates.allSucceeded(passed.toBuilder().setFilteredByState(true).build()))
+        .isFalse();
+    assertThat(JobStates.allSucceeded(Counts.getDefaultInstance())).isFalse();
   }
 
   @Test

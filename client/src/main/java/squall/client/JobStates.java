@@ -27,7 +27,9 @@ public final class JobStates {
   }
 
   public static Counts sum(Counts a, Counts b) {
-    return JobCounts.add(a.toBuilder(), b).build();
+    return JobCounts.add(a.toBuilder(), b)
+        .setFilteredByState(a.getFilteredByState() || b.getFilteredByState())
+        .build();
   }
 
   public static boolean hasEnded(Job job) {
@@ -42,7 +44,10 @@ public final class JobStates {
     return JobCounts.allEnded(counts);
   }
 
+  /** A gate: false also if there are no jobs, or if they were chosen by their state. */
   public static boolean allSucceeded(Counts counts) {
-    return counts.getSucceeded() == counts.getTotal();
+    return counts.getTotal() > 0
+        && counts.getSucceeded() == counts.getTotal()
+        && !counts.getFilteredByState();
   }
 }

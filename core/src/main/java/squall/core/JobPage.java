@@ -36,15 +36,28 @@ final class JobPage {
     add(views.job(batch, index, brief));
   }
 
-  void addEncoded(Batch batch, int index) {
-    Job job = views.job(batch, index, brief);
-    reply.addEncodedJobs(EncodedJob.newBuilder().setIndex(index).setJob(job.toByteString()));
+  void add(Family.Share share, int index) {
+    add(job(share, index));
+  }
+
+  void addEncoded(Family.Share share, int index) {
+    Job job = job(share, index);
+    reply.addEncodedJobs(
+        EncodedJob.newBuilder()
+            .setIndex(index)
+            .setBatch(share.batch().id)
+            .setJob(job.toByteString()));
     count(job);
   }
 
   void add(Job job) {
     reply.addJobs(job);
     count(job);
+  }
+
+  private Job job(Family.Share share, int index) {
+    Job job = views.job(share.batch(), index, brief);
+    return share.flaky().contains(index) ? job.toBuilder().setFlaky(true).build() : job;
   }
 
   private void count(Job job) {

@@ -81,11 +81,12 @@ final class JobViews {
 
   private ByteString sharedPart(Started job, Map<String, String> params) {
     Batch batch = job.batch;
-    boolean alike = batch.spec().getTimeoutColumn().isEmpty();
+    boolean alike =
+        batch.spec().getTimeoutColumn().isEmpty() && !batch.header().getSweep().getFillsEnv();
     if (!alike || shared.batch != batch.id || shared.priority != job.priority) {
       Lease.Builder lease =
           Lease.newBuilder()
-              .setSpec(settings(batch, job.priority, params))
+              .setSpec(settings(batch, job.index, job.priority, params))
               .setSetupKey(batch.settings().shape().getSetupKey());
       shared = new SharedPart(batch.id, job.priority, lease.build().toByteString());
     }
@@ -120,7 +121,7 @@ final class JobViews {
     }
     Map<String, String> params = params(batch, index);
     return job.setSpec(
-            settings(batch, priority, params).toBuilder()
+            settings(batch, index, priority, params).toBuilder()
                 .addAllCommand(command(batch, index, params)))
         .putAllParams(params)
         .setSubmittedMs(batch.header().getSubmittedMs())
@@ -204,11 +205,15 @@ final class JobViews {
   }
 
   /** Its spec without the command. A sweep's timeouts were checked when it was submitted. */
-  private static JobSpec settings(Batch batch, int priority, Map<String, String> params) {
+  private static JobSpec settings(
+      Batch batch, int index, int priority, Map<String, String> params) {
     JobSpec settings =
         batch.header().hasSweep() ? batch.spec().toBuilder().clearCommand().build() : batch.spec();
     if (priority != settings.getPriority()) {
       settings = settings.toBuilder().setPriority(priority).build();
+    }
+    if (batch.header().getSweep().getFillsEnv()) {
+      settings = Templates.withEnvFilled(settings, index, params);
     }
     String column = settings.getTimeoutColumn();
     String timeout = column.isEmpty() ? null : Columns.lookUp(params, column);

@@ -32,49 +32,56 @@ final class Scans {
   void list(ScanQuery query, QueryReply.Builder reply) {
     JobPage page = page(query, reply);
     Selection selection = state.selection(query.getScope().getFilter());
-    ObjIntConsumer<Batch> add = query.getEncoded() ? page::addEncoded : page::add;
+    ObjIntConsumer<Family.Share> add = query.getEncoded() ? page::addEncoded : page::add;
     Batches.Slice slice = slice(query, reply);
+    long before =
+        query.getBeforeIndex() == 0 ? 1L << 31 : Math.min(1L << 31, query.getBeforeIndex());
     for (long id : slice.ids().toLongArray()) {
       Family family = family(id, query.getScope());
-      long from =
+      JobRef from =
           id == query.getFrom().getBatch() || query.getScope().getBatch() != 0
-              ? query.getFrom().getIndex()
-              : 0;
-      long before =
-          query.getBeforeIndex() == 0 ? 1L << 31 : Math.min(1L << 31, query.getBeforeIndex());
-      long next = family == null ? -1 : list(family, from, before, selection, page, add);
-      if (next >= 0) {
-        reply.setNext(JobRef.newBuilder().setBatch(id).setIndex((int) next));
+              ? query.getFrom()
+              : JobRef.getDefaultInstance();
+      JobRef next = family == null ? null : list(family, from, before, selection, page, add);
+      if (next != null) {
+        reply.setNext(next);
         return;
       }
     }
   }
 
-  /** Returns the index to go on from, or -1 if the range is done. */
-  private static long list(
+  /** Returns the job to go on from, or null if the range is done. */
+  private static @Nullable JobRef list(
       Family family,
-      long from,
+      JobRef from,
       long before,
       Selection selection,
       JobPage page,
-      ObjIntConsumer<Batch> add) {
+      ObjIntConsumer<Family.Share> add) {
     Batch batch = family.original();
     // A selection takes time by the width of its range, however few jobs are in it.
     long end = batch.all().isEmpty() ? 0 : Math.min(before, batch.all().last() + 1L);
-    if (from >= end) {
-      return -1;
+    if (from.getIndex() >= end) {
+      return null;
     }
-    RoaringBitmap range = selection.narrow(batch.all().selectRange(from, end));
-    boolean cut = selection.readsRows(batch) && range.cardinalityExceeds(ROWS_IN_SLICE);
+    RoaringBitmap range = selection.narrow(batch.all().selectRange(from.getIndex(), end));
+    boolean readsRows = selection.readsRows(batch) || family.comparesParameters();
+    boolean cut = readsRows && range.cardinalityExceeds(ROWS_IN_SLICE);
     List<Family.Share> picked = family.pick(cut ? range.limit(ROWS_IN_SLICE) : range, selection);
     for (IntIterator indexes = Family.indexes(picked).getIntIterator(); indexes.hasNext(); ) {
       int index = indexes.next();
-      if (page.isFull()) {
-        return index;
+      for (Family.Share share : picked) {
+        boolean listed = index == from.getIndex() && share.batch().id < from.getBatch();
+        if (listed || !share.jobs().contains(index)) {
+          continue;
+        }
+        if (page.isFull()) {
+          return new JobId(share.batch().id, index).toRef();
+        }
+        add.accept(share, index);
       }
-      add.accept(Family.holder(picked, index), index);
     }
-    return cut ? range.select(ROWS_IN_SLICE) : -1;
+    return cut ? new JobId(batch.id, range.select(ROWS_IN_SLICE)).toRef() : null;
   }
 
   void count(ScanQuery query, QueryReply.Builder reply) {
@@ -87,7 +94,7 @@ final class Scans {
       state.batches.sum(slice, batch -> add(counts, selection.count(batch)).getTotal());
     } else {
       for (Family.Share share : family.pick(family.original().all(), selection)) {
-        add(counts, selection.count(share.batch(), share.jobs()));
+        add(counts, selection.count(share));
       }
     }
     reply.setCounts(counts);

@@ -1,6 +1,7 @@
 package squall.core;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -38,21 +39,26 @@ public final class Selection {
     return pick(batch, batch.all());
   }
 
-  /** Those of some of a batch's jobs that pass. Rows are read last, and only for the rest. */
   RoaringBitmap pick(Batch batch, RoaringBitmap among) {
-    RoaringBitmap picked = narrow(among);
+    return pick(new Family.Share(batch, among));
+  }
+
+  /** Those of some of a batch's jobs that pass. Rows are read last, and only for the rest. */
+  RoaringBitmap pick(Family.Share share) {
+    Batch batch = share.batch();
+    RoaringBitmap picked = narrow(share.jobs());
     Map<String, String> columns = new HashMap<>();
     for (var condition : where.entrySet()) {
       String key = condition.getKey();
       if (key.equalsIgnoreCase("state")) {
-        picked = inStates(batch, picked, condition.getValue());
+        picked = inStates(share, picked, condition.getValue());
       } else if (isColumn(batch.header().getSweep(), key)) {
         columns.put(key, condition.getValue());
       } else if (!condition.getValue().equals(label(batch, key))) {
         return new RoaringBitmap();
       }
     }
-    return columns.isEmpty() ? picked : withValues(batch, picked, columns);
+    return withValues(batch, picked, columns);
   }
 
   /** Those of some indexes that it names, whatever else it asks of their jobs. */
@@ -64,21 +70,34 @@ public final class Selection {
     if (indexes == null && where.isEmpty()) {
       return batch.counts(queues.isHeld(batch.queue()));
     }
-    return count(batch, pick(batch));
+    return count(new Family.Share(batch, pick(batch)));
   }
 
   /** The states of jobs that have been picked. */
-  Counts count(Batch batch, RoaringBitmap picked) {
+  Counts count(Family.Share share) {
+    RoaringBitmap picked = share.jobs();
     return Counts.newBuilder()
         .setTotal(picked.getCardinality())
-        .setQueued(inState(batch, picked, "queued").getCardinality())
-        .setRunning(inState(batch, picked, "running").getCardinality())
-        .setSucceeded(inState(batch, picked, "succeeded").getCardinality())
-        .setFailed(inState(batch, picked, "failed").getCardinality())
-        .setCancelled(inState(batch, picked, "cancelled").getCardinality())
-        .setHeld(inState(batch, picked, "held").getCardinality())
-        .setFlaky(inState(batch, picked, "flaky").getCardinality())
+        .setQueued(inState(share, picked, "queued").getCardinality())
+        .setRunning(inState(share, picked, "running").getCardinality())
+        .setSucceeded(inState(share, picked, "succeeded").getCardinality())
+        .setFailed(inState(share, picked, "failed").getCardinality())
+        .setCancelled(inState(share, picked, "cancelled").getCardinality())
+        .setHeld(inState(share, picked, "held").getCardinality())
+        .setFlaky(inState(share, picked, "flaky").getCardinality())
         .build();
+  }
+
+  /** Those of some indexes at which two sweeps of one family have the same parameters. */
+  RoaringBitmap withSameParameters(Batch one, Batch other, RoaringBitmap among) {
+    var overrides =
+        Maps.difference(
+            one.header().getSweep().getOverridesMap(), other.header().getSweep().getOverridesMap());
+    if (!overrides.entriesDiffering().isEmpty()) {
+      return new RoaringBitmap();
+    }
+    RoaringBitmap same = withValues(other, among, overrides.entriesOnlyOnLeft());
+    return withValues(one, same, overrides.entriesOnlyOnRight());
   }
 
   /** Whether picking from this batch reads its rows. */
@@ -86,19 +105,20 @@ public final class Selection {
     return where.keySet().stream().anyMatch(key -> isColumn(batch.header().getSweep(), key));
   }
 
-  private RoaringBitmap inStates(Batch batch, RoaringBitmap among, String states) {
+  private RoaringBitmap inStates(Family.Share share, RoaringBitmap among, String states) {
     RoaringBitmap found = new RoaringBitmap();
     for (String state : Splitter.on(',').trimResults().split(states.toLowerCase(Locale.ROOT))) {
-      found.or(inState(batch, among, state));
+      found.or(inState(share, among, state));
     }
     return found;
   }
 
-  private RoaringBitmap inState(Batch batch, RoaringBitmap among, String state) {
+  private RoaringBitmap inState(Family.Share share, RoaringBitmap among, String state) {
+    Batch batch = share.batch();
     return switch (state) {
       case "succeeded" -> RoaringBitmap.and(among, batch.succeeded);
       case "failed" -> RoaringBitmap.and(among, batch.failed);
-      case "flaky" -> RoaringBitmap.and(among, batch.flaky);
+      case "flaky" -> RoaringBitmap.and(among, share.flaky());
       case "cancelled" -> RoaringBitmap.and(among, batch.cancelled());
       case "running" -> started(batch, among, Started::isRunning);
       case "queued" -> queued(batch, among, false);
@@ -122,6 +142,9 @@ public final class Selection {
   }
 
   private RoaringBitmap withValues(Batch batch, RoaringBitmap among, Map<String, String> wanted) {
+    if (wanted.isEmpty()) {
+      return among;
+    }
     IntPredicate test = _ -> true;
     for (var column : wanted.entrySet()) {
       test =

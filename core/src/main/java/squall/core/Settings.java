@@ -33,7 +33,7 @@ final class Settings {
     if (leaseBytesAtMost == 0) {
       JobSpec spec = header.getSpec();
       long values = header.getLargestRowBytes() + Parameters.largestInline(header.getSweep());
-      long copies = 1 + Parameters.countBraces(spec.getCommandList());
+      long copies = 1 + Parameters.countBraces(Templates.of(header));
       leaseBytesAtMost = 128 + spec.getSerializedSize() + copies * values;
     }
     return leaseBytesAtMost;

@@ -111,10 +111,7 @@ final class Submissions {
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {
       state.store.delete(Keys.sweep(batch.id));
-      Batch original = state.batches.find(batch.header().getSweep().getRerunOf());
-      if (original != null && original.reruns.remove(batch.id)) {
-        state.batches.changed(original);
-      }
+      Ancestors.unlink(state.batches, batch);
     }
   }
 }

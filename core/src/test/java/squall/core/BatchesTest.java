@@ -213,4 +213,12 @@ class BatchesTest {
 
     assertThat(shard.steady.wantsSave()).isTrue();
   }
+
+  @Test
+  void sweepOfAnEarlierReleaseKeepsTheBracesInItsVariables() {
+    shard.submit(
+        Shard.sweep(spec().putEnv("A", "{index}"), SweepDefinition.newBuilder().setIndexes("1")));
+
+    assertThat(shard.lease().getSpec().getEnvOrThrow("A")).isEqualTo("{index}");
+  }
 }

@@ -13,12 +13,14 @@ import squall.api.JobsGrpc;
 import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.SubmitSweepReply;
+import squall.api.Sweep;
 import squall.cli.CliException;
 import squall.cli.ClientCommand;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
+import squall.cli.select.Selectors;
 import squall.cli.submit.Submission;
 import squall.client.SquallClient;
 
@@ -30,7 +32,7 @@ import squall.client.SquallClient;
     },
     footer = {
       "  squall rerun $sweep --wait",
-      "  squall rerun $sweep --where firmware=4.2 --state failed,cancelled --set firmware=4.3"
+      "  squall rerun $sweep --where firmware=4.2 --state succeeded,failed --set firmware=4.3"
     })
 final class RerunCommand extends ClientCommand {
   @Parameters(paramLabel = "SWEEP", description = "A sweep, or part of one, such as SWEEP:17.")
@@ -39,7 +41,9 @@ final class RerunCommand extends ClientCommand {
   @Option(
       names = "--set",
       paramLabel = "COLUMN=V",
-      description = "Change a parameter in every job.")
+      description =
+          "Change a parameter in every job. That makes other tests, which clear no failure of the"
+              + " original.")
   private List<String> set = new ArrayList<>();
 
   @Option(names = "--priority", paramLabel = "N", description = "Default: the original's.")
@@ -63,13 +67,21 @@ final class RerunCommand extends ClientCommand {
     if (priority != null) {
       request.setPriority(priority);
     }
-    List<String> earlier = client.sweep(selector.getId()).getRerunsList();
+    Sweep original = client.sweep(selector.getId());
+    List<String> earlier = original.getRerunsList();
     String rerun = submission.send(terminal, key -> rerun(client, request.setKey(key).build()));
     if (!earlier.isEmpty() && !earlier.contains(rerun)) {
       terminal.note(
-          ("%s was rerun before, as %s. Where %s repeats a job, it overrides that result under"
-                  + " --with-reruns. To retry only what failed again, use 'squall rerun %2$s'.")
+          ("%s was rerun before, as %s. Where %s repeats a job with the same parameters, it"
+               + " overrides that result under --with-reruns. To retry only what failed again, use"
+               + " 'squall rerun %2$s'.")
               .formatted(selector.getId(), earlier.getLast(), rerun));
+    }
+    long untested = (long) original.getQueued() + original.getRunning() + original.getCancelled();
+    if (untested > 0 && Selectors.states(selector).isEmpty()) {
+      terminal.warn(
+          "only failed jobs are rerun, and %s has %s with no result. Gate with 'squall wait %1$s --with-reruns'."
+              .formatted(selector.getId(), Text.count(untested, "job")));
     }
     return submission.finish(terminal, client, rerun);
   }

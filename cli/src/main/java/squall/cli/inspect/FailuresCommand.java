@@ -4,10 +4,12 @@ import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import squall.api.Counts;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
 import squall.api.JobsGrpc;
+import squall.api.Selector;
 import squall.api.Standout;
 import squall.cli.ClientCommand;
 import squall.cli.Converters;
@@ -18,6 +20,8 @@ import squall.cli.output.JobText;
 import squall.cli.output.Text;
 import squall.cli.select.RerunsOption;
 import squall.cli.select.Selection;
+import squall.cli.select.Selectors;
+import squall.client.JobStates;
 import squall.client.SquallClient;
 
 @Command(
@@ -46,9 +50,15 @@ final class FailuresCommand extends ClientCommand {
 
   @Override
   protected int run(SquallClient client) {
-    var request =
-        FailuresRequest.newBuilder().setSelector(reruns.apply(selection.one())).setLimit(limit);
+    Selector selector = reruns.apply(selection.one());
+    var request = FailuresRequest.newBuilder().setSelector(selector).setLimit(limit);
     FailuresReply reply = client.call(JobsGrpc.getFailuresMethod(), request.build());
+    if (reply.getFailed() == 0) {
+      Counts all = Selectors.countSome(client, Selectors.inAnyState(selector));
+      if (!JobStates.allSucceeded(all)) {
+        terminal.warn("not every job has passed. " + JobText.counts(all) + ".");
+      }
+    }
     json.print(terminal, reply, () -> describe(reply));
     return ExitCode.OK;
   }

@@ -62,6 +62,15 @@ public final class Text {
         : text.substring(0, text.offsetByCodePoints(0, width - 3)) + "...";
   }
 
+  /** The end of a text, in at most this many UTF-16 units. */
+  public static String tail(String text, int units) {
+    if (text.length() <= units) {
+      return text;
+    }
+    int start = text.length() - units + "...".length();
+    return "..." + text.substring(Character.isLowSurrogate(text.charAt(start)) ? start + 1 : start);
+  }
+
   /** Words as a shell would read them back. */
   public static String shell(List<String> words) {
     return words.stream().map(Text::shell).collect(Collectors.joining(" "));

@@ -20,6 +20,9 @@ import squall.cli.output.Text;
 
 /** A row for each job, which a spreadsheet can open without running anything. */
 final class CsvLayout implements Layout {
+  /** Excel spills a longer cell into the rows below. */
+  private static final int CELL_CHARS = 32_767;
+
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
@@ -84,7 +87,11 @@ final class CsvLayout implements Layout {
   }
 
   @Override
-  public void write(List<Job> jobs, OutputStream out) throws IOException {
+  public Chunk chunk(List<Job> jobs) {
+    return out -> write(jobs, out);
+  }
+
+  private void write(List<Job> jobs, OutputStream out) throws IOException {
     StringBuilder rows = new StringBuilder();
     for (Job job : jobs) {
       addRow(rows, column -> column.value().apply(job));
@@ -104,7 +111,7 @@ final class CsvLayout implements Layout {
 
   /** A spreadsheet runs a cell that starts like a formula, unless an apostrophe comes first. */
   private static String inert(String value) {
-    String text = Text.block(value);
+    String text = Text.tail(Text.block(value), CELL_CHARS - "'".length());
     String start = text.stripLeading();
     boolean live =
         text.startsWith("\t")

@@ -20,6 +20,7 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.select.Selection;
+import squall.cli.select.Selectors;
 import squall.client.SquallClient;
 
 @Command(
@@ -56,6 +57,9 @@ final class ExportCommand extends ClientCommand {
         file == null
             ? new Export(client, terminal.out()).write(selector)
             : writeFile(client, selector, file);
+    if (jobs == 0) {
+      terminal.warn(Selectors.noMatch(selector));
+    }
     terminal.note("Exported " + Text.count(jobs, "job") + ".");
     return ExitCode.OK;
   }

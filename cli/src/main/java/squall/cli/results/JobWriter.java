@@ -74,7 +74,7 @@ final class JobWriter implements Closeable {
   }
 
   private void handOver() {
-    List<Job> jobs = chunk;
+    Layout.Chunk jobs = layout.chunk(chunk);
     chunk = new ArrayList<>(CHUNK_JOBS);
     outputChars = 0;
     written.add(
@@ -94,10 +94,10 @@ final class JobWriter implements Closeable {
     }
   }
 
-  private ByteArrayOutputStream layOut(List<Job> jobs) {
+  private static ByteArrayOutputStream layOut(Layout.Chunk jobs) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(1 << 16);
     try {
-      layout.write(jobs, bytes);
+      jobs.writeTo(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -17,7 +17,11 @@ import squall.cli.output.ProtoJson;
  */
 final class JsonLayout implements Layout {
   @Override
-  public void write(List<Job> jobs, OutputStream out) throws IOException {
+  public Chunk chunk(List<Job> jobs) {
+    return out -> write(jobs, out);
+  }
+
+  private void write(List<Job> jobs, OutputStream out) throws IOException {
     try (JsonGenerator json = ProtoJson.generator(out)) {
       for (Job job : jobs) {
         json.writeStartObject();

@@ -2,9 +2,8 @@ package squall.cli.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.common.xml.XmlEscapers;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -15,22 +14,33 @@ import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
 
 /**
- * JUnit's XML, as CI servers read it. A cancelled job is skipped, and one that has not ended is an
- * error, so that a report taken too early is never green.
+ * JUnit's XML, as CI servers read it. A job that was cancelled or has not ended is an error, so
+ * that a report is green only if everything ran and passed.
  */
 final class JunitLayout implements Layout {
+  /** GitLab shows only this text of a failed test. The whole output follows it. */
+  private static final int FAILURE_CHARS = 8_000;
+
   private final String suite;
   private final String totals;
+  private final long leftOut;
+  private final TestNames names;
 
-  /** {@code counts} are absent if they could change while the jobs stream past. */
-  JunitLayout(String suite, Optional<Counts> counts) {
+  /**
+   * @param counts absent if they could change while the jobs stream past
+   * @param leftOut jobs that have not passed, and that a filter on state may keep out of the report
+   */
+  JunitLayout(String suite, Optional<Counts> counts, long leftOut, TestNames names) {
     this.suite = suite;
-    totals = counts.map(JunitLayout::totals).orElse("");
+    this.leftOut = leftOut;
+    this.names = names;
+    totals = counts.map(known -> totals(known, leftOut > 0 ? 1 : 0)).orElse("");
   }
 
-  private static String totals(Counts counts) {
-    return " tests=\"%d\" failures=\"%d\" errors=\"0\" skipped=\"%d\""
-        .formatted(counts.getTotal(), counts.getFailed(), counts.getCancelled());
+  private static String totals(Counts counts, int moreErrors) {
+    return " tests=\"%d\" failures=\"%d\" errors=\"%d\" skipped=\"0\""
+        .formatted(
+            counts.getTotal() + moreErrors, counts.getFailed(), counts.getCancelled() + moreErrors);
   }
 
   @Override
@@ -41,22 +51,32 @@ final class JunitLayout implements Layout {
   }
 
   @Override
-  public void write(List<Job> jobs, OutputStream out) throws IOException {
-    StringBuilder xml = new StringBuilder();
-    jobs.forEach(job -> testCase(xml, job));
-    out.write(xml.toString().getBytes(UTF_8));
+  public Chunk chunk(List<Job> jobs) {
+    List<TestNames.Name> named = jobs.stream().map(names::next).toList();
+    return out -> {
+      StringBuilder xml = new StringBuilder();
+      Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> testCase(xml, job, name));
+      out.write(xml.toString().getBytes(UTF_8));
+    };
   }
 
   @Override
   public String foot() {
-    return "</testsuite>\n</testsuites>\n";
+    StringBuilder xml = new StringBuilder();
+    if (leftOut > 0) {
+      xml.append("<testcase classname=\"squall\" name=\"jobs left out by their state\">");
+      String message =
+          "The filter on state may hide " + Text.count(leftOut, "job") + " that had not passed.";
+      mark(xml, "error", message, "");
+      xml.append("</testcase>\n");
+    }
+    return xml.append("</testsuite>\n</testsuites>\n").toString();
   }
 
-  private static void testCase(StringBuilder xml, Job job) {
-    String name = job.getSpec().getName();
+  private static void testCase(StringBuilder xml, Job job, TestNames.Name name) {
     xml.append("<testcase");
-    attribute(xml, "classname", name.isEmpty() ? JobText.queue(job.getSpec()) : name);
-    attribute(xml, "name", caseName(job));
+    attribute(xml, "classname", name.group());
+    attribute(xml, "name", name.test());
     long runMs = JobText.lastAttempt(job).map(JobText::runMs).orElse(0L);
     attribute(xml, "time", BigDecimal.valueOf(runMs, 3).toPlainString()).append(">");
     properties(xml, job);
@@ -68,14 +88,6 @@ final class JunitLayout implements Layout {
       xml.append("</system-out>");
     }
     xml.append("</testcase>\n");
-  }
-
-  /** Free of the sweep's ID, so that a CI server can follow one test from run to run. */
-  private static String caseName(Job job) {
-    if (!job.hasIndex()) {
-      return job.getId();
-    }
-    return ("[" + job.getIndex() + "] " + JobText.pairs(job.getParamsMap())).strip();
   }
 
   private static void properties(StringBuilder xml, Job job) {
@@ -100,20 +112,24 @@ final class JunitLayout implements Layout {
     switch (job.getState()) {
       case JOB_STATE_SUCCEEDED -> {
         if (job.getFlaky()) {
-          mark(xml, "flakyFailure", "passed only after a failure");
+          mark(xml, "flakyFailure", "passed only after a failure", "");
         }
       }
-      case JOB_STATE_FAILED -> mark(xml, "failure", JobText.ending(job));
+      case JOB_STATE_FAILED ->
+          mark(xml, "failure", JobText.ending(job), job.getResult().getOutput());
       case JOB_STATE_CANCELLED ->
-          mark(xml, "skipped", ("cancelled " + job.getCancelReason()).strip());
+          mark(xml, "error", ("cancelled " + job.getCancelReason()).strip(), "");
       case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->
-          mark(xml, "error", "still " + JobText.state(job));
+          mark(xml, "error", "still " + JobText.state(job), "");
     }
   }
 
-  private static void mark(StringBuilder xml, String element, String message) {
+  private static void mark(StringBuilder xml, String element, String message, String output) {
     xml.append('<').append(element);
-    attribute(xml, "message", message).append("/>");
+    attribute(xml, "message", message).append('>');
+    String text = output.isBlank() ? message : message + "\n" + Text.tail(output, FAILURE_CHARS);
+    xml.append(XmlEscapers.xmlContentEscaper().escape(Text.block(text)));
+    xml.append("</").append(element).append('>');
   }
 
   private static StringBuilder attribute(StringBuilder xml, String name, String value) {

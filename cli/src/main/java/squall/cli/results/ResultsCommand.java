@@ -77,7 +77,7 @@ final class ResultsCommand extends ClientCommand {
       if (follow) {
         new Following(client, selector, new Outages(terminal), cursorFile).writeTo(writer);
       } else {
-        writeAll(client.list(selector).iterator(), writer);
+        writeAll(client, selector, writer);
       }
       writer.finish();
     }
@@ -91,6 +91,12 @@ final class ResultsCommand extends ClientCommand {
     if (follow && selector.getWithReruns()) {
       throw CliException.usage("--follow cannot fold reruns. Follow each sweep, or wait first.");
     }
+    if (follow
+        && format == Format.JUNIT
+        && (cursorFile != null || !Selectors.states(selector).isEmpty())) {
+      throw CliException.usage(
+          "A JUnit report of some jobs could look like a pass of all. Leave out --follow.");
+    }
     if (!follow && cursorFile != null) {
       throw CliException.usage("--cursor-file needs --follow.");
     }
@@ -100,7 +106,7 @@ final class ResultsCommand extends ClientCommand {
     return switch (format) {
       case JSONL -> new JsonLayout();
       case CSV -> new CsvLayout(parameters(client, selector));
-      case JUNIT -> new JunitLayout(Selectors.arguments(selector), finalCounts(client, selector));
+      case JUNIT -> junit(client, selector);
     };
   }
 
@@ -113,17 +119,37 @@ final class ResultsCommand extends ClientCommand {
         : Optional.of(List.copyOf(client.job(selector.getId()).getParamsMap().keySet()));
   }
 
-  /** The counts of the selected jobs, if they can no longer change. */
-  private Optional<Counts> finalCounts(SquallClient client, Selector selector) {
+  /** A CI server takes a report with no failure for a pass, whatever it leaves out. */
+  private static JunitLayout junit(SquallClient client, Selector selector) {
     Selector anyState = Selectors.inAnyState(selector);
-    Counts counts = Selectors.count(client, anyState);
-    if (selector.getId().isEmpty() || cursorFile != null || !JobStates.allEnded(counts)) {
-      return Optional.empty();
-    }
-    return Optional.of(anyState.equals(selector) ? counts : Selectors.count(client, selector));
+    Counts all = Selectors.countSome(client, anyState);
+    boolean settled = !selector.getId().isEmpty() && JobStates.allEnded(all);
+    Optional<Counts> totals =
+        settled
+            ? Optional.of(anyState.equals(selector) ? all : Selectors.count(client, selector))
+            : Optional.empty();
+    TestNames names =
+        new TestNames(sweep -> String.join(" ", client.sweep(sweep).getJob().getCommandList()));
+    return new JunitLayout(
+        Selectors.arguments(selector), totals, leftOut(Selectors.states(selector), all), names);
   }
 
-  private void writeAll(Iterator<Job> jobs, JobWriter writer) throws IOException {
+  /** A job that has not ended may be in any state by the time that it is listed. */
+  private static long leftOut(List<String> states, Counts all) {
+    if (states.isEmpty()) {
+      return 0;
+    }
+    long failed = states.contains("failed") ? 0 : all.getFailed();
+    long cancelled = states.contains("cancelled") ? 0 : all.getCancelled();
+    return failed + cancelled + all.getQueued() + all.getRunning();
+  }
+
+  private void writeAll(SquallClient client, Selector selector, JobWriter writer)
+      throws IOException {
+    Iterator<Job> jobs = client.list(selector).iterator();
+    if (!jobs.hasNext()) {
+      terminal.warn(Selectors.noMatch(selector));
+    }
     long unfinished = 0;
     while (jobs.hasNext()) {
       Job job = jobs.next();

@@ -8,7 +8,9 @@ public final class RerunsOption {
   @Option(
       names = "--with-reruns",
       order = 780,
-      description = "Fold in the sweep's reruns: at each index, the newest job counts.")
+      description =
+          "Fold in the sweep's reruns: of jobs with the same index and parameters, the newest"
+              + " result counts.")
   private boolean wanted;
 
   public Selector apply(Selector selector) {

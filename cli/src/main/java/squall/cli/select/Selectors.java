@@ -1,7 +1,9 @@
 package squall.cli.select;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import squall.api.Counts;
 import squall.api.Ids;
 import squall.api.JobRequest;
@@ -52,6 +54,14 @@ public final class Selectors {
     return selector.toBuilder().removeWhere(STATE).build();
   }
 
+  /** The states that it asks for; none if it takes any. */
+  public static List<String> states(Selector selector) {
+    String states = selector.getWhereOrDefault(STATE, "").toLowerCase(Locale.ROOT);
+    return selector.containsWhere(STATE)
+        ? Splitter.on(',').trimResults().splitToList(states)
+        : List.of();
+  }
+
   /** Those of the selected jobs that have not ended. */
   public static Selector unfinished(Selector selector) {
     if (selector.containsWhere(STATE)) {
@@ -74,6 +84,19 @@ public final class Selectors {
           ExitCode.UNAVAILABLE, "The servers are too old to fold reruns in. Upgrade them first.");
     }
     return counts;
+  }
+
+  /** The same, but refuses an empty selection, as a slip in a filter must not look like a pass. */
+  public static Counts countSome(SquallClient client, Selector selector) {
+    Counts counts = count(client, selector);
+    if (counts.getTotal() == 0) {
+      throw CliException.usage("%s", noMatch(selector));
+    }
+    return counts;
+  }
+
+  public static String noMatch(Selector selector) {
+    return "No job matches " + arguments(selector) + ".";
   }
 
   /** The selector as a user would type it. */

@@ -83,7 +83,8 @@ final class Advice {
   /** Braces are common in scripts, so only a table's likely slips are named. */
   private static Stream<String> braces(Plan plan) {
     List<String> names =
-        plan.job().getCommandList().stream()
+        Stream.concat(
+                plan.job().getCommandList().stream(), plan.job().getEnvMap().values().stream())
             .flatMap(argument -> PLACEHOLDER.matcher(argument).results())
             .map(match -> match.group(1))
             .toList();

@@ -78,7 +78,9 @@ final class JobOptions {
       names = "--env",
       paramLabel = "K=V",
       order = 120,
-      description = "A variable for the job. With only K, its value here.")
+      description =
+          "A variable for the job. With only K, its value here. In a sweep, V may hold {index} and"
+              + " {column}.")
   private List<String> env = new ArrayList<>();
 
   @Option(

@@ -18,6 +18,7 @@ import squall.api.File;
 import squall.api.Files;
 import squall.api.FleetsGrpc;
 import squall.api.JobSpec;
+import squall.api.Placeholders;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
@@ -28,7 +29,7 @@ import squall.client.SquallClient;
     description = {
       "Submit a job or a sweep, and print its ID.",
       "The command runs without a shell, in a fresh folder. In a sweep, {index} and {column} are"
-          + " replaced inside its arguments."
+          + " replaced inside its arguments and the values of --env, and refused in other options."
     },
     customSynopsis = "squall submit [OPTIONS] -- COMMAND...",
     modelTransformer = SubmitCommand.CommandComesLast.class,
@@ -88,6 +89,9 @@ final class SubmitCommand implements Callable<Integer> {
     List<File> shipped = ShippedFiles.read(files);
     JobSpec spec = job.toSpec(command, terminal);
     try (Plan plan = sweep.plan(terminal, spec, Files.newBuilder().addAllFiles(shipped).build())) {
+      if (plan instanceof Plan.OfSweep) {
+        Placeholders.check(spec, plan.columns());
+      }
       Advice.local(plan, shipped).forEach(terminal::warn);
       if (dryRun) {
         terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import squall.api.AdminGrpc;
 import squall.api.Attempt;
+import squall.api.Counts;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
 import squall.api.Fleet;
@@ -61,6 +62,7 @@ final class StandIn {
       List.of(
           JOB,
           SWEEP,
+          Counts.newBuilder().setTotal(1).setFailed(1).build(),
           SubmitReply.newBuilder().addIds("j1").build(),
           SubmitSweepReply.newBuilder().setId("s1").build(),
           ListJobsReply.newBuilder().addJobs(JOB).build(),

@@ -10,7 +10,6 @@ import squall.api.GetSweepRequest;
 import squall.api.JobsGrpc;
 import squall.api.Selector;
 import squall.api.Sweep;
-import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.ProgressLine;
@@ -36,15 +35,12 @@ final class Watch {
   Watch(Terminal terminal, SquallClient client, Selector selector) {
     this.terminal = terminal;
     this.client = client;
-    this.selector = Selectors.inAnyState(selector);
+    this.selector = selector;
   }
 
   void awaitEnd() throws InterruptedException {
     try (ProgressLine line = new ProgressLine(terminal)) {
-      Counts last = new Outages(terminal).readUntil(() -> show(line, read()), JobStates::allEnded);
-      if (last.getTotal() == 0) { // A slip in a filter must not pass a gate.
-        throw CliException.usage("No job matches %s.", Selectors.arguments(selector));
-      }
+      var _ = new Outages(terminal).readUntil(() -> show(line, read()), JobStates::allEnded);
     } finally {
       // A wait that is cut short leaves no progress line behind, and a log has had none.
       if (latest.getQueued() + latest.getRunning() > 0) {
@@ -57,7 +53,7 @@ final class Watch {
     if (Selectors.isWholeSweep(selector) && System.nanoTime() - detailDueNanos > 0) {
       readDetail();
     }
-    return Selectors.count(client, selector);
+    return Selectors.countSome(client, selector);
   }
 
   private void readDetail() {

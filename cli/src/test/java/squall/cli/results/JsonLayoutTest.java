@@ -25,7 +25,7 @@ class JsonLayoutTest {
     for (int i = 0; i < 200; i++) {
       Job job = Job.parseFrom(fill(Job.newBuilder()).toByteString());
       ByteArrayOutputStream out = new ByteArrayOutputStream();
-      new JsonLayout().write(List.of(job), out);
+      new JsonLayout().chunk(List.of(job)).writeTo(out);
 
       assertThat(out.toString(UTF_8)).isEqualTo(ProtoJson.toString(job) + "\n");
     }

@@ -204,7 +204,7 @@ class SweepTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 500})
-  void withRerunsTheNewestJobAtEachIndexStands(int seeds) {
+  void withRerunsTheNewestRunOfEachTestStands(int seeds) {
     String id = desk.submit(product(seeds, 3));
     desk.end(desk.lease(3 * seeds), lease -> lease.getIndex() % 3 == 0 ? "broken" : "");
     String second =
@@ -217,19 +217,19 @@ class SweepTest {
 
     assertThat(desk.call(JobsService::count, family.build()))
         .extracting(Counts::getQueued, Counts::getFailed, Counts::getSucceeded, Counts::getReruns)
-        .containsExactly(2L, 1L, 3L * seeds - 3, 3);
+        .containsExactly(3L, (long) seeds, 3L * seeds - 3, 3);
     assertThat(desk.list(family, 7))
-        .hasSize(3 * seeds)
-        .filteredOn(job -> job.getIndex() <= 9 && job.getIndex() % 3 != 2)
+        .hasSize(4 * seeds)
+        .filteredOn(job -> job.getIndex() <= 9 && job.getIndex() % 3 == 0)
         .map(Job::getId)
         .containsExactly(
-            id + ":1", third + ":3", id + ":4", fourth + ":6", id + ":7", second + ":9");
-    assertThat(desk.count(family.clone().putWhere("firmware", "new"))).isEqualTo(seeds - 1);
-    assertThat(desk.count(family.clone().putWhere("firmware", "fw2"))).isEqualTo(1);
+            id + ":3", third + ":3", third + ":6", fourth + ":6", id + ":9", second + ":9");
+    assertThat(desk.count(family.clone().putWhere("firmware", "new"))).isEqualTo(seeds);
+    assertThat(desk.count(family.clone().putWhere("firmware", "fw2"))).isEqualTo(seeds);
     FailuresRequest failures = FailuresRequest.newBuilder().setSelector(family).build();
     assertThat(desk.call(JobsService::failures, failures).getGroupsList())
-        .map(FailureGroup::getExample)
-        .containsExactly(second + ":9");
+        .map(FailureGroup::getCount)
+        .containsExactly(seeds - 1, 1);
   }
 
   @Test

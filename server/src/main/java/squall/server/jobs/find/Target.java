@@ -127,8 +127,7 @@ public record Target(
 
   /** The same, with the sweeps that descend from it. One home numbers them all, in order. */
   Target folding(List<Long> reruns) {
-    List<Long> newestFirst = reruns.stream().sorted().toList().reversed();
-    return with(scope.toBuilder().addAllReruns(newestFirst));
+    return with(scope.toBuilder().addAllReruns(reruns.stream().sorted().distinct().toList()));
   }
 
   private Target with(Scope.Builder changed) {

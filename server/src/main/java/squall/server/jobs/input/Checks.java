@@ -84,4 +84,14 @@ public final class Checks {
   public static String count(long amount, String noun) {
     return String.format(Locale.ROOT, "%,d %s%s", amount, noun, amount == 1 ? "" : "s");
   }
+
+  /** Runs a check whose IllegalArgumentException has a message for the user. */
+  public static void passes(Runnable check) {
+    var _ =
+        parsed(
+            () -> {
+              check.run();
+              return true;
+            });
+  }
 }

@@ -14,7 +14,7 @@ import squall.server.call.Refusal;
  * they are good at any server. The prefix gives the kind and the version of its format.
  */
 public enum Cursor {
-  SWEEP_JOBS("i1"),
+  SWEEP_JOBS("i2"),
   JOBS("j1"),
   SWEEPS("s1"),
   ENDED("f1"),

@@ -28,7 +28,7 @@ public final class Counting {
   }
 
   private CompletableFuture<Counts> read(Target target) {
-    Counts.Builder sum = Counts.newBuilder();
+    Counts.Builder sum = Counts.newBuilder().setFilteredByState(!target.states().isEmpty());
     Scan scan =
         new Scan(
             page -> Query.newBuilder().setCount(page),

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.api.Limits.ROWS_IN_PAGE;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import squall.core.BatchIds;
 import squall.core.proto.EncodedJob;
@@ -34,6 +35,9 @@ final class IndexWalk {
   private final ReplyPage<EncodedJob> page;
   private long from;
 
+  /** Reruns may put several jobs at one index. Those at {@code from} start with this sweep's. */
+  private long fromSweep;
+
   /** What the last round's jobs weighed, for each index that it passed. */
   private long bytesPerIndex;
 
@@ -45,9 +49,10 @@ final class IndexWalk {
     this.target = target;
     this.query = query;
     this.page = page;
-    long[] start = Cursor.SWEEP_JOBS.decode(token, 2);
+    long[] start = Cursor.SWEEP_JOBS.decode(token, 3);
     from = start[0];
     bytesPerIndex = start[1];
+    fromSweep = start[2];
     if (from >= END) {
       throw Cursor.foreign(token);
     }
@@ -59,7 +64,7 @@ final class IndexWalk {
       return completedFuture("");
     }
     if (page.isMostlyFull() || rounds++ == MAX_ROUNDS) {
-      return completedFuture(Cursor.SWEEP_JOBS.encode(from, bytesPerIndex));
+      return completedFuture(Cursor.SWEEP_JOBS.encode(from, bytesPerIndex, fromSweep));
     }
     int cycle = BatchIds.isSpread(target.batch()) ? finder.partitionCount() : 1;
     long affordableTurns = page.roomBytes() / Math.max(1, bytesPerIndex) / ROWS_IN_PAGE;
@@ -69,7 +74,7 @@ final class IndexWalk {
     int turnsEach = Math.ceilDiv(page.room(), givers * ROWS_IN_PAGE);
     ScanQuery.Builder round =
         query.toBuilder()
-            .setFrom(JobRef.newBuilder().setIndex((int) from))
+            .setFrom(JobRef.newBuilder().setIndex((int) from).setBatch(fromSweep))
             .setBeforeIndex(before)
             .setLimit(Math.min(page.room(), turnsEach * ROWS_IN_PAGE))
             .setLimitBytes(Math.max(1, page.roomBytes() / givers));
@@ -83,23 +88,26 @@ final class IndexWalk {
   }
 
   private void merge(List<QueryReply> replies, long before) {
-    long complete =
+    Optional<JobRef> stop =
         replies.stream()
             .filter(QueryReply::hasNext)
-            .mapToLong(reply -> reply.getNext().getIndex())
-            .min()
-            .orElse(before);
+            .map(QueryReply::getNext)
+            .min(comparingInt(JobRef::getIndex));
+    long complete = stop.isPresent() ? stop.get().getIndex() : before;
+    // One partition has all the jobs of an index, so any at the index where it stopped come first.
     List<EncodedJob> jobs =
         replies.stream()
             .flatMap(reply -> Encoded.jobsOf(reply).stream())
-            .filter(job -> job.getIndex() < complete)
+            .filter(job -> job.getIndex() <= complete)
             .sorted(comparingInt(EncodedJob::getIndex))
             .toList();
     long bytesBefore = page.bytes();
     long next = complete;
+    fromSweep = stop.map(JobRef::getBatch).orElse(0L);
     for (EncodedJob job : jobs) {
       if (page.isFull()) {
         next = job.getIndex();
+        fromSweep = job.getBatch();
         break;
       }
       page.add(job);

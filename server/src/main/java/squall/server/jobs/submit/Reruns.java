@@ -9,9 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
+import squall.api.Placeholders;
 import squall.api.RerunRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.Token;
+import squall.core.Ancestors;
 import squall.core.BatchIds;
 import squall.core.Codecs;
 import squall.core.proto.BatchHeader;
@@ -86,6 +88,7 @@ record Reruns(Finder finder, Intake intake) {
     Map<String, String> changes = new TreeMap<>();
     set.forEach(
         (name, value) -> {
+          Checks.passes(() -> Placeholders.refuse("a value of `set`", value, columns));
           String column =
               columns.stream()
                   .filter(name::equalsIgnoreCase)
@@ -109,7 +112,9 @@ record Reruns(Finder finder, Intake intake) {
             .clearIndexes()
             .setIndexBitmap(Codecs.encode(indexes))
             .setTotal(indexes.getCardinality())
-            .setRerunOf(target.batch());
+            .setRerunOf(target.batch())
+            .clearAncestors()
+            .addAllAncestors(Ancestors.of(header.getSweep()));
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header.toBuilder().setSweep(sweep)))
         .build();

@@ -68,7 +68,7 @@ public final class Submissions {
     Order order =
         Order.newBuilder()
             .setKey(hashKey(request.getKey()))
-            .setDigest(new Digest().add(withoutDeadline(header)).add(request.getRows()).finish())
+            .setDigest(new Digest().add(asRepeated(header)).add(request.getRows()).finish())
             .setBy(token.getName())
             .build();
     Supplier<CompletableFuture<BatchHeader.Builder>> ready =
@@ -101,10 +101,13 @@ public final class Submissions {
             .thenApply(largest -> SweepHeaders.withLargestRow(header, largest));
   }
 
-  /** A deadline is often given as "in 8 hours", and so differs in a repeat. */
-  private static BatchHeader withoutDeadline(BatchHeader.Builder header) {
+  /**
+   * A deadline is often given as "in 8 hours", and so differs in a repeat. And the first call may
+   * have gone to a release that filled no variables.
+   */
+  private static BatchHeader asRepeated(BatchHeader.Builder header) {
     BatchHeader.Builder copy = header.build().toBuilder();
-    copy.getSweepBuilder().getOptionsBuilder().clearDeadlineMs();
+    copy.getSweepBuilder().clearFillsEnv().getOptionsBuilder().clearDeadlineMs();
     return copy.build();
   }
 

@@ -13,11 +13,13 @@ import squall.api.Axis;
 import squall.api.Columns;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.Placeholders;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.api.Token;
 import squall.core.Codecs;
 import squall.core.IndexRanges;
+import squall.core.Templates;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.SweepDefinition;
 import squall.server.call.Refusal;
@@ -47,6 +49,9 @@ final class SweepHeaders {
     SweepDefinition.Builder sweep = jobs(request).setOptions(options);
     sweep.setSpread(Table.isSpread(sweep.getTotal(), options));
     checkTimeoutColumn(spec.getTimeoutColumn(), sweep);
+    Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));
+    Checks.passes(() -> Placeholders.refuse("the key", request.getKey(), sweep.getColumnsList()));
+    sweep.setFillsEnv(Placeholders.inEnv(spec, sweep.getColumnsList()));
     BatchHeader.Builder header = BatchHeader.newBuilder().setSpec(spec).setSweep(sweep);
     return withLargestRow(header, largestRow(sweep.getProductList()));
   }
@@ -54,12 +59,12 @@ final class SweepHeaders {
   /** Sets the size of the largest row, which decides how large a command can become. */
   static BatchHeader.Builder withLargestRow(BatchHeader.Builder header, long rowBytes) {
     long placeholders =
-        header.getSpec().getCommandList().stream()
+        Templates.of(header).stream()
             .mapToLong(argument -> placeholders(argument, header.getSweep().getColumnsList()))
             .sum();
     Checks.atMost("Bytes in a row", rowBytes, Limits.ROW_BYTES);
     Checks.atMost(
-        "Bytes that a command may take with its columns filled in",
+        "Bytes that a command and its variables may take with columns filled in",
         placeholders * rowBytes,
         MAX_FILLED_COMMAND_BYTES);
     return header.setLargestRowBytes((int) rowBytes);

@@ -1,0 +1,67 @@
+package squall.cli.results;
+
+import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import squall.api.Job;
+import squall.cli.output.JobText;
+import squall.cli.output.Text;
+
+/**
+ * Names jobs for a JUnit report. A name is free of IDs and of a row's place in its file, so that a
+ * CI server can follow a test from run to run. None is given twice, since a CI server shows only
+ * one test of a name, and it might be the one that passed.
+ */
+final class TestNames {
+  /** About 100 MB. Past this many, a name is made unique by its job's ID. */
+  private static final int NAMES_REMEMBERED = 6_000_000;
+
+  private static final int SWEEPS_REMEMBERED = 1_000;
+  private static final int COMMAND_CHARS = 200;
+
+  private final UnaryOperator<String> commandOfSweep;
+  private final Map<String, String> commands = new HashMap<>();
+  private final Long2IntOpenHashMap usesByHash = new Long2IntOpenHashMap();
+
+  /** JUnit's `classname` and `name`. */
+  record Name(String group, String test) {}
+
+  /** Takes the way to a sweep's command, with its placeholders, from its ID. */
+  TestNames(UnaryOperator<String> commandOfSweep) {
+    this.commandOfSweep = commandOfSweep;
+  }
+
+  Name next(Job job) {
+    String group = job.getSpec().getName().isEmpty() ? unnamedGroup(job) : job.getSpec().getName();
+    String test = test(job);
+    if (usesByHash.size() == NAMES_REMEMBERED) {
+      return new Name(group, test + " (" + job.getId() + ")");
+    }
+    long hash = Hashing.murmur3_128().hashUnencodedChars(group + '\0' + test).asLong();
+    int earlier = usesByHash.addTo(hash, 1);
+    return new Name(group, earlier == 0 ? test : test + " (" + (earlier + 1) + ")");
+  }
+
+  private String unnamedGroup(Job job) {
+    if (!job.hasIndex()) {
+      return JobText.queue(job.getSpec());
+    }
+    if (commands.size() == SWEEPS_REMEMBERED) {
+      commands.clear();
+    }
+    String sweep = job.getId().substring(0, job.getId().lastIndexOf(':'));
+    return commands.computeIfAbsent(
+        sweep, id -> Text.clip(commandOfSweep.apply(id), COMMAND_CHARS));
+  }
+
+  private static String test(Job job) {
+    if (job.getParamsCount() > 0) {
+      return JobText.pairs(job.getParamsMap());
+    }
+    return job.hasIndex()
+        ? "[" + job.getIndex() + "]"
+        : Text.clip(Text.shell(job.getSpec().getCommandList()), COMMAND_CHARS);
+  }
+}

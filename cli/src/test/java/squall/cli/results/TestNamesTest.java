@@ -1,0 +1,28 @@
+package squall.cli.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import squall.api.Job;
+import squall.cli.results.TestNames.Name;
+
+class TestNamesTest {
+  private final TestNames names =
+      new TestNames(sweep -> sweep.equals("s1") ? "unit {test}" : "soak {test}");
+
+  private Name next(String sweep, int index) {
+    return names.next(
+        Job.newBuilder()
+            .setId(sweep + ":" + index)
+            .setIndex(index)
+            .putParams("test", "boot")
+            .build());
+  }
+
+  @Test
+  void nameHasNoIndexAndIsNeverGivenTwice() {
+    assertThat(next("s1", 7)).isEqualTo(new Name("unit {test}", "test=boot"));
+    assertThat(next("s2", 7)).isEqualTo(new Name("soak {test}", "test=boot"));
+    assertThat(next("s3", 9)).isEqualTo(new Name("soak {test}", "test=boot (2)"));
+  }
+}

@@ -1,0 +1,215 @@
+package squall.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.jobs.Desk.product;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Counts;
+import squall.api.FailuresRequest;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.RerunRequest;
+import squall.api.Selector;
+import squall.api.Verb;
+
+/** A sweep's counts pass only what was tested and passed. */
+class GateTest {
+  private static final String ENDED = "succeeded,failed,cancelled";
+
+  private final Desk desk = new Desk();
+
+  /** Runs all that waits, and fails the jobs at some indexes. */
+  private void run(IntPredicate fails) {
+    desk.end(desk.lease(5_000), lease -> fails.test(lease.getIndex()) ? "broken" : "");
+  }
+
+  private String rerun(Selector.Builder selector) {
+    return rerun(selector, Map.of());
+  }
+
+  private String rerun(Selector.Builder selector, Map<String, String> set) {
+    var request = RerunRequest.newBuilder().setSelector(selector).putAllSet(set);
+    return desk.call(JobsService::rerun, request.build()).getId();
+  }
+
+  private static Selector.Builder folded(String sweep) {
+    return id(sweep).setWithReruns(true);
+  }
+
+  private Counts counts(Selector.Builder selector) {
+    return desk.call(JobsService::count, selector.build());
+  }
+
+  private List<String> ids(Selector.Builder selector) {
+    return desk.list(selector, 100).stream().map(Job::getId).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_500})
+  void aPassWithOtherParametersLeavesTheFailure(int seeds) {
+    String sweep = desk.submit(product(seeds, 1));
+    run(index -> index == 70);
+    rerun(id(sweep), Map.of("firmware", "new"));
+    run(_ -> false);
+
+    assertThat(counts(folded(sweep)))
+        .extracting(Counts::getSucceeded, Counts::getFailed, Counts::getFlaky)
+        .containsExactly((long) seeds, 1L, 0L);
+    assertThat(counts(folded(sweep).putWhere("firmware", "fw0")))
+        .extracting(Counts::getSucceeded, Counts::getFailed)
+        .containsExactly(seeds - 1L, 1L);
+    var failures = FailuresRequest.newBuilder().setSelector(folded(sweep)).build();
+    assertThat(desk.call(JobsService::failures, failures).getGroups(0).getExample())
+        .isEqualTo(sweep + ":70");
+  }
+
+  @Test
+  void aFailureWithOtherParametersCountsToo() {
+    String sweep = desk.submit(product(2, 1));
+    run(_ -> false);
+    String other = rerun(id(sweep).putWhere("state", ENDED), Map.of("firmware", "new"));
+    run(index -> index == 2);
+
+    assertThat(ids(folded(sweep).putWhere("state", "failed"))).containsExactly(other + ":2");
+  }
+
+  @Test
+  void aValueThatIsSetToWhatItWasChangesNoTest() {
+    String sweep = desk.submit(product(1, 2));
+    run(_ -> true);
+    String other = rerun(id(sweep), Map.of("firmware", "new"));
+    run(_ -> true);
+    String back = rerun(id(other), Map.of("firmware", "fw1"));
+    run(_ -> false);
+
+    assertThat(ids(folded(sweep)))
+        .containsExactly(sweep + ":1", other + ":1", back + ":1", other + ":2", back + ":2");
+    assertThat(ids(folded(sweep).putWhere("state", "flaky"))).containsExactly(back + ":2");
+  }
+
+  @Test
+  void aPassAfterAFailureIsFlakyHoweverManyRunsLieBetween() {
+    String sweep = desk.submit(array("1-2"));
+    run(index -> index == 2);
+    String cancelled = rerun(id(sweep));
+    desk.act(Verb.VERB_CANCEL, id(cancelled));
+    String passed = rerun(id(cancelled).putWhere("state", ENDED));
+    run(_ -> false);
+    rerun(id(sweep).putWhere("state", ENDED));
+    run(_ -> false);
+
+    assertThat(counts(folded(sweep)))
+        .extracting(Counts::getSucceeded, Counts::getFlaky)
+        .containsExactly(2L, 1L);
+    assertThat(desk.list(folded(sweep), 10)).map(Job::getFlaky).containsExactly(false, true);
+    assertThat(desk.get(passed + ":2").getFlaky()).isFalse();
+  }
+
+  @Test
+  void aCancelledRerunDoesNotHideTheFailure() {
+    String sweep = desk.submit(array("1-1"));
+    run(_ -> true);
+    desk.act(Verb.VERB_CANCEL, id(rerun(id(sweep))));
+
+    assertThat(ids(folded(sweep).putWhere("state", "failed"))).containsExactly(sweep + ":1");
+  }
+
+  @Test
+  void aRunThatHasNotEndedIsWaitedForThoughALaterOnePassed() {
+    String sweep = desk.submit(array("1-1"));
+    List<Lease> slow = desk.lease(1);
+    rerun(id(sweep).putWhere("state", "running"));
+    run(_ -> false);
+
+    assertThat(counts(folded(sweep)).getRunning()).isEqualTo(1);
+    desk.end(slow, _ -> "broken");
+    assertThat(counts(folded(sweep)).getFlaky()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-3", "1-1500"})
+  void deletingARerunHidesNeitherTheOriginalNorLaterReruns(String indexes) {
+    String sweep = desk.submit(array(indexes));
+    run(index -> index == 1);
+    String second = rerun(id(sweep).putWhere("state", ENDED).setIndexes("1-2"));
+    run(_ -> false);
+    String third = rerun(id(second).putWhere("state", ENDED).setIndexes("2"));
+    run(_ -> true);
+    Selector.Builder failed = folded(sweep).putWhere("state", "failed");
+
+    desk.act(Verb.VERB_DELETE, id(second));
+    assertThat(ids(failed)).containsExactly(sweep + ":1", third + ":2");
+    desk.act(Verb.VERB_DELETE, id(third));
+    assertThat(ids(failed)).containsExactly(sweep + ":1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 64})
+  void pagesMayEndBetweenTheJobsOfOneIndex(int pageSize) {
+    String sweep = desk.submit(product(1_100, 1));
+    Selector.Builder all = id(sweep).putWhere("state", "queued");
+    List<String> sweeps =
+        List.of(sweep, rerun(all, Map.of("firmware", "a")), rerun(all, Map.of("firmware", "b")));
+
+    assertThat(desk.list(folded(sweep).setIndexes("60-70"), pageSize))
+        .map(Job::getId)
+        .containsExactlyElementsOf(
+            IntStream.rangeClosed(60, 70)
+                .boxed()
+                .flatMap(index -> sweeps.stream().map(each -> each + ":" + index))
+                .toList());
+  }
+
+  @Test
+  void countsSayWhenStatesChoseTheirJobs() {
+    String sweep = desk.submit(array("1-2"));
+
+    assertThat(counts(id(sweep).putWhere("STATE", "queued")).getFilteredByState()).isTrue();
+    assertThat(counts(id(sweep).setIndexes("1")).getFilteredByState()).isFalse();
+  }
+
+  @Test
+  void eachJobGetsItsOwnValuesInItsVariables() {
+    JobSpec.Builder job = job("test").putEnv("FW", "{Firmware}/{index} {other} ${SEED}");
+    String sweep = desk.submit(product(1, 2).setJob(job));
+
+    assertThat(desk.lease(2))
+        .map(lease -> lease.getSpec().getEnvOrThrow("FW"))
+        .containsExactly("fw0/1 {other} ${SEED}", "fw1/2 {other} ${SEED}");
+    String rerun = rerun(id(sweep).putWhere("state", "running"), Map.of("firmware", "new"));
+    assertThat(desk.get(rerun + ":2").getSpec().getEnvOrThrow("FW")).startsWith("new/2");
+  }
+
+  @Test
+  void aPlaceholderThatWouldNotBeReplacedIsRefused() {
+    for (JobSpec.Builder job :
+        List.of(
+            job("x").setName("on {firmware}"),
+            job("x").setQueue("q-{FIRMWARE}"),
+            job("x").setCwd("/work/{index}"),
+            job("x").putTags("fw", "{firmware}"),
+            job("x").putRequire("{firmware}", "yes"))) {
+      assertRefused(400, () -> desk.submit(product(1, 1).setJob(job))).contains("not replaced in");
+    }
+    for (JobSpec.Builder job :
+        List.of(
+            job("x").setSetupScript("get {firmware}"),
+            job("x").setFinallyScript("put {firmware}"))) {
+      assertRefused(400, () -> desk.submit(product(1, 1).setJob(job)))
+          .contains("$SQUALL_PARAM_FIRMWARE");
+    }
+    String sweep = desk.submit(product(1, 1).setJob(job("x").setSetupScript("echo ${seed} {a,b}")));
+    assertRefused(400, () -> rerun(id(sweep), Map.of("firmware", "{seed}"))).contains("{seed}");
+  }
+}
