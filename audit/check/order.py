@@ -108,9 +108,12 @@ def _refused_reports(job: Job) -> Iterator[Sighting]:
 
 
 def _outdone(job: Job, call: Call) -> bool:
-    """Whether a higher sequence may be why this checkpoint was refused."""
+    """Whether a higher sequence, or other bytes under its own, may be why it was refused."""
+    own = sequence_of(call.body)
     return any(
-        sequence_of(other.body) > sequence_of(call.body) and other.start < call.end
+        other.start < call.end
+        and sequence_of(other.body) >= own
+        and (sequence_of(other.body) > own or other.body.get("data") != call.body.get("data"))
         for other in job.checkpoints
         if not other.refused
     )

@@ -81,7 +81,8 @@ class HttpTest(ClusterCase):
         self.expect(self.report(lease, "checkpoint", sequence=1, data=encoded(MIB + 1)), 400, 413)
         for sequence, data in ((1, ""), (2**31, encoded(MIB)), (2**62, encoded(3))):
             self.expect(self.report(lease, "checkpoint", sequence=str(sequence), data=data))
-            self.expect(self.report(lease, "checkpoint", sequence=str(sequence), data="YQ=="))
+            self.expect(self.report(lease, "checkpoint", sequence=str(sequence), data=data))
+            self.expect(self.report(lease, "checkpoint", sequence=str(sequence), data="YQ=="), 409)
             self.expect(self.report(lease, "release"))
             lease = self.lease()
             saved = lease["checkpoint"]

@@ -1,5 +1,6 @@
 package squall.core;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
@@ -43,6 +44,12 @@ final class Actions {
       return reply.setChanged(
           apply(act, batch, RoaringBitmap.bitmapOf(order.getIndex()), select(act)));
     }
+    return onWhole(batch, act);
+  }
+
+  /** Acts on a batch whose home this is, here and in its other partitions. */
+  OrderReply.Builder onWhole(Batch batch, Act act) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
     if (BatchIds.isSpread(batch.id)) {
       reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(batch.id).setAct(act)));
     }
@@ -68,14 +75,42 @@ final class Actions {
     }
     Batches.Slice slice =
         state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, !deleting);
-    long changed =
+    OrderReply.Builder reply = OrderReply.newBuilder().setNextBatch(slice.next());
+    return reply.setChanged(
         state.batches.sum(
             slice,
             batch ->
                 deleting && BatchIds.isSweep(batch.id)
-                    ? 0
-                    : apply(act, batch, batch.all(), selection));
-    return OrderReply.newBuilder().setChanged(changed).setNextBatch(slice.next());
+                    ? deleteOrName(batch, reply)
+                    : apply(act, batch, batch.all(), selection)));
+  }
+
+  /** Only a server can see that a spread sweep has ended everywhere, so its home just names it. */
+  private long deleteOrName(Batch sweep, OrderReply.Builder reply) {
+    if (state.now.format < 3) {
+      return 0;
+    }
+    if (!BatchIds.isSpread(sweep.id)) {
+      return delete(sweep);
+    }
+    if (state.now.isHomeOf(sweep.id) && sweep.hasEnded()) {
+      reply.addBatches(sweep.id);
+    }
+    return 0;
+  }
+
+  /** Counts their jobs in all partitions. One that somebody else has deleted counts as none. */
+  OrderReply.Builder deleteSweeps(List<Long> sweeps) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    Act delete = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
+    for (long id : sweeps) {
+      Batch sweep = state.batches.find(id);
+      if (sweep != null) {
+        reply.setChanged(reply.getChanged() + sweep.header().getSweep().getTotal());
+        reply.setNotice(onWhole(sweep, delete).getNotice());
+      }
+    }
+    return reply;
   }
 
   private Selection select(Act act) {

@@ -71,6 +71,12 @@ final class Batch {
   /** Jobs that a decree has cancelled, and that the journal has yet to list. */
   @Nullable RoaringBitmap unlisted;
 
+  /** The entry of the log that cancelled those. */
+  long unlistedSince;
+
+  /** By partition: the events that {@link Prerequisites} are to tell it of. */
+  Map<Integer, RoaringBitmap> awaited = Map.of();
+
   int running;
   int ended;
 
@@ -106,6 +112,8 @@ final class Batch {
     blocked = progress.getBlocked();
     asOf = progress.getAsOf();
     unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
+    unlistedSince = progress.getUnlistedSince();
+    progress.getAwaitedMap().forEach((to, events) -> addAwaited(to, Codecs.bitmap(events)));
     succeeded = indexes(progress.getSucceeded());
     failed = indexes(progress.getFailed());
     flaky = indexes(progress.getFlaky());
@@ -131,8 +139,9 @@ final class Batch {
             .setAsOf(asOf)
             .addAllReruns(reruns);
     if (unlisted != null) {
-      progress.setUnlisted(Codecs.encode(unlisted));
+      progress.setUnlisted(Codecs.encode(unlisted)).setUnlistedSince(unlistedSince);
     }
+    awaited.forEach((to, events) -> progress.putAwaited(to, Codecs.encode(events)));
     if (holdsHeader) {
       progress.setHeader(header());
     }
@@ -239,6 +248,11 @@ final class Batch {
 
   void addFailed(int index) {
     failed = with(failed, index);
+  }
+
+  void addAwaited(int partition, RoaringBitmap events) {
+    awaited = awaited.isEmpty() ? new TreeMap<>() : awaited;
+    awaited.computeIfAbsent(partition, _ -> new RoaringBitmap()).or(events);
   }
 
   void addCancelled(String reason, RoaringBitmap jobs) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
 import squall.core.proto.Act;
@@ -34,17 +35,18 @@ final class Decrees {
     return pending.size() < MAX_PENDING;
   }
 
-  /** Whether a cancel is pending for this queue, or with an empty name for any. */
-  boolean cancels(String queue) {
+  /** The entries of the cancels that are pending for this queue, or with an empty name for any. */
+  LongStream cancels(String queue) {
     return pending.stream()
-        .anyMatch(each -> isCancel(each.getAct()) && (queue.isEmpty() || isFor(each, queue)));
+        .filter(each -> isCancel(each.getAct()) && (queue.isEmpty() || isFor(each, queue)))
+        .mapToLong(Decree::getIndex);
   }
 
   /** It overrides an earlier change of priority. {@code inMemory} are the queue's batches there. */
   void issue(String queue, Act act, List<Batch> inMemory) {
     pending.removeIf(earlier -> isFor(earlier, queue) && !isCancel(earlier.getAct()));
     pending.add(Decree.newBuilder().setQueue(queue).setAct(act).setIndex(now.index).build());
-    inMemory.forEach(batch -> obey(batch, act));
+    inMemory.forEach(batch -> obey(batch, pending.getLast()));
   }
 
   /**
@@ -68,7 +70,7 @@ final class Decrees {
   void catchUp(Batch batch) {
     for (Decree decree : pending) {
       if (decree.getIndex() > batch.asOf && isFor(decree, batch.queue())) {
-        obey(batch, decree.getAct());
+        obey(batch, decree);
       }
     }
   }
@@ -79,7 +81,8 @@ final class Decrees {
   }
 
   /** Only its pools are concerned: started jobs were dealt with when the decree was issued. */
-  private static void obey(Batch batch, Act act) {
+  private static void obey(Batch batch, Decree decree) {
+    Act act = decree.getAct();
     List<Pool> pools = batch.pools;
     batch.clearPools();
     if (!isCancel(act)) {
@@ -90,6 +93,7 @@ final class Decrees {
       batch.addCancelled(act.getReason(), jobs);
       batch.ended += jobs.getCardinality();
       batch.unlisted = jobs;
+      batch.unlistedSince = decree.getIndex();
     }
   }
 

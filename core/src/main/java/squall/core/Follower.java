@@ -16,6 +16,10 @@ final class Follower {
   private final Scope scope;
   private final Selection selection;
   private final JobPage page;
+
+  /** Jobs that had ended by this entry of the log are passed over, though listed since. */
+  private final long endedAfter;
+
   private long position;
   private int runsLeft = MAX_RUNS;
 
@@ -26,16 +30,20 @@ final class Follower {
     page =
         new JobPage(reply, state.views, query.getLimit(), query.getLimitBytes(), query.getBrief());
     long end = state.journal.end();
-    position = Long.compareUnsigned(query.getPosition(), end) > 0 ? end : query.getPosition();
+    boolean fromNow = Long.compareUnsigned(query.getPosition(), end) > 0;
+    position = fromNow ? end : query.getPosition();
+    endedAfter = fromNow ? state.now.index : query.getEndedAfter();
   }
 
   static void answer(State state, FollowQuery query, QueryReply.Builder reply) {
     Follower follower = new Follower(state, query, reply);
-    boolean unlisted = state.decrees.cancels(follower.scope.getQueue());
+    String queue = follower.scope.getQueue();
+    long endedAfter = follower.endedAfter;
+    boolean unlisted = state.decrees.cancels(queue).anyMatch(entry -> entry > endedAfter);
     if (follower.scope.getBatch() != 0) {
       Batch batch = state.batches.find(follower.scope.getBatch());
       reply.setMissing(batch == null);
-      unlisted = batch != null && batch.unlisted != null;
+      unlisted = batch != null && batch.unlisted != null && follower.wants(batch.unlistedSince);
       long start = batch == null ? state.journal.end() : batch.journalStart;
       follower.position = Math.max(follower.position, start);
     }
@@ -43,7 +51,15 @@ final class Follower {
       state.journal.read(follower.position, follower::read);
     }
     reply.setPosition(follower.position);
-    reply.setCaughtUp(follower.position == state.journal.end() && !unlisted);
+    boolean atEnd = follower.position == state.journal.end();
+    reply.setCaughtUp(atEnd && !unlisted);
+    if (!atEnd || state.decrees.cancels(queue).anyMatch(entry -> entry <= endedAfter)) {
+      reply.setEndedAfter(endedAfter);
+    }
+  }
+
+  private boolean wants(long endedAt) {
+    return endedAfter == 0 || endedAt > endedAfter;
   }
 
   /** Returns whether to read on. */
@@ -54,7 +70,7 @@ final class Follower {
           run.getBitmap().isEmpty()
               ? run.getIndexesList().stream().mapToInt(Integer::intValue).toArray()
               : Codecs.bitmap(run.getBitmap()).toArray();
-      if (position < runStart + indexes.length && !read(run.getBatch(), indexes, runStart)) {
+      if (position < runStart + indexes.length && !read(run, indexes, runStart)) {
         return false;
       }
       runStart += indexes.length;
@@ -62,9 +78,11 @@ final class Follower {
     return true;
   }
 
-  private boolean read(long batchId, int[] indexes, long runStart) {
-    boolean wanted = scope.getBatch() == 0 || scope.getBatch() == batchId;
-    Batch batch = wanted ? state.batches.find(batchId) : null;
+  private boolean read(JournalRun run, int[] indexes, long runStart) {
+    boolean wanted =
+        (scope.getBatch() == 0 || scope.getBatch() == run.getBatch())
+            && (run.getEndedAt() == 0 || wants(run.getEndedAt()));
+    Batch batch = wanted ? state.batches.find(run.getBatch()) : null;
     if (batch != null && Scans.covers(scope, batch)) {
       RoaringBitmap picked = selection.pick(batch, RoaringBitmap.bitmapOf(indexes));
       for (; position < runStart + indexes.length; position++) {

@@ -12,6 +12,9 @@ import squall.core.proto.JournalRun;
 final class Journal {
   private static final int JOBS_IN_BLOCK = 4_096;
 
+  /** Up to this many indexes take less room as a list than as a bitmap. */
+  private static final int JOBS_IN_LIST = 16;
+
   private final Store store;
   private JournalBlock.Builder open;
   private JournalRun.Builder run = JournalRun.newBuilder();
@@ -45,6 +48,17 @@ final class Journal {
     } else {
       indexes.forEach((int index) -> add(batch, index));
     }
+  }
+
+  /** For jobs that an earlier entry of the log ended. */
+  void addLate(long batch, RoaringBitmap indexes, long endedAt) {
+    closeRun();
+    JournalRun.Builder late = JournalRun.newBuilder().setBatch(batch).setEndedAt(endedAt);
+    open.addRuns(
+        indexes.cardinalityExceeds(JOBS_IN_LIST)
+            ? late.setBitmap(Codecs.encode(indexes))
+            : late.addAllIndexes(indexes));
+    advance(indexes.getCardinality());
   }
 
   /** Visits the blocks from the one that holds a position, until the visitor says false. */

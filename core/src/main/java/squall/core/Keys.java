@@ -85,6 +85,20 @@ final class Keys {
     return numbered('W', batch);
   }
 
+  /** Lists a batch under the event of another that it waits for. */
+  static byte[] dependant(long prerequisite, int event, long batch) {
+    return table('D', 20).putLong(prerequisite).putInt(event).putLong(batch).array();
+  }
+
+  /** How a deleted batch had ended. */
+  static byte[] deleted(long batch) {
+    return numbered('G', batch);
+  }
+
+  static byte[] failureCounts(long sweep) {
+    return numbered('M', sweep);
+  }
+
   static byte[] laneBlock(long lane, long position) {
     return table('L', 16).putLong(lane).putLong(position).array();
   }
@@ -96,6 +110,11 @@ final class Keys {
 
   static byte[] notice(long sequence) {
     return numbered('O', sequence);
+  }
+
+  /** What a notice changed in the partitions that have had it. */
+  static byte[] noticeChanged(long sequence) {
+    return numbered('Z', sequence);
   }
 
   static byte[] action(long position) {

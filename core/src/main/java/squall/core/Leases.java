@@ -34,6 +34,7 @@ final class Leases {
   private final Timers timers;
   private final Checkpoints checkpoints;
   private final Records records;
+  private final FailureLimits failureLimits;
 
   Leases(
       Now now,
@@ -41,13 +42,15 @@ final class Leases {
       Ledger ledger,
       Timers timers,
       Checkpoints checkpoints,
-      Records records) {
+      Records records,
+      FailureLimits failureLimits) {
     this.now = now;
     this.batches = batches;
     this.ledger = ledger;
     this.timers = timers;
     this.checkpoints = checkpoints;
     this.records = records;
+    this.failureLimits = failureLimits;
   }
 
   /** The fence. Returns the job if that is its lease, and otherwise null. */
@@ -67,20 +70,30 @@ final class Leases {
     return Ruling.RULING_ACCEPTED;
   }
 
-  Ruling save(Save save, int dataOffset) {
+  /** One with the accepted sequence changes nothing either way, so only its sender need be told. */
+  Ruling save(Save save, int dataOffset, boolean answering) {
     Started job = holder(save.getBatch(), save.getIndex(), save.getEpoch());
     if (job == null) {
       return Ruling.RULING_STALE;
-    }
-    if (save.getSequence() < job.checkpointSequence) {
-      return Ruling.RULING_OLD_SEQUENCE;
     }
     if (save.getSequence() > job.checkpointSequence) {
       checkpoints.accept(job, save, dataOffset);
       job.progressed = true;
       job.losses = 0;
+      return Ruling.RULING_ACCEPTED;
     }
-    return Ruling.RULING_ACCEPTED;
+    return answering && isRepeat(job, save, dataOffset)
+        ? Ruling.RULING_ACCEPTED
+        : Ruling.RULING_OLD_SEQUENCE;
+  }
+
+  private boolean isRepeat(Started job, Save save, int dataOffset) {
+    return job.checkpointSequence != 0
+        && save.getSequence() == job.checkpointSequence
+        && save.getCrc32C() == job.checkpointCrc
+        && now.entry
+            .substring(dataOffset, dataOffset + save.getSize())
+            .equals(checkpoints.read(job).getData());
   }
 
   Ruling finish(Finish finish) {
@@ -96,7 +109,9 @@ final class Leases {
       ledger.requeue(job, attempt(job, verdict), pauseMs(job));
     } else {
       ledger.finish(job, verdict);
-      enforceFailureLimit(job.batch);
+      if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
+        failureLimits.enforce(job.batch);
+      }
     }
     return Ruling.RULING_ACCEPTED;
   }
@@ -205,15 +220,6 @@ final class Leases {
     int doublings = Math.min(16, job.failures + job.excuses - 1);
     long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << doublings);
     return pauseMs - pauseMs * Math.floorMod(job.batch.id / 4_096 * 7 + job.index * 13L, 32) / 128;
-  }
-
-  /** A spread sweep's parts are added up elsewhere; one part may reach the limit by itself. */
-  private void enforceFailureLimit(Batch batch) {
-    int limit =
-        BatchIds.isSweep(batch.id) ? batch.header().getSweep().getOptions().getMaxFailures() : 0;
-    if (limit > 0 && batch.failed.cardinalityExceeds(limit - 1L)) {
-      ledger.cancel(batch, batch.all(), "the sweep reached its limit of " + limit + " failures");
-    }
   }
 
   private static Attempt.Builder attempt(Started job, Verdict verdict) {

@@ -27,6 +27,7 @@ final class Ledger {
   private final Journal journal;
   private final Checkpoints checkpoints;
   private final Attempts attempts;
+  private final Prerequisites prerequisites;
 
   /** Jobs that are running or backing off. */
   private int timed;
@@ -42,7 +43,8 @@ final class Ledger {
       Records records,
       Journal journal,
       Checkpoints checkpoints,
-      Attempts attempts) {
+      Attempts attempts,
+      Prerequisites prerequisites) {
     this.now = now;
     this.batches = batches;
     this.queues = queues;
@@ -51,6 +53,7 @@ final class Ledger {
     this.journal = journal;
     this.checkpoints = checkpoints;
     this.attempts = attempts;
+    this.prerequisites = prerequisites;
   }
 
   boolean hasTimers() {
@@ -253,6 +256,7 @@ final class Ledger {
   private void countEnded(Batch batch, int jobs) {
     batch.ended += jobs;
     batches.changed(batch);
+    prerequisites.ended(batch);
     if (batch.hasEnded()) {
       batches.allEnded(batch);
     }

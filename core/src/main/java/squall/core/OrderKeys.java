@@ -27,7 +27,7 @@ final class OrderKeys {
   }
 
   void remember(Order order, OrderReply reply) {
-    if (!order.getKey().isEmpty()) {
+    if (!order.getKey().isEmpty() && !order.getProvisional()) {
       KeyRecord record =
           KeyRecord.newBuilder().setDigest(order.getDigest()).setReply(reply).build();
       store.put(Keys.orderKey(order.getKey()), record.toByteArray());

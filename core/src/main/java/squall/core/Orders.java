@@ -1,10 +1,12 @@
 package squall.core;
 
+import java.util.List;
 import squall.core.proto.Delivered;
 import squall.core.proto.Notice;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
+import squall.core.proto.Watch;
 
 /** Carries out every command that is not about a lease, at most once for each key. */
 final class Orders {
@@ -36,6 +38,32 @@ final class Orders {
     return reply;
   }
 
+  /** Passes on what an entry has brought about, and carries on with the dependants that are due. */
+  void followUp() {
+    if (state.now.format >= 3) {
+      state.watches.take().forEach(this::convert);
+      state.dependants.settleSome(actions::onWhole);
+      state.dependants.ask();
+      state.prerequisites.announce();
+    }
+  }
+
+  /** Whether the next entry has some following up to do, whatever it holds. */
+  boolean isBehind() {
+    return !state.dependants.due().isEmpty() || !state.watches.isEmpty();
+  }
+
+  private void convert(Watch watch) {
+    Batch batch = state.batches.find(watch.getBatch());
+    if (batch != null) {
+      state.dependants.add(batch);
+    }
+    if (batch != null && watch.getMaxFailures() > 0) {
+      state.outbox.post(Notice.newBuilder().setSweep(batch.id).setRecount(true));
+      state.failureLimits.enforce(batch);
+    }
+  }
+
   private OrderReply.Builder carryOut(Order order) {
     OrderReply.Builder reply = OrderReply.newBuilder();
     switch (order.getKindCase()) {
@@ -51,8 +79,10 @@ final class Orders {
         state.queues.changeTotals().setBraked(order.getSetBraked());
         reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
       }
-      case DELIVER ->
-          reply.setChanged(state.outbox.hear(order.getDeliver(), () -> heed(order.getDeliver())));
+      case DELETE_SWEEPS -> reply = actions.deleteSweeps(order.getDeleteSweeps().getSweepsList());
+      case DELIVER -> reply.setChanged(state.outbox.hear(List.of(order.getDeliver()), this::heed));
+      case PARCEL ->
+          reply.setChanged(state.outbox.hear(order.getParcel().getNoticesList(), this::heed));
       case DELIVERED -> delivered(order.getDelivered());
       case RECALL -> leases.recall(order.getRecall());
       case LEND -> state.policies.lend(order.getLend());
@@ -73,15 +103,23 @@ final class Orders {
       case INSTALL -> submissions.install(notice.getSweep(), notice.getInstall());
       case BRAKED -> state.queues.changeTotals().setBraked(notice.getBraked());
       case PERMITS -> state.policies.receive(notice.getPermits());
+      case AWAIT ->
+          state.prerequisites.await(
+              notice.getSweep(), Codecs.bitmap(notice.getAwait()), notice.getFrom());
+      case ENDINGS ->
+          state.dependants.hear(notice.getSweep(), notice.getEndings(), notice.getFrom());
+      case FAILURES ->
+          state.failureLimits.hear(notice.getSweep(), notice.getFailures(), notice.getFrom());
+      case RECOUNT -> state.failureLimits.enforce(notice.getSweep());
       case KIND_NOT_SET -> {}
     }
     return 0;
   }
 
   private void delivered(Delivered delivered) {
-    Notice notice = state.outbox.delivered(delivered.getSequence(), delivered.getChanged());
+    Notice notice = state.outbox.delivered(delivered);
     if (notice != null && notice.hasPolicy()) {
-      state.policies.delivered(notice.getPolicy(), delivered.getChanged());
+      state.policies.delivered(notice.getPolicy(), state.outbox.changed(notice.getSequence()));
     }
   }
 }

@@ -35,7 +35,13 @@ public final class Partition {
     this.state = state;
     leases =
         new Leases(
-            state.now, state.batches, state.ledger, state.timers, state.checkpoints, state.records);
+            state.now,
+            state.batches,
+            state.ledger,
+            state.timers,
+            state.checkpoints,
+            state.records,
+            state.failureLimits);
     grants = new Grants(state.batches, state.queues, state.ledger, state.views);
     orders = new Orders(state, leases);
     queries = new Queries(state);
@@ -67,6 +73,7 @@ public final class Partition {
     for (Order order : commands.getOrdersList()) {
       replies.addOrders(orders.obey(order));
     }
+    orders.followUp();
     grant(commands, answering, replies);
     state.policies.sendPermits();
     if (answering && commands.hasHintsSince()) {
@@ -93,7 +100,7 @@ public final class Partition {
       Commands commands, int dataOffset, boolean answering, Replies.Builder replies) {
     int offset = dataOffset;
     for (Save save : commands.getSavesList()) {
-      Ruling ruling = leases.save(save, offset);
+      Ruling ruling = leases.save(save, offset, answering);
       offset += save.getSize();
       if (answering) {
         boolean stale = ruling == Ruling.RULING_STALE;
@@ -128,14 +135,14 @@ public final class Partition {
     return state.queues.changedAfter(version);
   }
 
-  /** Whether any job is running or backing off, or ticks have a decree to carry to the store. */
+  /** Whether any job is running or backing off, or ticks have other work to carry on. */
   public boolean hasTimers() {
-    return state.ledger.hasTimers() || !state.decrees.pending().isEmpty();
+    return state.ledger.hasTimers() || !state.decrees.pending().isEmpty() || orders.isBehind();
   }
 
-  /** Whether the last tick left expired leases for the next. */
+  /** Whether the last tick left expired leases, or dependants that are due, for the next. */
   public boolean hasOverdue() {
-    return overdue;
+    return overdue || orders.isBehind();
   }
 
   public boolean wantsSave() {

@@ -12,7 +12,7 @@ import squall.core.proto.SetPolicy;
 
 /** Queues' weights, holds and caps, and the brake. Partition 0 decides them and tells the rest. */
 final class Policies {
-  /** While the outbox is longer than this, permits gather, to leave together. */
+  /** In entries of formats 1 and 2, permits gather while the outbox is longer than this. */
   private static final int SHORT_OUTBOX = 2;
 
   private final Now now;
@@ -89,7 +89,7 @@ final class Policies {
   void sendPermits() {
     for (String name : capped) {
       Permits permits = Objects.requireNonNull(Objects.requireNonNull(queues.find(name)).permits);
-      if (!permits.outgoing.isEmpty() && outbox.size() < SHORT_OUTBOX) {
+      if (!permits.outgoing.isEmpty() && (now.format >= 3 || outbox.size() < SHORT_OUTBOX)) {
         PermitTransfer.Builder transfer =
             PermitTransfer.newBuilder()
                 .setQueue(name)

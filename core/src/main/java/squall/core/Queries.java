@@ -65,8 +65,7 @@ final class Queries {
             .setFiles(batch == null ? ByteString.EMPTY : state.files.of(batch));
       }
       case ACTIONS -> actions(query.getActions(), reply);
-      case OUTBOX -> reply.setOutbox(state.outbox.state(query.getOutbox().getSequence()));
-      case WATCHES -> state.watches.list(query.getWatches(), reply);
+      case OUTBOX -> reply.setOutbox(state.outbox.state(query.getOutbox()));
       case PLACE -> place(query.getPlace(), reply);
       case SET_ASIDE -> {
         QueueState queue = state.queues.find(query.getSetAside());

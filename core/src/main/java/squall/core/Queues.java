@@ -53,6 +53,10 @@ final class Queues {
     return totals.build();
   }
 
+  int watches() {
+    return totals.getWatches();
+  }
+
   boolean isBraked() {
     return totals.getBraked();
   }

@@ -20,6 +20,10 @@ import squall.core.proto.Staged;
  */
 final class Rows {
   private static final long KEEP_UNCLAIMED_MS = 24 * 3_600_000L;
+
+  /** For their last hour they count as gone, so that they do not expire as a sweep claims them. */
+  private static final long CLAIMABLE_MS = KEEP_UNCLAIMED_MS - 3_600_000L;
+
   private static final byte[] NOTHING = {};
 
   private final Store store;
@@ -91,7 +95,7 @@ final class Rows {
     notDurations.addAll(staged.getNotDurationsList());
     write(
         id,
-        before.toBuilder()
+        (before.getPages().isEmpty() ? newVersion(before) : before.toBuilder())
             .clearNotDurations()
             .addAllNotDurations(notDurations)
             .setPages(Codecs.encode(pages))
@@ -102,21 +106,39 @@ final class Rows {
 
   Staged staged(ByteString id) {
     RowsRecord record = record(id);
+    if (record.getUsers() == 0 && now.clockMs - record.getStagedAtMs() > CLAIMABLE_MS) {
+      return Staged.getDefaultInstance();
+    }
     return Staged.newBuilder()
+        .setVersion(record.getVersion())
         .setPages(Codecs.bitmap(record.getPages()).getCardinality())
         .setLargestRowBytes(record.getLargestRowBytes())
         .addAllNotDurations(record.getNotDurationsList())
         .build();
   }
 
-  void claim(ByteString id) {
+  /** Returns whether the rows of these indexes are here. */
+  boolean claim(ByteString id, RoaringBitmap indexes) {
     RowsRecord record = record(id);
     write(id, record.toBuilder().setUsers(record.getUsers() + 1).clearStagedAtMs());
+    RoaringBitmap pages = Codecs.bitmap(record.getPages());
+    for (long index = indexes.nextValue(0); index >= 0; ) {
+      int page = JobId.sweepPage((int) index);
+      if (!pages.contains(page)) {
+        return false;
+      }
+      index = indexes.nextValue((page + 1) * Limits.ROWS_IN_PAGE + 1);
+    }
+    return true;
   }
 
   void release(ByteString id) {
     RowsRecord record = record(id);
-    write(id, record.toBuilder().setUsers(record.getUsers() - 1));
+    write(id, newVersion(record).setUsers(record.getUsers() - 1));
+  }
+
+  private RowsRecord.Builder newVersion(RowsRecord record) {
+    return record.toBuilder().setVersion(now.format >= 3 ? now.index : 0);
   }
 
   private void dropAbandoned() {

@@ -34,6 +34,9 @@ final class State {
   final OrderKeys keys;
   final Watches watches;
   final Outbox outbox;
+  final Prerequisites prerequisites;
+  final Dependants dependants;
+  final FailureLimits failureLimits;
   final Policies policies;
   final JobViews views;
   final StartedImage started;
@@ -65,13 +68,19 @@ final class State {
     journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
     checkpoints = new Checkpoints(store, now);
     Attempts attempts = new Attempts(store);
-    ledger = new Ledger(now, batches, queues, timers, records, journal, checkpoints, attempts);
-    wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees);
+    outbox = new Outbox(store, now, queues, image.getOutbox());
+    prerequisites = new Prerequisites(store, now, batches, outbox);
+    dependants = new Dependants(store, now, batches, outbox, image.getDueList());
+    ledger =
+        new Ledger(
+            now, batches, queues, timers, records, journal, checkpoints, attempts, prerequisites);
+    failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
+    wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now);
     files = new ShippedFiles(store);
     keys = new OrderKeys(store);
-    watches = new Watches(store, queues);
-    outbox = new Outbox(store, now, queues, image.getOutbox());
+    watches = new Watches(store, now, queues);
+
     policies = new Policies(now, queues, outbox);
     views = new JobViews(now, queues, rows, records, checkpoints, attempts);
     started = new StartedImage(store, batches, checkpoints, image.getChunks());
@@ -98,6 +107,7 @@ final class State {
         Image.newBuilder()
             .setFormat(FORMAT)
             .addAllDecrees(decrees.pending())
+            .addAllDue(dependants.due())
             .setUnlisted(queues.totals().getEnded() - journal.end())
             .setAppliedIndex(now.index)
             .setClockMs(now.clockMs)

@@ -9,6 +9,8 @@ import squall.core.proto.Notice;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
+import squall.core.proto.Staged;
+import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
 
 /** How batches come into a partition, and how they are forgotten. */
@@ -34,14 +36,34 @@ final class Submissions {
       if (sweep.getRerunOf() != 0 && state.batches.find(sweep.getRerunOf()) == null) {
         return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
       }
+      if (now.format >= 3 && !rowsAreAsChecked(sweep, order.getSubmit())) {
+        return reply.setRuling(Ruling.RULING_ROWS_CHANGED);
+      }
       long id = BatchIds.of(++state.lastBatch, now.partition, header.hasSweep(), sweep.getSpread());
       Batch batch =
           header.hasSweep() ? submitSweep(id, header, reply) : submitJobs(id, header, submitted);
       state.files.claim(batch, order.getSubmit().getFiles());
-      state.watches.begin(batch);
+      if (now.format >= 3) {
+        state.dependants.add(batch);
+      } else {
+        state.watches.begin(batch);
+      }
       reply.addBatches(id);
     }
     return reply;
+  }
+
+  /**
+   * A delete takes rows from other partitions only after it has changed their version here. A rerun
+   * needs no check, as its original has them.
+   */
+  private boolean rowsAreAsChecked(SweepDefinition sweep, Submit submit) {
+    if (sweep.getRowsId().isEmpty() || sweep.getRerunOf() != 0) {
+      return true;
+    }
+    Staged staged = state.rows.staged(sweep.getRowsId());
+    return staged.getPages() > 0
+        && (!submit.hasRowsVersion() || submit.getRowsVersion() == staged.getVersion());
   }
 
   private Batch submitJobs(long id, BatchHeader header, NewBatch submitted) {
@@ -75,11 +97,15 @@ final class Submissions {
     if (sweep.getSpread()) {
       indexes = IndexRanges.share(indexes, BatchIds.home(id), now.partition, now.partitions);
     }
-    if (!sweep.getRowsId().isEmpty()) {
-      state.rows.claim(sweep.getRowsId());
+    boolean hasRows = sweep.getRowsId().isEmpty() || state.rows.claim(sweep.getRowsId(), indexes);
+    Batch batch =
+        create(
+            id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
+    if (!hasRows && now.format >= 3) {
+      // Its notice was held up until they had expired. Without them a job would run wrongly.
+      state.ledger.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
     }
-    return create(
-        id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
+    return batch;
   }
 
   private Batch create(long id, BatchHeader header, RoaringBitmap jobs) {
@@ -107,6 +133,8 @@ final class Submissions {
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }
+    state.prerequisites.deleted(batch);
+    state.failureLimits.deleted(batch);
     state.records.forget(batch.id);
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {

@@ -1,23 +1,26 @@
 package squall.core;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
-import squall.core.proto.JobRef;
-import squall.core.proto.QueryReply;
 import squall.core.proto.Totals;
 import squall.core.proto.Watch;
 
 /**
- * The batches at home here whose fate hangs on other partitions. The leader's server looks after
- * them.
+ * The dependants and failure limits that entries of formats 1 and 2 left for a server to poll.
+ * Those entries still keep this list as they did. Later ones hand it over, a slice at a time, to
+ * {@link Dependants} and {@link FailureLimits}.
  */
 final class Watches {
-  private static final int IN_REPLY = 1_000;
+  private static final int CONVERTED_IN_ENTRY = 500;
 
   private final Store store;
+  private final Now now;
   private final Queues queues;
 
-  Watches(Store store, Queues queues) {
+  Watches(Store store, Now now, Queues queues) {
     this.store = store;
+    this.now = now;
     this.queues = queues;
   }
 
@@ -37,6 +40,9 @@ final class Watches {
 
   /** A watch with nothing left to watch for is dropped. */
   void change(long batch, UnaryOperator<Watch.Builder> change) {
+    if (now.format >= 3) {
+      return;
+    }
     byte[] stored = store.get(Keys.watch(batch));
     Watch.Builder before =
         stored == null ? Watch.newBuilder() : Codecs.parse(Watch.parser(), stored).toBuilder();
@@ -51,17 +57,23 @@ final class Watches {
     totals.setWatches(totals.getWatches() + (wanted ? 1 : 0) - (stored == null ? 0 : 1));
   }
 
-  void list(long from, QueryReply.Builder reply) {
+  boolean isEmpty() {
+    return queues.watches() == 0;
+  }
+
+  /** Removes the next few. */
+  List<Watch> take() {
+    if (isEmpty()) {
+      return List.of();
+    }
+    List<Watch> taken = new ArrayList<>();
     store.scan(
-        Keys.watch(from),
+        Keys.WATCHES,
         Keys.after(Keys.WATCHES),
-        (key, watch) -> {
-          if (reply.getWatchesCount() == IN_REPLY) {
-            reply.setNext(JobRef.newBuilder().setBatch(Keys.lastNumber(key)));
-            return false;
-          }
-          reply.addWatches(Codecs.parse(Watch.parser(), watch));
-          return true;
-        });
+        (_, watch) ->
+            taken.add(Codecs.parse(Watch.parser(), watch)) && taken.size() < CONVERTED_IN_ENTRY);
+    taken.forEach(watch -> store.delete(Keys.watch(watch.getBatch())));
+    queues.changeTotals().setWatches(queues.watches() - taken.size());
+    return taken;
   }
 }

@@ -30,13 +30,21 @@ final class WholeQueues {
   private final Tallies tallies;
   private final Journal journal;
   private final Decrees decrees;
+  private final Prerequisites prerequisites;
 
-  WholeQueues(Batches batches, Queues queues, Tallies tallies, Journal journal, Decrees decrees) {
+  WholeQueues(
+      Batches batches,
+      Queues queues,
+      Tallies tallies,
+      Journal journal,
+      Decrees decrees,
+      Prerequisites prerequisites) {
     this.batches = batches;
     this.queues = queues;
     this.tallies = tallies;
     this.journal = journal;
     this.decrees = decrees;
+    this.prerequisites = prerequisites;
   }
 
   /**
@@ -76,9 +84,10 @@ final class WholeQueues {
   /** Finishes what a decree's cancel of a batch has left undone, if anything. */
   void list(Batch batch) {
     if (batch.unlisted != null) {
-      journal.addAll(batch.id, batch.unlisted);
+      journal.addLate(batch.id, batch.unlisted, Math.max(1, batch.unlistedSince));
       batch.unlisted = null;
       batches.allEnded(batch);
+      prerequisites.ended(batch);
     }
   }
 

@@ -180,15 +180,13 @@ class BatchesTest {
   void aBatchWaitsUntilItIsUnblocked() {
     JobId job = shard.submitOne(spec().setAfter("j35s-0"));
     assertThat(shard.lease(1)).isEmpty();
-    assertThat(shard.hints().getTotals().getWatches()).isEqualTo(1);
 
     shard.act(job.batch(), Act.newBuilder().setUnblock(true));
     assertThat(shard.lease(1)).hasSize(1);
-    assertThat(shard.hints().getTotals().getWatches()).isZero();
   }
 
   @Test
-  void deletingFinishedWorkLeavesOnlyTheJournal() {
+  void deletingFinishedWorkLeavesOnlyTheJournalAndHowItEnded() {
     long sweep = submitRows(200);
     assertThat(shard.act(sweep, act(Verb.VERB_DELETE, "")).getRuling())
         .isEqualTo(Ruling.RULING_UNFINISHED);
@@ -199,6 +197,7 @@ class BatchesTest {
 
     assertThat(shard.act(sweep, act(Verb.VERB_DELETE, "")).getChanged()).isEqualTo(200);
     shard.restless.restart(0);
+    assertThat(shard.restless.store.keys.remove(Keys.deleted(sweep))).isEmpty();
     assertThat(shard.restless.store.keys.keySet()).allMatch(key -> key[0] == 'I' || key[0] == 'J');
     assertThat(shard.submitOne(spec()).batch()).isGreaterThan(sweep);
   }

@@ -101,11 +101,24 @@ class LeasesTest {
     shard.checkpoint(lease, 2, "two");
 
     assertThat(shard.checkpoint(lease, 1, "one")).isEqualTo(RULING_OLD_SEQUENCE);
-    assertThat(shard.checkpoint(lease, 2, "another two")).isEqualTo(RULING_ACCEPTED);
+    assertThat(shard.checkpoint(lease, 2, "another two")).isEqualTo(RULING_OLD_SEQUENCE);
+    assertThat(shard.checkpoint(lease, 2, "two")).isEqualTo(RULING_ACCEPTED);
     shard.letLeasesLapse();
     Lease next = shard.lease();
     assertThat(next.getCheckpoint().getSequence()).isEqualTo(2);
     assertThat(next.getCheckpoint().getData().toStringUtf8()).isEqualTo("two");
+  }
+
+  @Test
+  void aNewHolderIsToldIfItSavesOtherBytesUnderTheStoredSequence() {
+    shard.submitOne(spec());
+    shard.checkpoint(shard.lease(), 1, "step 7");
+    shard.letLeasesLapse();
+    Lease next = shard.lease();
+
+    assertThat(shard.checkpoint(next, 1, "step 8")).isEqualTo(RULING_OLD_SEQUENCE);
+    assertThat(shard.checkpoint(next, 1, "step 7")).isEqualTo(RULING_ACCEPTED);
+    assertThat(shard.checkpoint(next, 2, "step 8")).isEqualTo(RULING_ACCEPTED);
   }
 
   @Test

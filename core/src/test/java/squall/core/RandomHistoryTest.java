@@ -19,12 +19,9 @@ import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
-import squall.core.proto.Delivered;
 import squall.core.proto.Filter;
 import squall.core.proto.FollowQuery;
-import squall.core.proto.Notice;
 import squall.core.proto.Order;
-import squall.core.proto.OutboxQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.QueueHint;
@@ -42,7 +39,7 @@ class RandomHistoryTest {
       IntStream.range(0, PARTITIONS).mapToObj(number -> new Shard(number, PARTITIONS)).toList();
   private final List<Long> batches = new ArrayList<>();
   private final List<Lease> leases = new ArrayList<>();
-  private final List<Notice> oldNotices = new ArrayList<>();
+  private final List<Runnable> oldDeliveries = new ArrayList<>();
   private Random random = new Random(0);
   private int submitted;
   private int cap;
@@ -92,8 +89,8 @@ class RandomHistoryTest {
       case 9 -> act(shard);
       case 10 -> deliverAll(shard);
       case 11 -> {
-        if (!oldNotices.isEmpty()) {
-          deliver(any(oldNotices));
+        if (!oldDeliveries.isEmpty()) {
+          any(oldDeliveries).run();
         }
       }
       case 12 -> {
@@ -243,24 +240,12 @@ class RandomHistoryTest {
   }
 
   private void deliverAll(Shard from) {
-    Query.Builder outbox = Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance());
-    while (from.query(outbox).getOutbox().hasFirst()) {
-      Notice notice = from.query(outbox).getOutbox().getFirst();
-      long changed = deliver(notice);
-      assertThat(deliver(notice)).isEqualTo(changed);
-      from.order(
-          Order.newBuilder()
-              .setDelivered(
-                  Delivered.newBuilder().setSequence(notice.getSequence()).setChanged(changed)));
-      oldNotices.add(notice);
+    for (int to = 0; to < PARTITIONS; to++) {
+      Shard addressee = shards.get(to);
+      for (Runnable again; (again = from.deliverParcel(addressee)) != null; ) {
+        oldDeliveries.add(again);
+      }
     }
-  }
-
-  private long deliver(Notice notice) {
-    return IntStream.range(0, PARTITIONS)
-        .filter(to -> notice.hasTo() ? to == notice.getTo() : to != notice.getFrom())
-        .mapToLong(to -> shards.get(to).order(Order.newBuilder().setDeliver(notice)).getChanged())
-        .sum();
   }
 
   private int runningUnderCap() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -22,6 +23,7 @@ import squall.core.proto.ActOnQueue;
 import squall.core.proto.AtOnce;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
+import squall.core.proto.Delivered;
 import squall.core.proto.Filter;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
@@ -33,7 +35,9 @@ import squall.core.proto.LaneHint;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.core.proto.OutboxQuery;
 import squall.core.proto.Page;
+import squall.core.proto.Parcel;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -147,6 +151,29 @@ final class Shard {
 
   OrderReply order(Order.Builder order) {
     return apply(Commands.newBuilder().addOrders(order)).getOrders(0);
+  }
+
+  /** Carries the next parcel twice, and gives a way to do so again. Null if there is none. */
+  @Nullable Runnable deliverParcel(Shard to) {
+    Query.Builder ask = Query.newBuilder().setOutbox(OutboxQuery.newBuilder().setTo(to.number));
+    Parcel parcel = query(ask).getOutbox().getParcel();
+    if (parcel.getNoticesCount() == 0) {
+      return null;
+    }
+    Delivered.Builder delivered =
+        Delivered.newBuilder()
+            .setTo(to.number)
+            .setSequence(parcel.getNoticesList().getLast().getSequence());
+    Order.Builder deliver = Order.newBuilder().setParcel(parcel);
+    long changed = to.order(deliver).getChanged();
+    assertThat(to.order(deliver).getChanged()).isEqualTo(changed);
+    Runnable again =
+        () -> {
+          delivered.setChanged(to.order(deliver).getChanged());
+          order(Order.newBuilder().setDelivered(delivered));
+        };
+    again.run();
+    return again;
   }
 
   static JobSpec.Builder spec() {

@@ -2,15 +2,16 @@ package squall.server.chores;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import squall.core.proto.Delivered;
-import squall.core.proto.Notice;
 import squall.core.proto.Order;
-import squall.core.proto.OrderReply;
 import squall.core.proto.OutboxQuery;
 import squall.core.proto.OutboxState;
+import squall.core.proto.Parcel;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.server.FrontParts;
@@ -19,31 +20,28 @@ import squall.server.call.SharedRead;
 import squall.server.route.Partitions;
 
 /**
- * Carries notices from a partition's outbox to their addressees, one at a time. Every step is
- * harmless to repeat, so any server may do it: the one whose caller is waiting, and in case that
- * one dies, the partition's leader. The front's loop owns it.
+ * Carries notices from a partition's outbox to each addressee by itself, a parcel at a time. Every
+ * step is harmless to repeat, so any server may do it: the partition's leader, and one whose caller
+ * is waiting. The front's loop owns it.
  */
 public final class Courier {
-  /** The leader leaves a notice this long to the server that asked for it. */
-  private static final int GRACE_MS = 250;
+  private static final int RETRY_MS = 250;
+
+  private record Route(int home, int to) {}
 
   private final FrontParts parts;
   private final Partitions partitions;
 
-  /** By partition: delivers its first notice, and gives the outbox as it was before. */
-  private final List<SharedRead<OutboxState>> trips;
+  /** Each delivers one parcel, and gives the number up to which the addressee has all notices. */
+  private final Map<Route, SharedRead<Long>> trips = new HashMap<>();
 
-  private final boolean[] planned;
+  /** The routes that this server is emptying as their home's leader. */
+  private final Set<Route> emptying = new HashSet<>();
 
   public Courier(FrontParts parts) {
     this.parts = parts;
     partitions = parts.partitions();
-    trips =
-        IntStream.range(0, partitions.count())
-            .mapToObj(home -> new SharedRead<>(() -> outbox(home, 0).thenCompose(this::carry)))
-            .toList();
-    planned = new boolean[partitions.count()];
-    parts.board().onHints(home -> plan(home, GRACE_MS));
+    parts.board().onHints(this::heard);
   }
 
   /**
@@ -54,74 +52,95 @@ public final class Courier {
     if (notice == 0) {
       return completedFuture(0L);
     }
-    return Calls.afterSaving(deliverThrough(home, notice).thenCompose(_ -> outbox(home, notice)))
+    OutboxQuery.Builder changed = OutboxQuery.newBuilder().setSequence(notice);
+    return Calls.afterSaving(flush(home, notice).thenCompose(_ -> outbox(home, changed)))
         .thenApply(OutboxState::getChanged);
   }
 
   /** Completes once all that a partition had committed at this call has been delivered. */
   public CompletableFuture<?> flush(int home) {
-    return outbox(home, 0)
+    return flush(home, Long.MAX_VALUE);
+  }
+
+  /** The same for one addressee, which need not wait for the others. */
+  public CompletableFuture<?> flushTo(int home, int to) {
+    return outbox(home, OutboxQuery.newBuilder())
         .thenCompose(
             outbox ->
-                outbox.hasFirst() ? deliverThrough(home, outbox.getLast()) : completedFuture(true));
+                outbox.getAddresseesList().contains(to)
+                    ? deliverThrough(new Route(home, to), outbox.getLast())
+                    : completedFuture(true));
   }
 
-  /** Has the partition's outbox emptied after a delay, if it is led here and has notices. */
-  void plan(int home, long delayMs) {
-    boolean mine = parts.cluster().leadsHere(home) && parts.board().totals(home).getOutbox() > 0;
-    if (mine && !planned[home]) {
-      planned[home] = true;
-      parts
-          .loop()
-          .schedule(
-              delayMs,
-              () -> Calls.whenDone(flush(home), _ -> replan(home, 0), _ -> replan(home, GRACE_MS)));
+  private CompletableFuture<?> flush(int home, long notice) {
+    return outbox(home, OutboxQuery.newBuilder())
+        .thenCompose(
+            outbox -> {
+              long last = Math.min(notice, outbox.getLast());
+              return Calls.all(
+                  outbox.getAddresseesList().stream()
+                      .map(to -> deliverThrough(new Route(home, to), last))
+                      .toList());
+            });
+  }
+
+  private void heard(int home) {
+    if (parts.cluster().leadsHere(home)) {
+      parts.board().totals(home).getAddresseesList().forEach(to -> empty(new Route(home, to)));
     }
   }
 
-  private void replan(int home, long delayMs) {
-    planned[home] = false;
-    plan(home, Math.max(1, delayMs));
-  }
-
-  private CompletableFuture<Boolean> deliverThrough(int home, long notice) {
-    return trips
-        .get(home)
-        .get()
-        .thenCompose(
-            before ->
-                !before.hasFirst() || before.getFirst().getSequence() >= notice
-                    ? completedFuture(true)
-                    : deliverThrough(home, notice));
-  }
-
-  private CompletableFuture<OutboxState> outbox(int home, long notice) {
-    Query query =
-        Query.newBuilder().setOutbox(OutboxQuery.newBuilder().setSequence(notice)).build();
-    return partitions.query(home, query).thenApply(QueryReply::getOutbox);
-  }
-
-  private CompletableFuture<OutboxState> carry(OutboxState outbox) {
-    if (!outbox.hasFirst()) {
-      return completedFuture(outbox);
+  /** The answer to each delivery brings hints, which say whether there is more. */
+  private void empty(Route route) {
+    if (emptying.add(route)) {
+      Calls.whenDone(trip(route), _ -> resume(route, 1), _ -> resume(route, RETRY_MS));
     }
-    Notice notice = outbox.getFirst();
-    Order deliver = Order.newBuilder().setDeliver(notice).build();
-    List<CompletableFuture<OrderReply>> deliveries =
-        IntStream.range(0, partitions.count())
-            .filter(to -> notice.hasTo() ? to == notice.getTo() : to != notice.getFrom())
-            .mapToObj(to -> partitions.order(to, deliver))
-            .toList();
-    return Calls.all(deliveries)
+  }
+
+  private void resume(Route route, long delayMs) {
+    parts
+        .loop()
+        .schedule(
+            delayMs,
+            () -> {
+              emptying.remove(route);
+              heard(route.home);
+            });
+  }
+
+  private CompletableFuture<Boolean> deliverThrough(Route route, long notice) {
+    return trip(route)
         .thenCompose(
-            replies -> {
-              Delivered.Builder delivered =
-                  Delivered.newBuilder()
-                      .setSequence(notice.getSequence())
-                      .setChanged(replies.stream().mapToLong(OrderReply::getChanged).sum());
-              return partitions.order(
-                  notice.getFrom(), Order.newBuilder().setDelivered(delivered).build());
-            })
-        .thenApply(_ -> outbox);
+            last -> last >= notice ? completedFuture(true) : deliverThrough(route, notice));
+  }
+
+  private CompletableFuture<Long> trip(Route route) {
+    return trips.computeIfAbsent(route, _ -> new SharedRead<>(() -> carry(route))).get();
+  }
+
+  private CompletableFuture<Long> carry(Route route) {
+    return outbox(route.home, OutboxQuery.newBuilder().setTo(route.to))
+        .thenCompose(
+            outbox ->
+                outbox.getParcel().getNoticesCount() == 0
+                    ? completedFuture(outbox.getLast())
+                    : carry(route, outbox.getParcel()));
+  }
+
+  private CompletableFuture<Long> carry(Route route, Parcel parcel) {
+    long last = parcel.getNoticesList().getLast().getSequence();
+    Delivered.Builder delivered = Delivered.newBuilder().setTo(route.to).setSequence(last);
+    return partitions
+        .order(route.to, Order.newBuilder().setParcel(parcel).build())
+        .thenApply(reply -> delivered.setChanged(reply.getChanged()))
+        .thenCompose(
+            done -> partitions.order(route.home, Order.newBuilder().setDelivered(done).build()))
+        .thenApply(_ -> last);
+  }
+
+  private CompletableFuture<OutboxState> outbox(int home, OutboxQuery.Builder query) {
+    return partitions
+        .query(home, Query.newBuilder().setOutbox(query).build())
+        .thenApply(QueryReply::getOutbox);
   }
 }

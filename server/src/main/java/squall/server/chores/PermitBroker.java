@@ -44,14 +44,14 @@ public final class PermitBroker {
   }
 
   public void start() {
-    parts.board().onHints(this::heard);
+    parts.board().onHints(_ -> heard());
   }
 
-  private void heard(int partition) {
+  private void heard() {
     if (parts.board().cappedQueues().isEmpty()) {
       return;
     }
-    courier.plan(partition, 0);
+
     if (!reviewPlanned) {
       reviewPlanned = true;
       parts.loop().schedule(REVIEW_DELAY_MS, this::review);
@@ -121,7 +121,7 @@ public final class PermitBroker {
           parts
               .partitions()
               .orderOnce(loan.from, Order.newBuilder().setLend(lend).build())
-              .thenCompose(_ -> courier.flush(loan.from)),
+              .thenCompose(_ -> courier.flushTo(loan.from, to.partition())),
           _ -> inFlight.remove(loan),
           _ -> inFlight.remove(loan));
     }

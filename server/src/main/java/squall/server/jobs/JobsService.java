@@ -43,7 +43,6 @@ import squall.server.chores.Courier;
 import squall.server.fleet.Machines;
 import squall.server.jobs.act.ActionLog;
 import squall.server.jobs.act.Acts;
-import squall.server.jobs.act.Watcher;
 import squall.server.jobs.explain.Explainer;
 import squall.server.jobs.explain.Obstacles;
 import squall.server.jobs.failures.Failures;
@@ -87,7 +86,6 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     explainer = new Explainer(parts, finder, obstacles);
     acts = new Acts(parts, finder, courier);
     actionLog = new ActionLog(finder);
-    new Watcher(parts, finder, courier).start();
   }
 
   @Override

@@ -116,7 +116,11 @@ final class Reports {
       case RULING_NO_SUCH_JOB -> Refusal.noSuchJob(id);
       case RULING_CANCELLED -> CONFLICT.because("Job " + id + " was cancelled. Stop running it.");
       case RULING_OLD_SEQUENCE ->
-          CONFLICT.because("Job " + id + " already has a checkpoint with a higher sequence.");
+          CONFLICT.because(
+              "Job "
+                  + id
+                  + " already has another checkpoint with this sequence or a higher one, so this"
+                  + " one was not saved. Count on from the sequence in the lease.");
       default ->
           CONFLICT.because(
               "Epoch %s of job %s is stale: that lease has ended. Stop running it."

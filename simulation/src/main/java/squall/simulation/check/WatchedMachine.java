@@ -101,7 +101,7 @@ final class WatchedMachine implements Machine {
     compare(hints());
     compare(Query.newBuilder().setOutbox(OutboxQuery.getDefaultInstance()));
     compare(Query.newBuilder().setActions(0));
-    compare(Query.newBuilder().setWatches(0));
+
     Query.Builder list = Query.newBuilder().setList(ScanQuery.newBuilder().setLimit(JOBS_COMPARED));
     for (Job job : compare(list).getJobsList()) {
       if (job.hasCheckpoint()) {

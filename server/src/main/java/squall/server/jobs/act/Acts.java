@@ -81,7 +81,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                       .thenCompose(_ -> send(keyed(deed), spec));
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
-        .thenCompose(reply -> changed(courier, partition(target), accepted(reply, target)));
+        .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
   }
 
   /**
@@ -137,7 +137,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   }
 
   /** The jobs that an order changed in all partitions, once it has reached them all. */
-  static CompletableFuture<Long> changed(Courier courier, int partition, OrderReply reply) {
+  private CompletableFuture<Long> changed(int partition, OrderReply reply) {
     return courier
         .delivered(partition, reply.getNotice())
         .thenApply(rest -> reply.getChanged() + rest);
@@ -149,7 +149,12 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
       case RULING_KEY_CONFLICT -> throw Keys.conflict();
       case RULING_UNFINISHED -> throw unfinished(target);
       case RULING_NO_SUCH_JOB -> throw Refusal.noSuchJob(target.id());
-      case RULING_FORBIDDEN, RULING_STALE, RULING_CANCELLED, RULING_OLD_SEQUENCE, UNRECOGNIZED ->
+      case RULING_FORBIDDEN,
+          RULING_STALE,
+          RULING_CANCELLED,
+          RULING_OLD_SEQUENCE,
+          RULING_ROWS_CHANGED,
+          UNRECOGNIZED ->
           throw new IllegalStateException("An action was answered with " + reply.getRuling());
     };
   }

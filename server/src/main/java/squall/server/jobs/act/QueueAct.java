@@ -8,10 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import squall.api.SetQueueRequest;
 import squall.api.Verb;
-import squall.core.BatchIds;
-import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.AtOnce;
+import squall.core.proto.DeleteSweeps;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
@@ -21,17 +20,15 @@ import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
 import squall.server.jobs.find.Finder;
-import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
-import squall.server.jobs.find.SweepIndex;
 
 /**
  * One action on a queue, in slices, with all partitions side by side. It is not atomic, but each
- * step has its own key, so a repeat finishes what was left. A partition with more than one slice is
- * asked to do the rest at once. It runs on the front's loop.
+ * step has its own key, and its first reply says what the next step is. So a repeat finishes what
+ * was left, and does nothing more. A partition with more than one slice is asked to do the rest at
+ * once. It runs on the front's loop.
  */
 record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
-  private static final int SWEEPS_IN_STEP = 100;
 
   /** Gives the number of jobs changed. */
   CompletableFuture<Long> run() {
@@ -42,10 +39,7 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
     if (deed.target().isWhole() && verb == Verb.VERB_RELEASE) {
       return setHeld(false).thenCompose(freed -> slices().thenApply(own -> Math.max(freed, own)));
     }
-    CompletableFuture<Long> changed = audit().thenCompose(_ -> slices());
-    return verb == Verb.VERB_DELETE
-        ? changed.thenCompose(jobs -> deleteSweeps(new SweepIndex(finder, queue(), ""), jobs))
-        : changed;
+    return audit().thenCompose(_ -> slices());
   }
 
   /** Gives the number of queued jobs, or 0 if the queue was that way already. */
@@ -81,28 +75,50 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
   /** A sweep that its home has committed must not be missed where it has yet to arrive. */
   private CompletableFuture<Long> slices() {
     List<Integer> partitions = deed.target().partitions();
-    boolean whole = deed.target().isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
     return Calls.all(partitions.stream().map(p -> courier.flush(p).thenApply(_ -> true)).toList())
-        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0, whole))));
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && deed.act().getVerb() != Verb.VERB_DELETE) {
+                partitions.forEach(p -> actMeanwhile(p, 0));
+              }
+            })
+        .thenCompose(_ -> sum(partitions.stream().map(p -> slices(p, 0, 0))));
   }
 
-  private CompletableFuture<Long> slices(
-      int partition, long fromBatch, long changedSoFar, boolean whole) {
-    boolean large = fromBatch != 0 || parts.config().smallQueuesAtOnce();
-    return slice(partition, fromBatch, large && whole)
+  private CompletableFuture<Long> slices(int partition, long fromBatch, long changedSoFar) {
+    return slice(partition, fromBatch)
         .thenCompose(slice -> send(partition, deed.step("slice", fromBatch).setActOnQueue(slice)))
         .thenCompose(
-            reply -> {
-              long changed = changedSoFar + reply.getChanged();
-              return reply.getNextBatch() == 0
-                  ? completedFuture(changed)
-                  : slices(partition, reply.getNextBatch(), changed, whole);
-            });
+            reply ->
+                deleteSweeps(partition, fromBatch, reply.getBatchesList())
+                    .thenApply(inSweeps -> changedSoFar + reply.getChanged() + inSweeps)
+                    .thenCompose(
+                        changed ->
+                            reply.getNextBatch() == 0
+                                ? completedFuture(changed)
+                                : slices(partition, reply.getNextBatch(), changed)));
+  }
+
+  /**
+   * While some partition is down the call fails, but the others need not wait for it. They may lack
+   * a sweep of that one's, so a repeat acts on them again. Once it has, this does nothing.
+   */
+  private void actMeanwhile(int partition, long fromBatch) {
+    Order.Builder order = deed.step("slice", 0).setProvisional(true);
+    Calls.whenDone(
+        slice(partition, fromBatch).thenCompose(s -> send(partition, order.setActOnQueue(s))),
+        reply -> {
+          if (reply.getNextBatch() > fromBatch) {
+            actMeanwhile(partition, reply.getNextBatch());
+          }
+        },
+        _ -> {});
   }
 
   /** A step has the same key whether or not it asks for all the rest, so a repeat may differ. */
-  private CompletableFuture<ActOnQueue.Builder> slice(
-      int partition, long fromBatch, boolean atOnce) {
+  private CompletableFuture<ActOnQueue.Builder> slice(int partition, long fromBatch) {
+    boolean whole = deed.target().isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
+    boolean atOnce = whole && (fromBatch != 0 || parts.config().smallQueuesAtOnce());
     ActOnQueue.Builder slice =
         ActOnQueue.newBuilder().setQueue(queue()).setFromBatch(fromBatch).setAct(deed.act());
     if (!atOnce) {
@@ -115,31 +131,23 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
             reply -> slice.setAtOnce(AtOnce.newBuilder().addAllSetAside(reply.getBatchesList())));
   }
 
-  /** Sweeps that have not ended are left alone. */
-  private CompletableFuture<Long> deleteSweeps(SweepIndex index, long deletedSoFar) {
-    if (index.atEnd()) {
-      return completedFuture(deletedSoFar);
+  /** Deletes those of a slice's spread sweeps that have ended. The first answer to that stands. */
+  private CompletableFuture<Long> deleteSweeps(int home, long fromBatch, List<Long> sweeps) {
+    if (sweeps.isEmpty()) {
+      return completedFuture(0L);
     }
-    return index
-        .next(SWEEPS_IN_STEP)
-        .thenCompose(sweeps -> Standings.COUNTS.read(finder, sweeps))
+    return Standings.COUNTS
+        .read(finder, sweeps)
         .thenCompose(
-            sweeps ->
-                sum(
-                    sweeps.stream()
-                        .filter(s -> s.exists() && s.unfinished() == 0)
-                        .map(this::delete)))
-        .thenCompose(deleted -> deleteSweeps(index, deletedSoFar + deleted));
-  }
-
-  /** If somebody else has just deleted it, the refusal changes nothing and counts as 0. */
-  private CompletableFuture<Long> delete(Standing sweep) {
-    int home = BatchIds.home(sweep.batch());
-    ActOnBatch.Builder act = ActOnBatch.newBuilder().setBatch(sweep.batch()).setAct(deed.act());
-    return parts
-        .partitions()
-        .order(home, deed.step("sweep", sweep.batch()).setActOnBatch(act).build())
-        .thenCompose(reply -> Acts.changed(courier, home, reply));
+            standings -> {
+              DeleteSweeps.Builder ended = DeleteSweeps.newBuilder();
+              standings.stream()
+                  .filter(sweep -> sweep.exists() && sweep.unfinished() == 0)
+                  .forEach(sweep -> ended.addSweeps(sweep.batch()));
+              return send(home, deed.step("sweeps", fromBatch).setDeleteSweeps(ended));
+            })
+        .thenCompose(
+            reply -> courier.delivered(home, reply.getNotice()).thenApply(_ -> reply.getChanged()));
   }
 
   private CompletableFuture<OrderReply> send(int partition, Order.Builder order) {

@@ -185,7 +185,9 @@ public final class Finder {
         .thenCompose(
             reply ->
                 mayBeOnItsWay && absent.test(reply)
-                    ? settle(Stream.of(batch)).thenCompose(_ -> partitions.query(partition, query))
+                    ? courier
+                        .flushTo(BatchIds.home(batch), partition)
+                        .thenCompose(_ -> partitions.query(partition, query))
                     : completedFuture(reply))
         .thenApply(
             reply -> {

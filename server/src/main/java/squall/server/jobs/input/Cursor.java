@@ -18,6 +18,7 @@ public enum Cursor {
   JOBS("j1"),
   SWEEPS("s1"),
   ENDED("f1"),
+  ENDED_AFTER("f2"),
   ACTIONS("a1");
 
   private final String prefix;
@@ -30,6 +31,10 @@ public enum Cursor {
     return Arrays.stream(numbers)
         .mapToObj(number -> Long.toString(number, Character.MAX_RADIX))
         .collect(joining(".", prefix + ".", ""));
+  }
+
+  public boolean isKindOf(String text) {
+    return text.startsWith(prefix + ".");
   }
 
   /** Empty text is the start, where every number is 0. None is ever negative. */

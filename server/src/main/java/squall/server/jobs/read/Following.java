@@ -2,6 +2,7 @@ package squall.server.jobs.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,13 +44,24 @@ public record Following(FrontParts parts, Finder finder) {
   private final class Call {
     final Target target;
     private final long[] positions;
+
+    /** By partition, or 0: jobs that had ended by this entry of its log are not wanted. */
+    private final long[] endedAfter;
+
     private final ReplyPage<Job> page;
     private final boolean brief;
     private final long waitUntilMs;
 
     Call(FollowRequest request) {
       target = Target.of(request.getSelector(), finder.partitionCount());
-      positions = Cursor.ENDED.decode(request.getCursor(), finder.partitionCount());
+      int count = finder.partitionCount();
+      String cursor = request.getCursor();
+      long[] numbers =
+          Cursor.ENDED_AFTER.isKindOf(cursor)
+              ? Cursor.ENDED_AFTER.decode(cursor, 2 * count)
+              : Cursor.ENDED.decode(cursor, count);
+      positions = Arrays.copyOf(numbers, count);
+      endedAfter = Arrays.copyOfRange(numbers, count, 2 * count);
       if (request.getFromNow() && request.getCursor().isEmpty()) {
         target.partitions().forEach(partition -> positions[partition] = Long.MAX_VALUE);
       }
@@ -73,7 +85,7 @@ public record Following(FrontParts parts, Finder finder) {
     }
 
     private CompletableFuture<QueryReply> ask(int partition, FollowQuery.Builder query) {
-      query.setPosition(positions[partition]);
+      query.setPosition(positions[partition]).setEndedAfter(endedAfter[partition]);
       return finder.ask(target, partition, Query.newBuilder().setFollow(query).build());
     }
 
@@ -88,6 +100,7 @@ public record Following(FrontParts parts, Finder finder) {
         if (!page.isFull() || reply.getJobsCount() == 0) {
           reply.getJobsList().forEach(page::add);
           positions[partition] = reply.getPosition();
+          endedAfter[partition] = reply.getEndedAfter();
         }
         if (!reply.getCaughtUp()) {
           behind.add(partition);
@@ -123,11 +136,17 @@ public record Following(FrontParts parts, Finder finder) {
               });
     }
 
+    private String cursor() {
+      return Arrays.stream(endedAfter).allMatch(entry -> entry == 0)
+          ? Cursor.ENDED.encode(positions)
+          : Cursor.ENDED_AFTER.encode(Longs.concat(positions, endedAfter));
+    }
+
     private CompletableFuture<FollowReply> answer(boolean behind) {
       return completedFuture(
           FollowReply.newBuilder()
               .addAllJobs(page.jobs())
-              .setCursor(Cursor.ENDED.encode(positions))
+              .setCursor(cursor())
               .setBehind(behind)
               .build());
     }

@@ -128,6 +128,10 @@ final class Intake {
     if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
       throw Keys.conflict();
     }
+    if (reply.getRuling() == Ruling.RULING_ROWS_CHANGED) {
+      throw Refusal.Kind.UNAVAILABLE.because(
+          "A sweep of the same rows was deleted during this call, which saved nothing. Repeat it.");
+    }
     if (reply.getRuling() != Ruling.RULING_ACCEPTED) {
       throw NOT_FOUND.because("The sweep to rerun has been deleted.");
     }

@@ -1,5 +1,6 @@
 package squall.server.jobs.submit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.count;
 import static squall.server.jobs.input.Checks.quote;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import squall.api.Limits;
 import squall.api.Row;
 import squall.api.StageRowsReply;
@@ -23,15 +25,25 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.StagePages;
 import squall.core.proto.Staged;
 import squall.server.call.Calls;
+import squall.server.chores.Courier;
 import squall.server.jobs.input.Checks;
 import squall.server.route.Partitions;
 
 /** Stores a sweep's rows ahead of it, each page in the partition that will hold those jobs. */
 final class Staging {
   private final Partitions partitions;
+  private final Courier courier;
   private final Admission admission;
 
-  Staging(Partitions partitions, Admission admission) {
+  /**
+   * What a check of staged rows found.
+   *
+   * @param version of the rows in their home, which refuses the sweep if that has changed
+   */
+  record Checked(int largestRowBytes, long version) {}
+
+  Staging(Partitions partitions, Courier courier, Admission admission) {
+    this.courier = courier;
     this.partitions = partitions;
     this.admission = admission;
   }
@@ -54,16 +66,36 @@ final class Staging {
     };
   }
 
-  /** Refuses unless every row is stored and suits the timeout column. Gives the largest's size. */
-  CompletableFuture<Integer> checkStaged(Table table, String timeoutColumn) {
+  /**
+   * Refuses unless every row is stored and suits the timeout column. An earlier sweep of these rows
+   * may be being deleted. If its home has committed that, the other partitions hear of it before
+   * they are asked; if not, the version will have changed.
+   */
+  CompletableFuture<Checked> checkStaged(Table table, String timeoutColumn) {
+    return share(table, table.home())
+        .thenCompose(
+            home ->
+                otherShares(table)
+                    .thenApply(others -> Stream.concat(Stream.of(home), others.stream()).toList())
+                    .thenApply(
+                        all -> new Checked(judge(table, timeoutColumn, all), home.getVersion())));
+  }
+
+  private CompletableFuture<List<Staged>> otherShares(Table table) {
+    if (!table.spread()) {
+      return completedFuture(List.of());
+    }
+    IntStream others =
+        IntStream.range(1, Math.min(table.pages(), partitions.count()))
+            .map(page -> table.partitionOf(page, partitions.count()));
+    return courier
+        .flush(table.home())
+        .thenCompose(_ -> Calls.all(others.mapToObj(p -> share(table, p)).toList()));
+  }
+
+  private CompletableFuture<Staged> share(Table table, int partition) {
     Query query = Query.newBuilder().setStaged(table.id()).build();
-    return Calls.all(
-            IntStream.range(0, Math.min(table.pages(), partitions.count()))
-                .map(page -> table.partitionOf(page, partitions.count()))
-                .distinct()
-                .mapToObj(p -> partitions.query(p, query).thenApply(QueryReply::getStaged))
-                .toList())
-        .thenApply(shares -> judge(table, timeoutColumn, shares));
+    return partitions.query(partition, query).thenApply(QueryReply::getStaged);
   }
 
   private static int judge(Table table, String timeoutColumn, List<Staged> shares) {

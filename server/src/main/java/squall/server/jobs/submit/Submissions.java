@@ -40,7 +40,7 @@ public final class Submissions {
     this.finder = finder;
     Admission admission = new Admission(parts);
     intake = new Intake(parts, finder, courier, admission);
-    staging = new Staging(parts.partitions(), admission);
+    staging = new Staging(parts.partitions(), courier, admission);
     reruns = new Reruns(finder, intake);
   }
 
@@ -71,13 +71,11 @@ public final class Submissions {
             .setDigest(new Digest().add(asRepeated(header)).add(request.getRows()).finish())
             .setBy(token.getName())
             .build();
-    Supplier<CompletableFuture<BatchHeader.Builder>> ready =
-        request.hasRows() ? withRows(request, header) : () -> completedFuture(header);
-    return () ->
-        intake.saveSweep(
-            intake.home(order.getKey()),
-            order,
-            () -> ready.get().thenApply(whole -> sweep(whole, files)));
+    Supplier<CompletableFuture<Submit>> contents =
+        request.hasRows()
+            ? withRows(request, header, files)
+            : () -> completedFuture(sweep(header, files).build());
+    return () -> intake.saveSweep(intake.home(order.getKey()), order, contents);
   }
 
   public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
@@ -89,8 +87,8 @@ public final class Submissions {
     return Keys.hash("submit", key);
   }
 
-  private Supplier<CompletableFuture<BatchHeader.Builder>> withRows(
-      SubmitSweepRequest request, BatchHeader.Builder header) {
+  private Supplier<CompletableFuture<Submit>> withRows(
+      SubmitSweepRequest request, BatchHeader.Builder header, ShippedFiles files) {
     Table table =
         Table.of(
             request.getKey(), request.getRows(), request.getOptions(), finder.partitionCount());
@@ -98,7 +96,11 @@ public final class Submissions {
     return () ->
         staging
             .checkStaged(table, request.getJob().getTimeoutColumn())
-            .thenApply(largest -> SweepHeaders.withLargestRow(header, largest));
+            .thenApply(
+                rows ->
+                    sweep(SweepHeaders.withLargestRow(header, rows.largestRowBytes()), files)
+                        .setRowsVersion(rows.version())
+                        .build());
   }
 
   /**
@@ -111,11 +113,10 @@ public final class Submissions {
     return copy.build();
   }
 
-  private static Submit sweep(BatchHeader.Builder header, ShippedFiles files) {
+  private static Submit.Builder sweep(BatchHeader.Builder header, ShippedFiles files) {
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header))
-        .setFiles(files.bytes())
-        .build();
+        .setFiles(files.bytes());
   }
 
   private static SubmitReply ids(Submit submit, OrderReply reply) {
