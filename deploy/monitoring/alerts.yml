@@ -58,7 +58,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
-          action: Renew it, and restart that server.
+          action: Renew it or its authority, whichever runs out, and restart that server.
 
   - name: squall-capacity
     rules:

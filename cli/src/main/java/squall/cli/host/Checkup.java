@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import squall.cli.output.Text;
+import squall.platform.real.LibraryFolder;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
@@ -87,14 +88,24 @@ record Checkup(String check, Verdict verdict, String detail) {
         : new Checkup("fsync", Verdict.OK, facts);
   }
 
+  static Checkup libraries(Path data) {
+    try {
+      return new Checkup(
+          "libraries", Verdict.OK, "They can be loaded from " + LibraryFolder.find(data) + ".");
+    } catch (IOException e) {
+      return new Checkup("libraries", Verdict.PROBLEM, String.valueOf(e.getMessage()));
+    }
+  }
+
   static Checkup certificate(PeerSettings.Tls files) {
     try {
       Instant expiry = TlsFiles.load(files).expiry();
       boolean soon = expiry.isBefore(Instant.now().plus(EXPIRES_SOON));
+      Verdict verdict = soon ? Verdict.WARNING : Verdict.OK;
       return new Checkup(
           "certificate",
-          soon ? Verdict.WARNING : Verdict.OK,
-          "It matches its key and its authority, and expires on "
+          expiry.isBefore(Instant.now()) ? Verdict.PROBLEM : verdict,
+          "It matches its key and its authority. It, or an authority above it, expires on "
               + Text.time(expiry.toEpochMilli())
               + ".");
     } catch (IOException e) {

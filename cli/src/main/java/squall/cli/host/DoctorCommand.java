@@ -83,6 +83,7 @@ final class DoctorCommand implements Callable<Integer> {
                 .map(ServerConfig::diskReserveBytes)
                 .orElse(ServerConfig.DEFAULT_DISK_RESERVE_BYTES)));
     checkups.add(Checkup.syncTime(folder));
+    checkups.add(Checkup.libraries(folder));
     config.map(ServerConfig::tls).map(Checkup::certificate).ifPresent(checkups::add);
     config.ifPresent(
         it ->

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,17 @@ class UpDownTest {
 
   UpDownTest(@TempDir Path parent) {
     dir = parent.resolve("a cluster's föl der");
+  }
+
+  @Test
+  void aServerStartsThoughNoCodeCanRunFromTheTemporaryFolder() {
+    Map<String, String> hardened = Map.of("SQUALL_JAVA_OPTS", "-Djava.io.tmpdir=/proc");
+    String port = "--port=" + Ports.reserve();
+    try {
+      Launcher.run(hardened, "up", "--dir=" + dir, "--server-count=1", "--workers=0", port).ok();
+    } finally {
+      Launcher.run("down", "--dir=" + dir);
+    }
   }
 
   @Test

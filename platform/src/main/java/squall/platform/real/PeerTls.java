@@ -50,7 +50,7 @@ record PeerTls(SslContext client, SslContext server) {
     return builder
         .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")
-        .trustManager(files.authority().toFile())
+        .trustManager(ServerTrust.of(files.authority()))
         .build();
   }
 }

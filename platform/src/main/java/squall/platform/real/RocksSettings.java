@@ -108,7 +108,7 @@ final class RocksSettings {
   /** Left to itself, RocksDB deletes its copy only at a clean exit, so each crash would leak it. */
   private static boolean unpackAndLoad() {
     try {
-      Path folder = Files.createTempDirectory("squall-rocksdb");
+      Path folder = Files.createTempDirectory(LibraryFolder.current(), "squall-rocksdb");
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       } finally {
@@ -116,7 +116,7 @@ final class RocksSettings {
       }
       return true;
     } catch (IOException e) {
-      throw new UncheckedIOException("could not unpack RocksDB into the temporary folder", e);
+      throw new UncheckedIOException("could not unpack RocksDB into " + LibraryFolder.current(), e);
     }
   }
 }

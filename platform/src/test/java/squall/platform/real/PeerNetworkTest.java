@@ -173,8 +173,13 @@ class PeerNetworkTest {
         .buildSelfSigned();
   }
 
+  /** For server use only, as public authorities issue them. */
   private PeerSettings.Tls issue(X509Bundle issuer, X509Bundle trusted) throws Exception {
-    X509Bundle own = new CertificateBuilder().subject("CN=server").buildIssuedBy(issuer);
+    X509Bundle own =
+        new CertificateBuilder()
+            .subject("CN=server")
+            .addExtendedKeyUsageServerAuth()
+            .buildIssuedBy(issuer);
     return new PeerSettings.Tls(
         save(own.getCertificatePathPEM()),
         save(own.getPrivateKeyPEM()),

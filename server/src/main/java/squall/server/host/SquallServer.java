@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Loop;
+import squall.platform.real.LibraryFolder;
 import squall.platform.real.RealPlatform;
 import squall.replication.Node;
 import squall.server.Front;
@@ -75,8 +76,8 @@ public final class SquallServer {
   /** Returns once the server listens, which is before it has caught up. */
   public static SquallServer start(ServerConfig config) throws IOException {
     TlsFiles tls = config.tls() == null ? null : TlsFiles.load(config.tls());
-    RealPlatform platform =
-        new RealPlatform(PrivateFiles.createFolder(config.data()), config.peers());
+    LibraryFolder.choose(PrivateFiles.createFolder(config.data()));
+    RealPlatform platform = new RealPlatform(config.data(), config.peers());
     SquallServer server;
     try {
       server = new SquallServer(config, tls, platform);

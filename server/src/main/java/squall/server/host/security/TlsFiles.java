@@ -1,27 +1,34 @@
 package squall.server.host.security;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
+import java.util.Optional;
 import squall.platform.real.PeerSettings;
+import squall.platform.real.ServerTrust;
 
-/** A server's certificate and key, known to be ones that its clients and peers will accept. */
-public record TlsFiles(List<X509Certificate> chain, PrivateKey key) {
+/**
+ * A server's certificate and key, known to be ones that its clients and peers will accept.
+ *
+ * @param expiry when the first runs out of its certificate, those above it, and its authority's
+ */
+public record TlsFiles(List<X509Certificate> chain, PrivateKey key, Instant expiry) {
   /** Finds at start-up what would otherwise show only as failed handshakes elsewhere. */
   public static TlsFiles load(PeerSettings.Tls files) throws IOException {
-    TlsFiles loaded = new TlsFiles(Pem.certificates(files.certificate()), Pem.key(files.key()));
+    List<X509Certificate> chain = Pem.certificates(files.certificate());
+    Instant expiry = expiry(chain, Pem.certificates(files.authority()));
+    TlsFiles loaded = new TlsFiles(chain, Pem.key(files.key()), expiry);
     try {
-      loaded.checkTrustedBy(Pem.certificates(files.authority()));
+      ServerTrust.of(files.authority())
+          .checkServerTrusted(chain.toArray(X509Certificate[]::new), "");
     } catch (GeneralSecurityException e) {
       throw new IOException(
-          "%s must be valid today, for server and client use, and chain to %s: %s"
+          "%s must be valid today, for server use, and chain to %s: %s"
               .formatted(files.certificate(), files.authority(), e.getMessage()),
           e);
     }
@@ -32,23 +39,21 @@ public record TlsFiles(List<X509Certificate> chain, PrivateKey key) {
     return loaded;
   }
 
-  public Instant expiry() {
-    return chain.getFirst().getNotAfter().toInstant();
-  }
-
-  private void checkTrustedBy(List<X509Certificate> authorities)
-      throws GeneralSecurityException, IOException {
-    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-    store.load(null, null);
-    for (X509Certificate authority : authorities) {
-      store.setCertificateEntry("ca" + store.size(), authority);
+  /** A file of authorities may hold strangers, and old and new copies of ours. */
+  private static Instant expiry(List<X509Certificate> chain, List<X509Certificate> authorities) {
+    Instant expiry = Instant.MAX;
+    for (X509Certificate link : chain) {
+      expiry = Comparators.min(expiry, link.getNotAfter().toInstant());
+      Optional<Instant> trustedUntil =
+          authorities.stream()
+              .filter(it -> it.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
+              .map(it -> it.getNotAfter().toInstant())
+              .max(Instant::compareTo);
+      if (trustedUntil.isPresent()) {
+        return Comparators.min(expiry, trustedUntil.get());
+      }
     }
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(store);
-    X509TrustManager trust = (X509TrustManager) factory.getTrustManagers()[0];
-    X509Certificate[] presented = chain.toArray(X509Certificate[]::new);
-    trust.checkServerTrusted(presented, "UNKNOWN");
-    trust.checkClientTrusted(presented, "UNKNOWN");
+    return expiry;
   }
 
   private boolean keyMatches() {

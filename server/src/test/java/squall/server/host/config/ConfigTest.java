@@ -4,21 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
+import squall.server.host.security.Pem;
 import squall.server.host.security.TlsFiles;
 
 class ConfigTest {
@@ -142,8 +155,33 @@ class ConfigTest {
     assertThatThrownBy(() -> load(one, one, two)).hasMessageContaining("chain to");
   }
 
-  private static void load(Path certificate, Path key, Path authority) throws IOException {
-    TlsFiles.load(
+  @Test
+  void anAuthorityThatExpiresFirstSetsTheExpiry() throws Exception {
+    Path root = found("one", true, "a=127.0.0.1:7400").root();
+    X509Certificate usual = Pem.certificates(root.resolve("ca.pem")).getFirst();
+    Instant soon = Instant.now().plus(Duration.ofDays(3)).truncatedTo(ChronoUnit.SECONDS);
+    X500Principal name = usual.getSubjectX500Principal();
+    X509CertificateHolder expiring =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                usual.getNotBefore(),
+                Date.from(soon),
+                name,
+                usual.getPublicKey())
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .build(
+                new JcaContentSignerBuilder("SHA256withECDSA")
+                    .build(Pem.key(root.resolve("ca.key"))));
+    Files.writeString(
+        root.resolve("ca.pem"),
+        Pem.write(List.of(new JcaX509CertificateConverter().getCertificate(expiring))));
+
+    assertThat(load(root.resolve("a"), root.resolve("a"), root).expiry()).isEqualTo(soon);
+  }
+
+  private static TlsFiles load(Path certificate, Path key, Path authority) throws IOException {
+    return TlsFiles.load(
         new PeerSettings.Tls(
             certificate.resolve("server.pem"),
             key.resolve("server.key"),
