@@ -2,10 +2,14 @@ package squall.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,23 @@ public final class Columns {
    * so that a shell's ${HOME} survives a column called "home".
    */
   public static String fill(String argument, int index, Map<String, String> row) {
+    return filler(index, row).apply(argument);
+  }
+
+  /** The same for many arguments of one job. No brace costs a pass over all its columns. */
+  public static UnaryOperator<String> filler(int index, Map<String, String> row) {
+    Supplier<Map<String, String>> anyCase = Suppliers.memoize(() -> inAnyCase(row));
+    return argument -> fill(argument, index, row, anyCase);
+  }
+
+  private static Map<String, String> inAnyCase(Map<String, String> row) {
+    Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    new TreeMap<>(row).forEach(values::putIfAbsent);
+    return values;
+  }
+
+  private static String fill(
+      String argument, int index, Map<String, String> row, Supplier<Map<String, String>> anyCase) {
     int open = argument.indexOf('{');
     if (open < 0) {
       return argument;
@@ -80,9 +101,9 @@ public final class Columns {
     for (int close; open >= 0 && (close = argument.indexOf('}', open)) >= 0; ) {
       open = argument.lastIndexOf('{', close);
       String name = argument.substring(open + 1, close);
-      boolean exact = open > 0 && argument.charAt(open - 1) == '$';
+      boolean exact = row.containsKey(name) || (open > 0 && argument.charAt(open - 1) == '$');
       String value =
-          name.equals(INDEX) ? Integer.toString(index) : exact ? row.get(name) : lookUp(row, name);
+          name.equals(INDEX) ? Integer.toString(index) : (exact ? row : anyCase.get()).get(name);
       if (value != null) {
         filled.append(argument, copied, open).append(value);
         copied = close + 1;

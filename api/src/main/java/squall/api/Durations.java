@@ -9,6 +9,8 @@ import java.util.regex.Pattern;
 
 /** Durations as users write them: 500ms, 90s, 1.5h, 1h30m. */
 public final class Durations {
+  public static final Duration LONGEST = Duration.ofDays(Limits.DURATION_DAYS);
+
   private static final Pattern PART = Pattern.compile("\\G(\\d{1,9}(?:\\.\\d{1,9})?) ?(ms|[smhd])");
   private static final Map<String, Long> UNIT_MS =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -17,13 +19,31 @@ public final class Durations {
 
   /** Parses text with a unit, or throws IllegalArgumentException with a message for the user. */
   public static Duration parse(String text) {
+    Duration duration = sum(text);
+    if (duration.compareTo(LONGEST) > 0) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is too long. A duration is at most " + Limits.DURATION_DAYS + "d.");
+    }
+    return duration;
+  }
+
+  /** The same, but one that is too long becomes the longest. Earlier releases stored such text. */
+  public static Duration parseCapped(String text) {
+    Duration duration = sum(text);
+    return duration.compareTo(LONGEST) > 0 ? LONGEST : duration;
+  }
+
+  /** It stops adding once it is past the longest, so that it cannot overflow. */
+  private static Duration sum(String text) {
     String plain = text.strip().toLowerCase(Locale.ROOT);
     Matcher part = PART.matcher(plain);
     Duration sum = Duration.ZERO;
     int end = 0;
     while (part.find()) {
       BigDecimal unit = BigDecimal.valueOf(UNIT_MS.getOrDefault(part.group(2), 0L));
-      sum = sum.plusMillis(new BigDecimal(part.group(1)).multiply(unit).longValue());
+      if (sum.compareTo(LONGEST) <= 0) {
+        sum = sum.plusMillis(new BigDecimal(part.group(1)).multiply(unit).longValue());
+      }
       end = part.end();
     }
     if (end == 0 || end < plain.length()) {

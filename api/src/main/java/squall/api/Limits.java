@@ -28,6 +28,13 @@ public final class Limits {
   public static final int CHECKPOINT_BYTES = 1 << 20;
   public static final int OUTPUT_BYTES = 64 << 10;
   public static final int RESULT_DATA_BYTES = 16 << 10;
+
+  /** Objects and lists in a result's data, one inside another. */
+  public static final int RESULT_DATA_DEPTH = 32;
+
+  /** Any duration. A century leaves room to add it to any clock. */
+  public static final int DURATION_DAYS = 36_500;
+
   public static final int SLOTS = 65_536;
 
   /** IDs in one read, leases in one renewal, and jobs in one page. */

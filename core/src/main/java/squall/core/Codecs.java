@@ -3,6 +3,8 @@ package squall.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,20 +16,27 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Turns our own bytes back into values. They have passed a checksum, so a failure is a bug. */
 public final class Codecs {
+  /** A request is parsed up to 100 messages deep, and our own messages add a few around it. */
+  private static final int MAX_DEPTH = 200;
+
   private Codecs() {}
 
-  /** The result's bytes fields share the input's memory. */
-  public static <T> T parse(Parser<T> parser, ByteString bytes) {
+  /**
+   * The result's bytes fields share the input's memory. Unknown fields can only have come with a
+   * caller's request, and are dropped, since nothing has checked their size or depth.
+   */
+  public static <T extends Message> T parse(Parser<T> parser, ByteString bytes) {
     try {
       CodedInputStream input = bytes.newCodedInput();
       input.enableAliasing(true);
-      return parser.parseFrom(input);
+      input.setRecursionLimit(MAX_DEPTH);
+      return DiscardUnknownFieldsParser.wrap(parser).parseFrom(input);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  static <T> T parse(Parser<T> parser, byte[] bytes) {
+  static <T extends Message> T parse(Parser<T> parser, byte[] bytes) {
     return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
   }
 

@@ -1,5 +1,6 @@
 package squall.core;
 
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.JournalBlock;
@@ -11,6 +12,8 @@ import squall.core.proto.Scope;
 final class Follower {
   /** Runs of the journal that one read may look at. */
   private static final int MAX_RUNS = 20_000;
+
+  private static final int MAX_JOBS_OF_RUN = 1 << 18;
 
   private final State state;
   private final Scope scope;
@@ -66,36 +69,45 @@ final class Follower {
   private boolean read(JournalBlock block) {
     long runStart = block.getFirstPosition();
     for (JournalRun run : block.getRunsList()) {
-      int[] indexes =
-          run.getBitmap().isEmpty()
-              ? run.getIndexesList().stream().mapToInt(Integer::intValue).toArray()
-              : Codecs.bitmap(run.getBitmap()).toArray();
-      if (position < runStart + indexes.length && !read(run, indexes, runStart)) {
+      RoaringBitmap many = run.getBitmap().isEmpty() ? null : Codecs.bitmap(run.getBitmap());
+      long runEnd = runStart + (many == null ? run.getIndexesCount() : many.getCardinality());
+      if (position < runEnd && !read(run, many, runStart, runEnd)) {
         return false;
       }
-      runStart += indexes.length;
+      runStart = runEnd;
     }
     return true;
   }
 
-  private boolean read(JournalRun run, int[] indexes, long runStart) {
+  /** A run may hold a whole sweep, so its bitmap is never spread out in memory. */
+  private boolean read(JournalRun run, @Nullable RoaringBitmap many, long runStart, long runEnd) {
     boolean wanted =
         (scope.getBatch() == 0 || scope.getBatch() == run.getBatch())
             && (run.getEndedAt() == 0 || wants(run.getEndedAt()));
     Batch batch = wanted ? state.batches.find(run.getBatch()) : null;
     if (batch != null && Scans.covers(scope, batch)) {
+      int[] indexes = indexes(run, many, (int) (position - runStart));
       RoaringBitmap picked = selection.pick(batch, RoaringBitmap.bitmapOf(indexes));
-      for (; position < runStart + indexes.length; position++) {
-        int index = indexes[(int) (position - runStart)];
+      for (int index : indexes) {
         if (page.isFull()) {
           return false;
         }
         if (picked.contains(index)) {
           page.add(batch, index);
         }
+        position++;
       }
+      return position == runEnd && --runsLeft > 0;
     }
-    position = runStart + indexes.length;
+    position = runEnd;
     return --runsLeft > 0;
+  }
+
+  /** A run's indexes after the first few, or as many of them as one read may look at. */
+  private static int[] indexes(JournalRun run, @Nullable RoaringBitmap many, int passed) {
+    if (many == null) {
+      return run.getIndexesList().stream().skip(passed).mapToInt(Integer::intValue).toArray();
+    }
+    return many.selectRange(many.select(passed), many.last() + 1L).limit(MAX_JOBS_OF_RUN).toArray();
   }
 }

@@ -1,5 +1,6 @@
 package squall.core;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
@@ -16,6 +17,11 @@ final class Grants {
   private final Queues queues;
   private final Ledger ledger;
   private final JobViews views;
+  Consumer<RuntimeException> onFailure =
+      failure -> {
+        throw failure;
+      };
+
   private long bytesLeft;
   private int skipsLeft;
 
@@ -53,8 +59,17 @@ final class Grants {
       left--;
       bytesLeft -= views.leaseBytesAtMost(job);
       if (answer != null) {
-        answer.addLeases(views.lease(job));
+        describe(job, answer);
       }
+    }
+  }
+
+  /** Describing changes nothing, so the replica is sound however it fails. */
+  private void describe(Started job, Granted.Builder answer) {
+    try {
+      answer.addLeases(views.lease(job));
+    } catch (RuntimeException e) {
+      onFailure.accept(e);
     }
   }
 }

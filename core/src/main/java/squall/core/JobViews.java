@@ -14,6 +14,7 @@ import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Result;
+import squall.api.ResultData;
 import squall.core.proto.Ended;
 import squall.core.proto.Verdict;
 
@@ -191,7 +192,7 @@ final class JobViews {
             .setExitCode(verdict.getExitCode())
             .setOutputBytes(verdict.getOutput());
     return verdict.hasData()
-        ? result.setData(Codecs.parse(Struct.parser(), verdict.getData()))
+        ? result.setData(ResultData.readable(Codecs.parse(Struct.parser(), verdict.getData())))
         : result;
   }
 
@@ -199,9 +200,7 @@ final class JobViews {
     if (!batch.header().hasSweep()) {
       return rows.of(batch, index);
     }
-    return batch.spec().getCommandList().stream()
-        .map(argument -> Columns.fill(argument, index, params))
-        .toList();
+    return batch.spec().getCommandList().stream().map(Columns.filler(index, params)).toList();
   }
 
   /** Its spec without the command. A sweep's timeouts were checked when it was submitted. */
@@ -221,7 +220,7 @@ final class JobViews {
       return settings;
     }
     try {
-      return settings.toBuilder().setTimeoutMs(Durations.parse(timeout).toMillis()).build();
+      return settings.toBuilder().setTimeoutMs(Durations.parseCapped(timeout).toMillis()).build();
     } catch (IllegalArgumentException notADuration) {
       return settings; // Throwing here would halt every replica that ever describes this job.
     }

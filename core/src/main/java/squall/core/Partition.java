@@ -2,6 +2,7 @@ package squall.core;
 
 import com.google.protobuf.ByteString;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
@@ -50,6 +51,11 @@ public final class Partition {
   /** Carries on from the last save in the store, which may be empty. */
   public static Partition open(int number, int partitions, Store store) {
     return new Partition(new State(number, partitions, store));
+  }
+
+  /** Is told when a lease cannot be described. It is then granted to nobody, and runs out. */
+  public void onLeaseFailure(Consumer<RuntimeException> listener) {
+    grants.onFailure = listener;
   }
 
   /** Applies one {@link Entry}. Without {@code answering} the replies are not to be used. */

@@ -3,12 +3,14 @@ package squall.core;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import squall.api.Action;
 import squall.api.Checkpoint;
 import squall.api.Job;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
 import squall.core.proto.Filter;
 import squall.core.proto.JobRef;
@@ -128,8 +130,9 @@ final class Queries {
         .filter(pool -> batch.isStartable(pool.kind()))
         .forEach(pool -> part.addLanes(batch.laneKey(pool.kind())));
     if (query.getHeader() && state.now.isHomeOf(batch.id)) {
-      part.setHeader(batch.header()).addAllReruns(batch.reruns);
+      part.setHeader(batch.header());
     }
+    part.addAllReruns(batch.reruns);
     if (query.getDetail() && batch.usage != null) {
       Histogram heldMs = Codecs.histogram(ByteString.EMPTY);
       batch.started().forEach(job -> Usage.record(heldMs, job.heldMs(state.now.clockMs)));
@@ -146,7 +149,16 @@ final class Queries {
         query.getBefore() == 0 ? Keys.SWEEPS : Keys.sweep(query.getBefore() - 1),
         Keys.after(Keys.SWEEPS),
         (key, _) -> ids.add(~Keys.lastNumber(key)) && ids.size() < limit);
-    parts(PartsQuery.newBuilder().addAllBatches(ids).setHeader(true).build(), reply);
+    for (long id : ids.toLongArray()) {
+      BatchHeader whole = Objects.requireNonNull(state.batches.find(id)).header();
+      BatchHeader.Builder header = BatchHeader.newBuilder().setSubmittedMs(whole.getSubmittedMs());
+      header.getSpecBuilder().setQueue(whole.getSpec().getQueue());
+      reply
+          .addPartsBuilder()
+          .setBatch(id)
+          .setHeader(header)
+          .setHeaderBytes(whole.getSerializedSize());
+    }
   }
 
   private void checkpoint(JobRef ref, QueryReply.Builder reply) {

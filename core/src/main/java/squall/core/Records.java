@@ -77,8 +77,7 @@ final class Records {
 
   private void readGroup(long batch, int group) {
     cached.clear();
-    cachedBatch = batch;
-    cachedGroup = group;
+    cachedBatch = 0;
     store.scan(
         Keys.ended(batch, (long) group << GROUP_SHIFT),
         Keys.ended(batch, (group + 1L) << GROUP_SHIFT),
@@ -89,5 +88,7 @@ final class Records {
           }
           return true;
         });
+    cachedBatch = batch;
+    cachedGroup = group;
   }
 }

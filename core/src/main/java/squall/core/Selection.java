@@ -2,6 +2,7 @@ package squall.core;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -107,7 +108,8 @@ public final class Selection {
 
   private RoaringBitmap inStates(Family.Share share, RoaringBitmap among, String states) {
     RoaringBitmap found = new RoaringBitmap();
-    for (String state : Splitter.on(',').trimResults().split(states.toLowerCase(Locale.ROOT))) {
+    for (String state :
+        Sets.newHashSet(Splitter.on(',').trimResults().split(states.toLowerCase(Locale.ROOT)))) {
       found.or(inState(share, among, state));
     }
     return found;

@@ -2,6 +2,7 @@ package squall.core;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import squall.api.Columns;
 import squall.api.JobSpec;
@@ -21,8 +22,8 @@ public final class Templates {
 
   static JobSpec withEnvFilled(JobSpec spec, int index, Map<String, String> params) {
     JobSpec.Builder filled = spec.toBuilder();
-    spec.getEnvMap()
-        .forEach((name, value) -> filled.putEnv(name, Columns.fill(value, index, params)));
+    UnaryOperator<String> fill = Columns.filler(index, params);
+    spec.getEnvMap().forEach((name, value) -> filled.putEnv(name, fill.apply(value)));
     return filled.build();
   }
 }

@@ -22,6 +22,7 @@ import squall.replication.Machine;
 public final class FakePartition {
   private final Loop loop;
   private final Log log = new Log();
+  private final Memory memory = new Memory();
   private final Machine machine;
   private boolean down;
   private int answersToLose;
@@ -30,7 +31,7 @@ public final class FakePartition {
 
   FakePartition(int number, Loop loop, Machine.Factory factory) {
     this.loop = loop;
-    machine = factory.open(number, loop, new Memory(), log);
+    machine = factory.open(number, loop, memory, log);
     loop.execute(() -> machine.lead(log));
   }
 
@@ -47,6 +48,11 @@ public final class FakePartition {
   /** How long each entry of a server takes to commit. */
   public void setCommitMs(long commitMs) {
     this.commitMs = commitMs;
+  }
+
+  /** Makes all the values now in one table of its store unreadable. */
+  public void spoilTable(char table) {
+    memory.values.replaceAll((key, value) -> key[0] == table ? new byte[] {-1} : value);
   }
 
   public int queries() {

@@ -1,10 +1,13 @@
 package squall.server.dispatch;
 
 import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.proto.Shape;
@@ -24,6 +27,8 @@ import squall.server.route.Reply;
  * Each slot is offered to one partition at a time. The front's loop owns it.
  */
 public final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
   /** Pulls served before other tasks get a turn. */
   private static final int PULLS_IN_ROUND = 128;
 
@@ -198,6 +203,15 @@ public final class Dispatcher {
       loop.execute(() -> settle(List.of()));
     }
 
+    /** Leases that cannot be read run out, as if their worker had vanished. */
+    private void handOver(List<ByteString> leases) {
+      try {
+        pull.taker.take(leases);
+      } catch (UncheckedIOException e) {
+        LOG.error("Leases could not be read", e);
+      }
+    }
+
     private void settle(List<ByteString> leases) {
       board.settled(lane, jobs);
       pull.grantsInFlight--;
@@ -205,7 +219,7 @@ public final class Dispatcher {
       queueRound();
       pull.occupy(shape, leases.size() - (long) jobs);
       if (!leases.isEmpty()) {
-        pull.taker.take(leases);
+        handOver(leases);
       }
       if (leases.size() < jobs) {
         revisit(pull);

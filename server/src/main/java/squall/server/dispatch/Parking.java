@@ -18,7 +18,7 @@ final class Parking {
 
   void park(Pull pull) {
     long machineSlots = Math.max(1, pull.machine.getSlots());
-    int shelf = (int) Math.min(IDLE_SHELF, pull.slots * IDLE_SHELF / machineSlots);
+    int shelf = (int) (Math.min(pull.slots, machineSlots) * IDLE_SHELF / machineSlots);
     if (shelf != pull.shelf) {
       remove(pull);
       pull.shelf = shelf;

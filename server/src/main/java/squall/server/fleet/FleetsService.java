@@ -10,6 +10,7 @@ import squall.api.Fleet;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
 import squall.api.JobSpec;
+import squall.api.Limits;
 import squall.api.ListQueuesReply;
 import squall.api.ListQueuesRequest;
 import squall.api.Queue;
@@ -20,10 +21,12 @@ import squall.api.Timeline;
 import squall.api.TimelineRequest;
 import squall.api.Token;
 import squall.core.Shapes;
+import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.jobs.input.Checks;
 import squall.server.lease.Balancer;
 import squall.server.lease.Sessions;
 
@@ -65,7 +68,13 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
 
   @Override
   public void getFleet(FleetRequest request, StreamObserver<Fleet> caller) {
-    Calls.answer(parts.loop(), caller, () -> () -> fleet(request));
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          Checks.atMost("Bytes in `labels`", request.getSerializedSize(), Limits.JOB_BYTES);
+          return () -> fleet(request);
+        });
   }
 
   @Override
@@ -90,7 +99,14 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
 
   @Override
   public void fit(JobSpec job, StreamObserver<FitReply> caller) {
-    Calls.answer(parts.loop(), caller, () -> () -> machines.fit(Shapes.of(job)));
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          Checks.atMost("Bytes in a job", job.getSerializedSize(), Limits.JOB_BYTES);
+          Shape shape = Shapes.of(job);
+          return () -> machines.fit(shape);
+        });
   }
 
   @Override

@@ -12,6 +12,7 @@ import squall.api.Fleet;
 import squall.api.FleetCounts;
 import squall.api.FleetRequest;
 import squall.api.Hello;
+import squall.api.Limits;
 import squall.api.Machine;
 import squall.server.lease.Session;
 
@@ -19,6 +20,7 @@ import squall.server.lease.Session;
 final class Headcount {
   private static final int MAX_LABELS = 100;
   private static final int MAX_MACHINES = 10_000;
+  private static final int MAX_MACHINES_BYTES = Limits.REPLY_BYTES / 4;
 
   private static final Comparator<Machine> NEEDS_ATTENTION_FIRST =
       comparing((Machine machine) -> machine.getStatus().getQuarantine().isEmpty())
@@ -75,7 +77,13 @@ final class Headcount {
         .limit(MAX_LABELS)
         .forEach(label -> fleet.putByLabel(label.getKey(), label.getValue().build()));
     long listed = Math.min(MAX_MACHINES, Integer.toUnsignedLong(request.getMachines()));
-    machines.sorted(NEEDS_ATTENTION_FIRST).limit(listed).forEach(fleet::addMachines);
+    long bytes = 0;
+    for (Machine machine : machines.sorted(NEEDS_ATTENTION_FIRST).limit(listed).toList()) {
+      bytes += machine.getSerializedSize();
+      if (bytes <= MAX_MACHINES_BYTES) {
+        fleet.addMachines(machine);
+      }
+    }
     return fleet;
   }
 
@@ -99,7 +107,7 @@ final class Headcount {
   }
 
   private static FleetCounts counts(Session session) {
-    int busySlots = session.status().getBusySlots();
+    int busySlots = Math.clamp(session.status().getBusySlots(), 0, Limits.SLOTS);
     return FleetCounts.newBuilder()
         .setMachines(1)
         .setIdleMachines(busySlots == 0 ? 1 : 0)

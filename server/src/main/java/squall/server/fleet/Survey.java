@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.core.Codecs;
 import squall.replication.Answer;
 import squall.replication.Cluster;
@@ -17,6 +19,7 @@ import squall.server.call.Calls;
 
 /** A question that every server answers about its own machines. */
 final class Survey<Q extends Message, A extends Message> {
+  private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
   private static final int TIMEOUT_MS = 2_000;
 
   private final FrontParts parts;
@@ -41,10 +44,11 @@ final class Survey<Q extends Message, A extends Message> {
             name,
             parts.loop(),
             (question, reply) -> {
-              var _ =
-                  respond
-                      .apply(Codecs.parse(questions, question))
-                      .thenAccept(answer -> reply.accept(answer.toByteString()));
+              Calls.whenDone(
+                  CompletableFuture.completedFuture(question)
+                      .thenCompose(bytes -> respond.apply(Codecs.parse(questions, bytes))),
+                  answer -> reply.accept(answer.toByteString()),
+                  failure -> LOG.error("The survey {} got no answer here", name, failure));
             });
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Lease;
 import squall.api.LeaseReply;
+import squall.api.Limits;
 import squall.core.EncodedLeases;
 import squall.platform.Loop;
 import squall.server.FrontParts;
@@ -16,6 +17,12 @@ import squall.server.dispatch.Pull;
 
 /** One Acquire call. It is answered as soon as it has any leases and no more are on their way. */
 final class Acquisition implements Pull.Taker {
+  /** With this much it asks for no more, however many slots are still free. */
+  private static final int ENOUGH_BYTES = 4 << 20;
+
+  /** Leases that were on their way by then may bring it up to this. The rest are handed back. */
+  private static final int MAX_BYTES = Limits.REPLY_BYTES / 2;
+
   private final FrontParts parts;
   private final Dispatcher dispatcher;
   private final Reports reports;
@@ -24,6 +31,7 @@ final class Acquisition implements Pull.Taker {
   private final CompletableFuture<LeaseReply> reply = new CompletableFuture<>();
   private Loop.@Nullable Timer timer;
   private boolean waitIsOver;
+  private long bytes;
 
   Acquisition(FrontParts parts, Dispatcher dispatcher, Reports reports, Hello room) {
     this.parts = parts;
@@ -53,11 +61,16 @@ final class Acquisition implements Pull.Taker {
 
   @Override
   public void take(List<ByteString> encoded) {
-    List<Lease> granted = EncodedLeases.decode(encoded);
-    if (reply.isDone()) {
-      granted.forEach(reports::handBack);
-    } else {
-      leases.addAllLeases(granted);
+    for (Lease lease : EncodedLeases.decode(encoded)) {
+      if (reply.isDone() || bytes >= MAX_BYTES) {
+        reports.handBack(lease);
+      } else {
+        leases.addLeases(lease);
+        bytes += lease.getSerializedSize();
+      }
+    }
+    if (bytes >= ENOUGH_BYTES) {
+      dispatcher.close(pull);
     }
   }
 
@@ -79,7 +92,7 @@ final class Acquisition implements Pull.Taker {
   }
 
   private void look() {
-    if (!reply.isDone()) {
+    if (!reply.isDone() && bytes < ENOUGH_BYTES) {
       dispatcher.open(pull, Long.MAX_VALUE);
     }
   }

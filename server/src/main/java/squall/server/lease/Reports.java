@@ -12,6 +12,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.ReleaseRequest;
+import squall.api.ResultData;
 import squall.core.Entry;
 import squall.core.JobId;
 import squall.core.proto.Finish;
@@ -73,6 +74,12 @@ final class Reports {
             .setPeakMemoryMib(request.getPeakMemoryMib());
     if (request.hasData()) {
       requireSize("result data", request.getData().getSerializedSize(), Limits.RESULT_DATA_BYTES);
+      if (!ResultData.isReadable(request.getData())) {
+        throw INVALID.because(
+            ("The result's `data` may be nested at most %d deep, and its numbers must be finite."
+                    + " Send such a part as text.")
+                .formatted(Limits.RESULT_DATA_DEPTH));
+      }
       verdict.setData(request.getData().toByteString());
     }
     return finish(request.getId(), request.getEpoch(), verdict);

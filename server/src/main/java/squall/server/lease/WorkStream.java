@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
 import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
@@ -23,6 +24,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
 
   /** The session keeps it. This leaves room for a worker's 64 failed setups. */
   private static final int STATUS_BYTES = 256 << 10;
+
+  /** A running job's output, with room for bytes that were replaced as not being UTF-8. */
+  private static final int TAIL_BYTES = 4 * Limits.OUTPUT_BYTES;
 
   private final Sessions sessions;
   private final StreamObserver<ServerMessage> worker;
@@ -89,6 +93,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
    */
   private void pass(WorkerMessage message, Session to) {
     Reports.requireSize("worker's status", message.getStatus().getSerializedSize(), STATUS_BYTES);
+    message
+        .getTailsList()
+        .forEach(tail -> Reports.requireSize("tail", tail.getSerializedSize(), TAIL_BYTES));
     if (items(message) > MANY_ITEMS && sessions.inboxBytes.get() >= sessions.inboxLimitBytes) {
       throw Refusal.overloaded(
           "This server is behind with its workers.", 500, ThreadLocalRandom.current());

@@ -1,5 +1,6 @@
 package squall.server.partition;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
@@ -7,17 +8,22 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import squall.core.Codecs;
 import squall.core.Partition;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.Replies;
 import squall.platform.Loop;
+import squall.platform.StoreException;
 import squall.replication.Keyspace;
 import squall.replication.Machine;
 
 /** Runs a partition's rules as one replica's state machine. The replica's loop owns it. */
 public final class PartitionMachine implements Machine {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionMachine.class);
+
   /** How long a question for hints is held if nothing changes. */
   private static final int HOLD_MS = 1_500;
 
@@ -42,6 +48,7 @@ public final class PartitionMachine implements Machine {
     this.loop = loop;
     this.diskShort = diskShort;
     partition = Partition.open(number, partitions, new ReplicaStore(state, log));
+    partition.onLeaseFailure(PartitionMachine::replyFailed);
   }
 
   @Override
@@ -100,11 +107,25 @@ public final class PartitionMachine implements Machine {
   }
 
   private void answer(Query query, Consumer<ByteString> answer) {
-    QueryReply.Builder reply = partition.query(query);
+    QueryReply.Builder reply;
+    try {
+      reply = partition.query(query);
+    } catch (RuntimeException e) {
+      replyFailed(e);
+      reply = QueryReply.newBuilder().setFailed(true);
+    }
     if (reply.hasHints() && diskShort.getAsBoolean()) {
       reply.getHintsBuilder().setDiskShort(true);
     }
     answer.accept(reply.build().toByteString());
+  }
+
+  /**
+   * That fails one call. But a store that cannot be read must halt, so that another server leads.
+   */
+  private static void replyFailed(RuntimeException cause) {
+    Throwables.throwIfInstanceOf(cause, StoreException.class);
+    LOG.error("A reply could not be built", cause);
   }
 
   @Override

@@ -8,6 +8,7 @@ import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
+import squall.core.proto.SweepDefinition;
 
 /** One thing for a partition to do, and who waits for its answer. */
 public sealed interface Command
@@ -75,7 +76,17 @@ public sealed interface Command
   record Ask(Order order, boolean repeatable, Reply<OrderReply> reply) implements Command {
     @Override
     public int bytes() {
-      return 256 + order.getSerializedSize();
+      return 256 + order.getSerializedSize() + indexBytes();
+    }
+
+    /** A few characters can name indexes that take megabytes, so such sweeps share no entry. */
+    private int indexBytes() {
+      if (order.getSubmit().getBatchesCount() != 1) {
+        return 0;
+      }
+      SweepDefinition sweep = order.getSubmit().getBatches(0).getHeader().getSweep();
+      long bytes = sweep.getIndexes().contains(":") ? 2L * sweep.getTotal() : sweep.getTotal() / 16;
+      return (int) Math.min(bytes, Traffic.SUBMISSIONS.entryBytes);
     }
 
     @Override

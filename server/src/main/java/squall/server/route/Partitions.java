@@ -1,5 +1,8 @@
 package squall.server.route;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -16,7 +19,8 @@ import squall.server.call.Refusal;
 
 /**
  * How a front reaches the partitions, wherever they are led. The front's loop owns it, and its
- * futures complete there. They fail only with a {@link Refusal}, after at most a few seconds.
+ * futures complete there. They fail after at most a few seconds, and with a {@link Refusal} unless
+ * a reply could not be built or read.
  */
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
@@ -128,11 +132,18 @@ public final class Partitions {
           queries--;
           switch (answer) {
             case Answer.Value(var bytes) ->
-                reply.complete(Codecs.parse(QueryReply.parser(), bytes));
+                reply.completeAsync(() -> read(partition, bytes), Runnable::run);
             case Answer.Refused(String why) -> reply.completeExceptionally(silent(partition, why));
             case Answer.Unknown(String why) -> reply.completeExceptionally(silent(partition, why));
           }
         });
+  }
+
+  private static QueryReply read(int partition, ByteString bytes) {
+    QueryReply reply = Codecs.parse(QueryReply.parser(), bytes);
+    checkState(
+        !reply.getFailed(), "Partition %s could not reply. See its leader's log.", partition);
+    return reply;
   }
 
   private static Refusal silent(int partition, String reason) {

@@ -104,6 +104,10 @@ class ApiReferenceTest {
         + row("A checkpoint", bytes(Limits.CHECKPOINT_BYTES))
         + row("A result's output", bytes(Limits.OUTPUT_BYTES))
         + row("A result's data", bytes(Limits.RESULT_DATA_BYTES))
+        + row(
+            "Levels of objects and lists in that data, whose numbers must be finite",
+            number(Limits.RESULT_DATA_DEPTH))
+        + row("A time limit, also in a column", number(Limits.DURATION_DAYS) + " days")
         + row("A job's slots", number(Limits.SLOTS))
         + row("IDs in a read, leases in a renewal, jobs in a page", number(Limits.ITEMS_IN_CALL));
   }

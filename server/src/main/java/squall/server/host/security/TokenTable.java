@@ -7,7 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,7 @@ import squall.api.Limits;
 import squall.api.ListTokensReply;
 import squall.api.Role;
 import squall.api.Token;
+import squall.core.Codecs;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
 
@@ -57,13 +58,9 @@ public final class TokenTable {
   }
 
   static TokenTable parse(@Nullable ByteString stored) {
-    try {
-      return stored == null
-          ? EMPTY
-          : new TokenTable(ListTokensReply.parseFrom(stored).getTokensList());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("The setting " + SETTING + " is not a list of tokens.", e);
-    }
+    return stored == null
+        ? EMPTY
+        : new TokenTable(Codecs.parse(ListTokensReply.parser(), stored).getTokensList());
   }
 
   public ByteString stored() {
@@ -89,7 +86,11 @@ public final class TokenTable {
     if (hashed.size() >= MAX_TOKENS) {
       throw Kind.CONFLICT.because("There are " + MAX_TOKENS + " tokens, the limit. Revoke some.");
     }
-    Token entry = token.toBuilder().setSecret(hash(token.getSecret())).build();
+    Token entry =
+        token.toBuilder()
+            .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+            .setSecret(hash(token.getSecret()))
+            .build();
     return new TokenTable(ImmutableList.<Token>builder().addAll(hashed).add(entry).build());
   }
 

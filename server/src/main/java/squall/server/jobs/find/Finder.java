@@ -120,7 +120,7 @@ public final class Finder {
     if (sweeps.isEmpty()) {
       return completedFuture(List.of());
     }
-    PartsQuery.Builder parts = PartsQuery.newBuilder().addAllBatches(sweeps).setHeader(true);
+    PartsQuery.Builder parts = PartsQuery.newBuilder().addAllBatches(sweeps);
     return partitions
         .query(BatchIds.home(sweeps.getFirst()), Query.newBuilder().setParts(parts).build())
         .thenApply(

@@ -16,6 +16,9 @@ import squall.server.jobs.input.Cursor;
 
 /** One walk over the sweeps of a queue, or of all, newest first. It runs on the front's loop. */
 public final class SweepIndex {
+  /** About the most that the headers of the sweeps given at once may take. */
+  private static final int STEP_BYTES = 4 << 20;
+
   private final Finder finder;
   private final String queue;
 
@@ -61,12 +64,14 @@ public final class SweepIndex {
             Comparator.comparingLong(home -> -home.getFirst().getHeader().getSubmittedMs()));
     homes.stream().filter(home -> !home.isEmpty()).forEach(newestFirst::add);
     List<Long> sweeps = new ArrayList<>();
-    for (int passed = 0; passed < count && !newestFirst.isEmpty(); passed++) {
+    long bytes = 0;
+    for (int passed = 0; passed < count && bytes < STEP_BYTES && !newestFirst.isEmpty(); passed++) {
       ArrayDeque<Part> home = newestFirst.remove();
       Part sweep = home.removeFirst();
       before[BatchIds.home(sweep.getBatch())] = sweep.getBatch();
       if (queue.isEmpty() || queue.equals(sweep.getHeader().getSpec().getQueue())) {
         sweeps.add(sweep.getBatch());
+        bytes += sweep.getHeaderBytes();
       }
       if (!home.isEmpty()) {
         newestFirst.add(home);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Token;
@@ -20,9 +21,6 @@ public final class Specs {
       List.of(
           "HUP", "INT", "QUIT", "ABRT", "USR1", "USR2", "ALRM", "TERM", "CONT", "TSTP", "URG",
           "XCPU", "WINCH", "PWR");
-
-  /** A century, which leaves room to add it to any clock. */
-  private static final long MAX_TIMEOUT_MS = 100 * 365 * 86_400_000L;
 
   private static final int MAX_RETRIES = 1_000_000;
 
@@ -99,7 +97,7 @@ public final class Specs {
   private static void checkNumbers(JobSpec job) {
     Checks.inRange("slots", job.getSlots(), Limits.SLOTS);
     Checks.inRange("memory_mib", job.getMemoryMib(), Integer.MAX_VALUE);
-    Checks.inRange("timeout_ms", job.getTimeoutMs(), MAX_TIMEOUT_MS);
+    Checks.inRange("timeout_ms", job.getTimeoutMs(), Durations.LONGEST.toMillis());
     Checks.inRange("retries", job.getRetries(), MAX_RETRIES);
     Checks.inRange("retry_on_limit", job.getRetryOnLimit(), MAX_RETRIES);
     Checks.atMost("Required labels", job.getRequireCount(), MAX_NEEDS);

@@ -113,7 +113,8 @@ public final class SweepReads {
       ListSweepsRequest request, SweepIndex index, ListSweepsReply.Builder page, int roundsLeft) {
     int room =
         Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, MAX_PAGE) - page.getSweepsCount();
-    if (room == 0 || roundsLeft == 0 || index.atEnd()) {
+    long bytes = page.getSweepsList().stream().mapToLong(Sweep::getSerializedSize).sum();
+    if (room == 0 || bytes >= ReplyPage.BYTES || roundsLeft == 0 || index.atEnd()) {
       return completedFuture(page.setNextPageToken(index.token()).build());
     }
     return index

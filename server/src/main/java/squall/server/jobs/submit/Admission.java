@@ -7,11 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
+import squall.server.jobs.input.Checks;
 
 /**
  * Decides, before the log, whether there is room for a submission: on disk, on the way to its
@@ -25,6 +27,9 @@ final class Admission {
 
   /** What waited through an election drains in less than this, and is no sign of overload. */
   private static final int SUSTAINED_MS = 200;
+
+  /** A larger one would not fit in a log entry beside the other commands, and would fail them. */
+  private static final int ORDER_BYTES = 2 * Limits.REQUEST_BYTES;
 
   private static final long CALM = Long.MAX_VALUE;
   private static final int BUSY_WAIT_MS = 1_000;
@@ -47,6 +52,8 @@ final class Admission {
 
   /** Sends an order to submit, or throws or fails with a refusal. */
   CompletableFuture<OrderReply> submit(int partition, Order order) {
+    Checks.atMost(
+        "Bytes in a submission, with its indexes", order.getSerializedSize(), ORDER_BYTES);
     Load load = Load.of(order.getSubmit());
     checkPressure(partition, rates.offer(load));
     return parts.config().backlogLimit() == 0

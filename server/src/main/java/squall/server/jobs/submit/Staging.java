@@ -110,8 +110,9 @@ final class Staging {
     if (timeouts >= 0
         && shares.stream().anyMatch(s -> s.getNotDurationsList().contains(timeouts))) {
       throw INVALID.because(
-          "The column %s has values that are not durations. Give each a unit, such as 90s or 10m."
-              .formatted(quote(timeoutColumn)));
+          ("The column %s has values that are not durations. Give each a unit, such as 90s or"
+                  + " 10m, and keep it within %dd.")
+              .formatted(quote(timeoutColumn), Limits.DURATION_DAYS));
     }
     return shares.stream().mapToInt(Staged::getLargestRowBytes).max().orElse(0);
   }

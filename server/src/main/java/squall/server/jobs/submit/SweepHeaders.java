@@ -58,10 +58,7 @@ final class SweepHeaders {
 
   /** Sets the size of the largest row, which decides how large a command can become. */
   static BatchHeader.Builder withLargestRow(BatchHeader.Builder header, long rowBytes) {
-    long placeholders =
-        Templates.of(header).stream()
-            .mapToLong(argument -> placeholders(argument, header.getSweep().getColumnsList()))
-            .sum();
+    long placeholders = placeholders(Templates.of(header), header.getSweep().getColumnsList());
     Checks.atMost("Bytes in a row", rowBytes, Limits.ROW_BYTES);
     Checks.atMost(
         "Bytes that a command and its variables may take with columns filled in",
@@ -92,10 +89,12 @@ final class SweepHeaders {
     if (array) {
       return array(request.getIndexes());
     }
-    return product
-        ? product(request.getProductList())
-        : numbered(Integer.toUnsignedLong(request.getRows().getCount()))
-            .addAllColumns(request.getRows().getColumnsList());
+    if (product) {
+      return product(request.getProductList());
+    }
+    Table.checkColumns(request.getRows().getColumnsList());
+    return numbered(Integer.toUnsignedLong(request.getRows().getCount()))
+        .addAllColumns(request.getRows().getColumnsList());
   }
 
   private static SweepDefinition.Builder array(String text) {
@@ -147,12 +146,13 @@ final class SweepHeaders {
         .sum();
   }
 
-  /** How many values an argument takes. No argument has a NUL of its own. */
-  private static long placeholders(String argument, List<String> columns) {
-    if (argument.indexOf('{') < 0) {
-      return 0;
-    }
+  /** How many values some texts take. No text has a NUL of its own. */
+  private static long placeholders(List<String> texts, List<String> columns) {
     Map<String, String> marks = columns.stream().collect(toMap(column -> column, _ -> "\0"));
-    return Columns.fill(argument, 0, marks).chars().filter(c -> c == '\0').count();
+    return texts.stream()
+        .map(Columns.filler(0, marks))
+        .flatMapToInt(String::chars)
+        .filter(c -> c == '\0')
+        .count();
   }
 }

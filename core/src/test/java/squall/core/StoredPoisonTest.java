@@ -1,0 +1,115 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ListValue;
+import com.google.protobuf.Struct;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.Value;
+import org.junit.jupiter.api.Test;
+import squall.api.Action;
+import squall.api.Axis;
+import squall.api.Durations;
+import squall.api.FollowReply;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.Selector;
+import squall.core.proto.Commands;
+import squall.core.proto.Order;
+import squall.core.proto.Query;
+import squall.core.proto.SweepDefinition;
+import squall.core.proto.Verdict;
+
+/** What earlier releases let into the log, and then halted on, can be applied and read. */
+final class StoredPoisonTest {
+
+  private enum Level {
+    OBJECT,
+    LIST
+  }
+
+  private final Shard shard = new Shard();
+
+  StoredPoisonTest() {
+    shard.format = 2;
+  }
+
+  @Test
+  void dataThatCouldBeReadIsUnchanged() throws InvalidProtocolBufferException {
+    assertThat(readBack(nested(Level.OBJECT, 31))).isEqualTo(nested(Level.OBJECT, 31));
+    assertThat(readBack(nested(Level.LIST, 47))).isEqualTo(nested(Level.LIST, 47));
+  }
+
+  @Test
+  void whatLiesTooDeepIsKeptAsJsonText() throws InvalidProtocolBufferException {
+    assertThat(readBack(nested(Level.OBJECT, 32)))
+        .isEqualTo(nested(Level.OBJECT, 31, "{\"a\":\"leaf\"}"));
+    assertThat(readBack(nested(Level.LIST, 49))).isEqualTo(nested(Level.LIST, 47, "[[\"leaf\"]]"));
+  }
+
+  @Test
+  void aNumberThatJsonLacksIsKeptAsText() throws InvalidProtocolBufferException {
+    assertThat(readBack(object(Value.newBuilder().setNumberValue(Double.NaN).build())))
+        .isEqualTo(nested(Level.LIST, 0, "NaN"));
+  }
+
+  @Test
+  void aTimeLimitThatOverflowsIsTheLongest() {
+    SweepDefinition.Builder sweep =
+        SweepDefinition.newBuilder().setIndexes("1").addColumns("limit");
+    sweep.addProduct(Axis.newBuilder().setName("limit").addValues("999999999d".repeat(110)));
+    shard.submit(Shard.sweep(spec().addCommand("test").setTimeoutColumn("limit"), sweep));
+
+    assertThat(shard.lease().getSpec().getTimeoutMs()).isEqualTo(Durations.LONGEST.toMillis());
+  }
+
+  @Test
+  void unknownFieldsOfAnyDepthAreDropped() {
+    UnknownFieldSet unknown = UnknownFieldSet.getDefaultInstance();
+    for (int depth = 0; depth < 99; depth++) {
+      var group = UnknownFieldSet.Field.newBuilder().addGroup(unknown).build();
+      unknown = UnknownFieldSet.newBuilder().addField(999, group).build();
+    }
+    Selector selector = Selector.newBuilder().setQueue("default").build();
+    shard.order(
+        Order.newBuilder()
+            .setAudit(
+                Action.newBuilder().setSelector(selector.toBuilder().setUnknownFields(unknown))));
+
+    assertThat(shard.query(Query.newBuilder().setActions(0)).getActions(0).getSelector())
+        .isEqualTo(selector);
+  }
+
+  /** As a stock client gets it. */
+  private Struct readBack(Struct data) throws InvalidProtocolBufferException {
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    Verdict.Builder verdict =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).setData(data.toByteString());
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
+    byte[] reply = FollowReply.newBuilder().addJobs(shard.job(job)).build().toByteArray();
+    return FollowReply.parseFrom(reply).getJobs(0).getResult().getData();
+  }
+
+  private static Struct nested(Level level, int levels) {
+    return nested(level, levels, "leaf");
+  }
+
+  /** The data's own object is one level more. */
+  private static Struct nested(Level level, int levels, String leaf) {
+    Value value = Value.newBuilder().setStringValue(leaf).build();
+    for (int i = 0; i < levels; i++) {
+      value =
+          level == Level.OBJECT
+              ? Value.newBuilder().setStructValue(object(value)).build()
+              : Value.newBuilder().setListValue(ListValue.newBuilder().addValues(value)).build();
+    }
+    return object(value);
+  }
+
+  private static Struct object(Value value) {
+    return Struct.newBuilder().putFields("a", value).build();
+  }
+}
