@@ -35,6 +35,12 @@ final class Claim {
   /** An earlier lease on the same job, whose copy must be gone before this one starts. */
   @Nullable Claim predecessor;
 
+  /** How its job ended by itself, which may be known long before the attempt is tidied up. */
+  @Nullable Ending verdict;
+
+  /** When its job's processes came to that end, if it has any. */
+  long decidedAtMs = Long.MIN_VALUE;
+
   boolean askedToSave;
   boolean stopping;
 
@@ -70,6 +76,12 @@ final class Claim {
 
   String jobId() {
     return ref.getJobId();
+  }
+
+  /** Until then a shutdown voids the verdict, which is therefore not reported. */
+  long verdictStandsAtMs() {
+    boolean byExitCode = verdict != null && verdict.outcome() == Outcome.OUTCOME_UNSPECIFIED;
+    return decidedAtMs + (byExitCode ? Runner.SHUTDOWN_RACE_MS : 0);
   }
 
   boolean hasSaved() {

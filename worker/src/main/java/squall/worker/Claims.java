@@ -17,16 +17,15 @@ import squall.api.Tail;
 final class Claims {
   private static final Ending UNUSED = Ending.exited(0, "");
 
-  /** A machine that shuts down may send TERM to the jobs a moment before it does to us. */
-  private static final long SHUTDOWN_RACE_MS = 1_000;
-
   private static final int KILLED_BY_TERM = 128 + 15;
 
   final Room room;
   final Outbox outbox;
   final Judge judge;
+  final Throttle throttle;
   final FailedSetups failedSetups;
 
+  private final Troubles troubles;
   private final String worker;
   private final Scheduler scheduler;
   private final Runner runner;
@@ -37,7 +36,12 @@ final class Claims {
   private final Map<String, Claim> byJob = new LinkedHashMap<>();
 
   private int running;
+
+  /** The verdicts that only wait until no shutdown can void them. */
+  private int held;
+
   private boolean handingBack;
+  private boolean shuttingDown;
 
   Claims(
       Settings settings,
@@ -53,12 +57,24 @@ final class Claims {
     this.onChange = onChange;
     room = new Room(settings);
     outbox = new Outbox(scheduler, observer, onChange, this::close);
-    judge = new Judge(scheduler, witness, observer, room::busySlots, this::finish, onChange);
+    judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
+    throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
+    troubles = new Troubles(throttle, witness, room::busySlots, this::report);
     failedSetups = new FailedSetups(scheduler, onChange);
   }
 
   int size() {
     return byJob.size();
+  }
+
+  /** The leases that run or wait for the servers. */
+  int backlog() {
+    return byJob.size() - held;
+  }
+
+  /** Why this machine has taken itself out, or "". */
+  String quarantine() {
+    return judge.quarantine().isEmpty() ? throttle.whyClosed() : judge.quarantine();
   }
 
   boolean isEmpty() {
@@ -139,10 +155,25 @@ final class Claims {
     return (run == null ? answer.setAbsent(true) : answer.setOutput(run.tail())).build();
   }
 
+  /** Voids the verdicts that the same shutdown may have caused. */
+  void onShutdown() {
+    shuttingDown = true;
+    for (Claim claim : List.copyOf(byJob.values())) {
+      Ending voided = claim.verdict;
+      if (voided != null && scheduler.nowMs() < claim.verdictStandsAtMs()) {
+        claim.verdict = null;
+        if (claim.run == null) {
+          release(claim, voided);
+        } else {
+          stop(claim, Outcome.OUTCOME_RELEASED);
+        }
+      }
+    }
+  }
+
   /** Begins to hand every job back: those that can be asked to save first are. */
   void handBack() {
     handingBack = true;
-    judge.adjourn();
     for (Claim claim : List.copyOf(byJob.values())) {
       if (claim.unstarted != null) {
         release(claim, UNUSED);
@@ -157,20 +188,27 @@ final class Claims {
   /** Stops the jobs that were asked to save and have not. */
   void stopAll() {
     for (Claim claim : byJob.values()) {
-      if (claim.askedToSave) {
+      if (claim.askedToSave && isInterruptible(claim)) {
         stop(claim, Outcome.OUTCOME_RELEASED);
       }
     }
   }
 
-  /** Releases the leases even of jobs that are still stopping. */
+  /** Ends the leases even of jobs that are still stopping or being tidied up. */
   void releaseAll() {
-    byJob.values().forEach(claim -> release(claim, UNUSED));
+    for (Claim claim : byJob.values()) {
+      Ending verdict = claim.verdict;
+      if (verdict == null || verdict.trouble() != null) {
+        release(claim, UNUSED);
+      } else {
+        String output = claim.run == null ? verdict.output() : claim.run.abandon();
+        finish(claim, claim.completion(verdict.withOutput(output)));
+      }
+    }
   }
 
-  /** A job that has already exited by itself has earned its verdict. */
   private static boolean isInterruptible(Claim claim) {
-    return claim.run != null && !claim.stopping && !claim.run.hasExited();
+    return claim.run != null && !claim.stopping && claim.verdict == null;
   }
 
   private void replace(Claim old, Claim claim) {
@@ -201,8 +239,30 @@ final class Claims {
     finish(claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine was leaving", usage));
   }
 
+  /** Ends the lease of a job that has ended, but with a verdict only once that stands. */
+  private void report(Claim claim, Report last) {
+    if (!last.hasComplete() || scheduler.nowMs() >= claim.verdictStandsAtMs()) {
+      finish(claim, last);
+      return;
+    }
+    held++;
+    scheduler.schedule(
+        claim.verdictStandsAtMs() - scheduler.nowMs(),
+        () -> {
+          held--;
+          if (handingBack && last.getComplete().getExitCode() == KILLED_BY_TERM) {
+            release(claim, UNUSED);
+          } else {
+            finish(claim, last);
+          }
+        });
+  }
+
   private void finish(Claim claim, Report last) {
     if (claim.last == null) {
+      if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
+        claim.checkpoint = null;
+      }
       claim.last = last;
       neverStart(claim);
       outbox.post(claim);
@@ -255,9 +315,20 @@ final class Claims {
       }
       claim.save(checkpoint);
       outbox.post(claim);
-      if (claim.askedToSave) {
+      if (claim.askedToSave && isInterruptible(claim)) {
         stop(claim, Outcome.OUTCOME_RELEASED);
       }
+    }
+
+    @Override
+    public void decided(Ending soFar) {
+      if (claim.verdict == null) {
+        if (shuttingDown && soFar.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
+          return;
+        }
+        claim.decidedAtMs = scheduler.nowMs();
+      }
+      claim.verdict = soFar;
     }
 
     @Override
@@ -278,36 +349,32 @@ final class Claims {
     }
 
     private void conclude(Ending ending) {
-      if (claim.stopping || claim.askedToSave) {
+      if (claim.verdict == null && (claim.stopping || claim.askedToSave || shuttingDown)) {
         // Even exit code 0 may mean only "I have saved", so the next holder must find out.
         release(claim, ending);
       } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
         failedSetups.add(setupKey, ending.output());
         finish(claim, claim.release(ending.outcome(), ending.output(), ending));
-      } else if (ending.succeeded()) {
-        claim.checkpoint = null;
-        finish(claim, claim.completion(ending));
-        judge.onSuccess();
       } else {
-        fail(new Failure(claim, background, ending, scheduler.nowMs() - startedMs));
+        claim.verdict = ending;
+        weigh(ending);
       }
     }
 
-    private void fail(Failure failure) {
-      Ending ending = failure.ending();
-      if (ending.outcome() != Outcome.OUTCOME_UNSPECIFIED || ending.exitCode() != KILLED_BY_TERM) {
-        judge.onFailure(failure);
-        return;
+    private void weigh(Ending ending) {
+      if (ending.trouble() != null) {
+        troubles.onTrouble(failure(ending), ending.trouble());
+      } else if (ending.succeeded()) {
+        report(claim, claim.completion(ending));
+        troubles.onSuccess();
+        judge.onSuccess();
+      } else {
+        judge.onFailure(failure(ending));
       }
-      scheduler.schedule(
-          SHUTDOWN_RACE_MS,
-          () -> {
-            if (handingBack) {
-              release(claim, ending);
-            } else {
-              judge.onFailure(failure);
-            }
-          });
+    }
+
+    private Failure failure(Ending ending) {
+      return new Failure(claim, background, ending, scheduler.nowMs() - startedMs);
     }
   }
 }

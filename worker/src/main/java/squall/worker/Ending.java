@@ -1,6 +1,7 @@
 package squall.worker;
 
 import com.google.protobuf.Struct;
+import org.jspecify.annotations.Nullable;
 import squall.api.Outcome;
 
 /**
@@ -9,9 +10,16 @@ import squall.api.Outcome;
  * @param outcome unspecified if the exit code decides; else a timeout, a failed setup and so on
  * @param exitCode 128 plus the signal's number if a signal killed it
  * @param data what it wrote to SQUALL_RESULT
+ * @param trouble set if the machine may be to blame for how it ended
  */
 public record Ending(
-    Outcome outcome, int exitCode, String output, Struct data, long cpuMs, int peakMemoryMib) {
+    Outcome outcome,
+    int exitCode,
+    String output,
+    Struct data,
+    long cpuMs,
+    int peakMemoryMib,
+    @Nullable Trouble trouble) {
 
   /** A job that exited, or was stopped, with no more to say. */
   public static Ending exited(int exitCode, String output) {
@@ -20,7 +28,15 @@ public record Ending(
 
   /** An attempt with no result data and no measured usage. */
   public static Ending of(Outcome outcome, int exitCode, String output) {
-    return new Ending(outcome, exitCode, output, Struct.getDefaultInstance(), 0, 0);
+    return new Ending(outcome, exitCode, output, Struct.getDefaultInstance(), 0, 0, null);
+  }
+
+  public Ending with(Trouble met) {
+    return new Ending(outcome, exitCode, output, data, cpuMs, peakMemoryMib, met);
+  }
+
+  Ending withOutput(String text) {
+    return new Ending(outcome, exitCode, text, data, cpuMs, peakMemoryMib, trouble);
   }
 
   public boolean succeeded() {

@@ -29,7 +29,7 @@ final class Judge {
   /** A job gets its verdict once this machine, or all machines, have handed it back so often. */
   private static final int MOST_OWN_DOUBTS = 5;
 
-  private static final int MOST_DOUBTS = 15;
+  static final int MOST_DOUBTS = 15;
 
   private static final long PROVEN_MS = 600_000;
   private static final long EXCUSE_MS = 60_000;
@@ -103,15 +103,6 @@ final class Judge {
     }
   }
 
-  /** The worker is leaving, and cannot wait to learn more. */
-  void adjourn() {
-    if (held.size() >= FEW) {
-      held.forEach(this::handBack);
-      held.clear();
-    }
-    reportHeld();
-  }
-
   private boolean mayBeOurFault(Failure failure) {
     Failure.Background job = failure.background();
     Outcome outcome = failure.ending().outcome();
@@ -178,8 +169,18 @@ final class Judge {
     if (many) {
       excuse(held);
     }
-    reportHeld();
+    if (!many && evidence.others() && scheduler.nowMs() < othersReportByMs()) {
+      alarm.setIn(othersReportByMs() - scheduler.nowMs());
+    } else {
+      reportHeld();
+    }
     enter(State.WORKING);
+  }
+
+  /** Jobs that passed elsewhere while ours failed show only once their verdicts stand. */
+  private long othersReportByMs() {
+    long lastFailureMs = held.isEmpty() ? Long.MIN_VALUE : held.getLast().claim().decidedAtMs;
+    return lastFailureMs + HOLD_MS + Runner.SHUTDOWN_RACE_MS;
   }
 
   private void pause() {

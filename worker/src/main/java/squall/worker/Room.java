@@ -32,13 +32,14 @@ final class Room {
     return (int) used.slots;
   }
 
-  Offer offer(boolean open) {
-    if (!open) {
+  /** Offers what is free of so many slots. */
+  Offer offer(int slots) {
+    if (slots == 0) {
       return CLOSED;
     }
     long memoryMib = settings.memoryMib() - used.memoryMib + granted.memoryMib;
     return Offer.newBuilder()
-        .setSlots(Math.max(0, settings.slots() - used.slots + granted.slots))
+        .setSlots(Math.max(0, slots - used.slots + granted.slots))
         .setMemoryMib(settings.memoryMib() == 0 ? 0 : Math.max(0, memoryMib))
         .setSuspects(Math.max(0, 1 - used.suspects + granted.suspects))
         .build();

@@ -6,6 +6,12 @@ import squall.api.Outcome;
 
 /** Turns leases into running jobs. No method blocks, or reports an event before it returns. */
 public interface Runner {
+  /**
+   * A machine that shuts down may send TERM to the jobs this long before it does to the worker. A
+   * job that gets TERM can exit with any code, so until then no exit code is a verdict.
+   */
+  long SHUTDOWN_RACE_MS = 1_000;
+
   Run start(Lease lease, Events events);
 
   /** One attempt at a job. */
@@ -20,9 +26,11 @@ public interface Runner {
      */
     void stop(Outcome reason);
 
-    /** Whether the job's command is over, and only tidying up is left. */
-    default boolean hasExited() {
-      return false;
+    /**
+     * Returns the output to record for a job whose tidying up the worker can no longer wait for.
+     */
+    default String abandon() {
+      return tail();
     }
 
     /** The end of its output so far. */
@@ -32,6 +40,14 @@ public interface Runner {
   /** What an attempt reports, on the worker's scheduler. */
   interface Events {
     void saved(ByteString checkpoint);
+
+    /**
+     * The job has come to its end by itself, and only tidying up is left. It is told again when
+     * more is known. A runner whose jobs no shutdown can reach need not tell it.
+     *
+     * @param soFar how it ended; its output may be missing
+     */
+    default void decided(Ending soFar) {}
 
     /** The last event. Nothing of the job is left, so its slots are free. */
     void ended(Ending ending);

@@ -7,7 +7,7 @@ public final class Texts {
   private Texts() {}
 
   /** The end of a text, cut between characters. */
-  static String detail(String text) {
+  public static String detail(String text) {
     if (text.length() <= DETAIL_CHARS) {
       return text;
     }

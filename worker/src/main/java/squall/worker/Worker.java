@@ -87,6 +87,12 @@ public final class Worker {
     claims.outbox.hurry();
   }
 
+  /** Leaves at once, on a signal that may have reached the jobs too. */
+  public void shutDown() {
+    claims.onShutdown();
+    leave(Duration.ZERO);
+  }
+
   /** Falls silent for good, as if the machine had vanished. It closes and stops nothing. */
   public void vanish() {
     gone = true;
@@ -138,7 +144,7 @@ public final class Worker {
   }
 
   private void sendNews() {
-    Offer offer = claims.room.offer(takesJobs());
+    Offer offer = claims.room.offer(takesJobs() ? claims.throttle.slots() : 0);
     boolean newOffer = sentOffer == null || !offer.equals(sentOffer);
     quiet &= !newOffer;
     WorkerStatus status = status();
@@ -178,7 +184,7 @@ public final class Worker {
   private WorkerStatus status() {
     return WorkerStatus.newBuilder()
         .setBusySlots(claims.room.busySlots())
-        .setQuarantine(claims.judge.quarantine())
+        .setQuarantine(claims.quarantine())
         .setLeaving(draining || departure.isAnnounced())
         .addAllFailedSetups(claims.failedSetups.all())
         .setMovable(claims.movable())
@@ -203,7 +209,7 @@ public final class Worker {
         && !departure.isAnnounced()
         && !connection.isMoving()
         && claims.judge.takesJobs()
-        && claims.size() < BACKLOG + BACKLOG_FOR_SLOT * settings.slots();
+        && claims.backlog() < BACKLOG + BACKLOG_FOR_SLOT * settings.slots();
   }
 
   private Hello hello() {

@@ -28,6 +28,7 @@ class BadMachineTest {
   void machinesThatFailEverythingAreQuarantinedAndTheirVictimsPassElsewhere(
       int count, int broken, int jobCount, long runMs) {
     List<FakeMachine> machines = start(count);
+    machines.forEach(machine -> machine.realProcesses = true);
     machines.stream().limit(broken).forEach(machine -> machine.broken = true);
     List<FakeJob> jobs = cluster.sweep(jobCount, runMs);
     time.advance(400_000);

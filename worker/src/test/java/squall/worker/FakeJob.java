@@ -16,6 +16,7 @@ final class FakeJob {
   final JobSpec.Builder spec = JobSpec.newBuilder().setQueue("default");
   final List<Attempt> attempts = new ArrayList<>();
   int exitCode;
+  int diskNeed;
   int losses;
   int executions;
   JobState state = JobState.JOB_STATE_QUEUED;

@@ -17,6 +17,17 @@ final class FakeMachine implements Runner {
   final List<Copy> copies = new ArrayList<>();
   @Nullable Exit exit;
   boolean broken;
+
+  /** Its jobs stand for processes, which a shutdown can reach. */
+  boolean realProcesses;
+
+  /** Between a job's end and its report, as for a finally script. */
+  long tidyMs;
+
+  /** It cannot start a job while this many run. */
+  int roomForJobs = Integer.MAX_VALUE;
+
+  int disk = 100;
   long stopMs = 10;
   long saveMs = 500;
   private final FakeCluster cluster;
@@ -61,7 +72,13 @@ final class FakeMachine implements Runner {
     job.executions++;
     Copy copy = new Copy(lease, events);
     copies.add(copy);
-    if (broken && !lease.getSetupKey().isEmpty()) {
+    if (running() > roomForJobs) {
+      copy.ended = true;
+      Ending unstarted = Ending.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "");
+      process.execute(() -> events.ended(unstarted.with(new Trouble("no descriptors", false))));
+    } else if (job.diskNeed > disk) {
+      copy.endIn(job.runMs, Ending.exited(1, "").with(new Trouble("the disk is full", true)));
+    } else if (broken && !lease.getSetupKey().isEmpty()) {
       copy.endIn(10, Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
     } else if (broken) {
       copy.endIn(10, Ending.exited(1, "disk is read-only\n"));
@@ -77,6 +94,7 @@ final class FakeMachine implements Runner {
     final long startedAtMs = cluster.time.nowMs();
     Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
     boolean ended;
+    private boolean interrupted;
     private final Events events;
 
     private Copy(Lease lease, Events events) {
@@ -96,7 +114,14 @@ final class FakeMachine implements Runner {
           () -> {
             if (!ended) {
               ended = true;
-              events.ended(ending);
+              if (realProcesses && !interrupted) {
+                events.decided(ending);
+              }
+              if (tidyMs == 0) {
+                events.ended(ending);
+              } else {
+                process.schedule(tidyMs, () -> events.ended(ending));
+              }
             }
           });
     }
@@ -105,6 +130,7 @@ final class FakeMachine implements Runner {
     public boolean askToSave() {
       boolean can = !lease.getSpec().getCheckpointSignal().isEmpty();
       if (can) {
+        interrupted = true;
         process.schedule(saveMs, () -> save("on request"));
       }
       return can;
@@ -113,6 +139,7 @@ final class FakeMachine implements Runner {
     @Override
     public void stop(Outcome reason) {
       stoppedFor = reason;
+      interrupted = true;
       endIn(stopMs, Ending.exited(143, ""));
     }
 

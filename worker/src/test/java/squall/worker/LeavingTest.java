@@ -96,6 +96,7 @@ class LeavingTest {
 
   @Test
   void aJobThatTheShutdownKilledJustBeforeWeHeardOfItIsReleased() {
+    machine.realProcesses = true;
     FakeJob job = cluster.submit(10_000);
     job.exitCode = 143;
     time.advance(10_300);
@@ -106,6 +107,7 @@ class LeavingTest {
 
   @Test
   void aJobThatDiesOfTermWithNoShutdownHasFailed() {
+    machine.realProcesses = true;
     FakeJob job = cluster.submit(10_000);
     job.exitCode = 143;
     time.advance(12_000);

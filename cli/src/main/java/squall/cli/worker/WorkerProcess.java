@@ -121,7 +121,7 @@ final class WorkerProcess implements Observer {
       return;
     }
     onNote("Told to stop: handing jobs back.");
-    scheduler.execute(() -> worker.leave(Duration.ZERO));
+    scheduler.execute(worker::shutDown);
     tidy.join();
     // Left to itself the JVM would report the signal, though we did as we were asked.
     Runtime.getRuntime().halt(exitCode.getNow(ExitCode.BUG));

@@ -41,7 +41,13 @@ final class Yard implements AutoCloseable {
 
   /** Starts a worker, whose log goes to NAME.log. */
   Process worker(String name, String... options) throws IOException {
-    List<String> command = new ArrayList<>(List.of(Launcher.script().toString(), "worker"));
+    return workerUnder(List.of(), name, options);
+  }
+
+  /** Starts a worker through a command that changes its circumstances, such as prlimit. */
+  Process workerUnder(List<String> wrapper, String name, String... options) throws IOException {
+    List<String> command = new ArrayList<>(wrapper);
+    command.addAll(List.of(Launcher.script().toString(), "worker"));
     command.addAll(List.of("--name", name, "--label", "yard=" + label));
     command.addAll(List.of("--work-dir", dir.resolve("work").toString()));
     command.addAll(List.of(options));

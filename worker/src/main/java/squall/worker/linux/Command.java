@@ -34,6 +34,6 @@ public record Command(List<String> arguments, Map<String, String> environment, P
       }
     }
     String hint = Files.isRegularFile(folder.resolve(name)) ? ". Write ./" + name : "";
-    throw new IOException("no such program in the PATH " + path + hint);
+    throw new Spawner.CannotRun("no such program in the PATH " + path + hint);
   }
 }

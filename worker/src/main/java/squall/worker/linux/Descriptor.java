@@ -2,6 +2,7 @@ package squall.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -17,6 +18,7 @@ public final class Descriptor implements AutoCloseable {
 
   private static final int O_NOFOLLOW =
       "aarch64".equals(System.getProperty("os.arch")) ? 0x8000 : 0x20000;
+  private static final int RLIMIT_NOFILE = 7;
   private static final int F_SETFL = 4;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
@@ -32,6 +34,15 @@ public final class Descriptor implements AutoCloseable {
     this.number = number;
   }
 
+  /** The machine could not open a file just now, and may be able to later. */
+  public static final class Unavailable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unavailable(String why) {
+      super(why);
+    }
+  }
+
   /** A pipe's two ends. */
   public record Pipe(Descriptor reader, Descriptor writer) {
     public static Pipe open() throws IOException {
@@ -41,11 +52,31 @@ public final class Descriptor implements AutoCloseable {
     }
   }
 
+  /** Fails unless a few more descriptors can be opened, beyond the highest {@code reserve}. */
+  public static void requireSpare(int reserve) throws IOException {
+    MemorySegment limit = CHUNK.get();
+    Libc.GETRLIMIT.checked(RLIMIT_NOFILE, limit.address());
+    long most = limit.get(JAVA_LONG, 0);
+    // The kernel always gives the lowest number that is free.
+    try (Descriptor lowest = new Descriptor(Libc.EVENTFD.call(0, Libc.O_CLOEXEC))) {
+      if (!lowest.isOpen() || lowest.number + reserve >= most) {
+        throw new IOException(
+            "the worker is near its limit of %d open files. Raise ulimit -n".formatted(most));
+      }
+    }
+  }
+
   /** Opens a file or folder to read. It follows no link, and does not wait if that is a pipe. */
   public static Descriptor open(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(path.toString()).address();
-      return new Descriptor(Libc.OPEN.checked(name, O_NOFOLLOW | Libc.O_NONBLOCK | Libc.O_CLOEXEC));
+      int number = Libc.OPEN.call(name, O_NOFOLLOW | Libc.O_NONBLOCK | Libc.O_CLOEXEC);
+      if (number < 0) {
+        int errno = Libc.errno();
+        String why = "open: " + Libc.describe(errno);
+        throw Libc.isMachineError(errno) ? new Unavailable(why) : new IOException(why);
+      }
+      return new Descriptor(number);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  * reports neither. Lives on an event loop.
  */
 public final class FolderEvents implements AutoCloseable {
+  private static final int ENOSPC = 28;
   private static final int IN_CLOSE_WRITE = 0x8;
   private static final int IN_MOVED_TO = 0x80;
   private static final int IN_Q_OVERFLOW = 0x4000;
@@ -47,8 +48,14 @@ public final class FolderEvents implements AutoCloseable {
   public Runnable watch(Path file, Consumer<Event> listener) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long folder = arena.allocateFrom(String.valueOf(file.getParent())).address();
-      int id =
-          Libc.INOTIFY_ADD_WATCH.checked(inotify.number(), folder, IN_CLOSE_WRITE | IN_MOVED_TO);
+      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), folder, IN_CLOSE_WRITE | IN_MOVED_TO);
+      if (id < 0) {
+        int errno = Libc.errno();
+        throw new IOException(
+            errno == ENOSPC
+                ? "no inotify watch is left. Raise the sysctl fs.inotify.max_user_watches"
+                : "inotify_add_watch: " + Libc.describe(errno));
+      }
       watches.put(id, new Watch(String.valueOf(file.getFileName()), listener));
       return () -> {
         watches.remove(id);

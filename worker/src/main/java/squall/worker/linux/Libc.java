@@ -49,6 +49,7 @@ enum Libc {
   PRCTL,
   READ,
   SETRLIMIT,
+  STATVFS,
   STRERROR,
   STRLEN,
   SYSCALL,
@@ -103,6 +104,15 @@ enum Libc {
   /** The error of this thread's last call. */
   static int errno() {
     return ERRNO.get().get(JAVA_INT, 0);
+  }
+
+  /** Whether an error comes of the machine's state, and not of what was asked. */
+  static boolean isMachineError(int errno) {
+    return switch (errno) {
+      // EIO, EAGAIN, ENOMEM, ENFILE, EMFILE, ENOSPC, ESTALE
+      case 5, 11, 12, 23, 24, 28, 116 -> true;
+      default -> false;
+    };
   }
 
   static String describe(int errno) {

@@ -66,6 +66,11 @@ public final class Processes {
     return number(shares, "Pss_Anon:") + number(shares, "Pss_Shmem:") + number(shares, "SwapPss:");
   }
 
+  /** How many processes the kernel has killed for want of memory since it booted. */
+  public static long outOfMemoryKills() {
+    return number(read("/proc/vmstat"), "oom_kill ");
+  }
+
   public static boolean hasHandler(int pid, Signal signal) {
     long caught = Long.parseUnsignedLong(field(read("/proc/" + pid + "/status"), "SigCgt:"), 16);
     return (caught & (1L << (signal.number() - 1))) != 0;

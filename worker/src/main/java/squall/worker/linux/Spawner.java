@@ -31,6 +31,15 @@ public final class Spawner {
 
   private Spawner() {}
 
+  /** The command itself is at fault. Any other failure to start one is the machine's. */
+  public static final class CannotRun extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public CannotRun(String why) {
+      super(why);
+    }
+  }
+
   /** Starts a command that reads {@code input} and writes to {@code output}. */
   public static Child spawn(Command command, long mark, Descriptor input, Descriptor output)
       throws IOException {
@@ -96,7 +105,8 @@ public final class Spawner {
               environment);
     }
     if (error != 0) {
-      throw new IOException(Libc.describe(error));
+      String why = Libc.describe(error);
+      throw Libc.isMachineError(error) ? new IOException(why) : new CannotRun(why);
     }
     return (int) pid.get(JAVA_LONG, 0);
   }
@@ -137,7 +147,7 @@ public final class Spawner {
 
   private static long text(Arena arena, String text) throws IOException {
     if (text.indexOf('\0') >= 0) {
-      throw new IOException("an argument or variable holds a NUL character");
+      throw new CannotRun("an argument or variable holds a NUL character");
     }
     return arena.allocateFrom(text).address();
   }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.worker.linux.Descriptor;
 import squall.worker.linux.FolderEvents;
 import squall.worker.linux.FolderEvents.Event;
 
@@ -110,7 +111,7 @@ final class CheckpointFile {
     look();
   }
 
-  /** Leaves the event unread if the file is open for writing, so that it is tried again. */
+  /** Leaves the event unread if the file is open for writing or cannot be opened just now. */
   private @Nullable ByteString read() {
     try {
       ByteString save = JobFile.read(path, Limits.CHECKPOINT_BYTES, supervisor.chunk).orElse(null);
@@ -118,6 +119,8 @@ final class CheckpointFile {
         unread = null;
       }
       return save;
+    } catch (Descriptor.Unavailable _) {
+      return null;
     } catch (IOException e) {
       unread = null;
       if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {

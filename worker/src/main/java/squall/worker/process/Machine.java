@@ -9,6 +9,7 @@ record Machine(
     Workspace workspace,
     Supervisor supervisor,
     FolderEvents events,
+    Health health,
     ShippedFiles files,
     SetupCache setups) {
 

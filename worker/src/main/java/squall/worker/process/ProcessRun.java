@@ -3,6 +3,7 @@ package squall.worker.process;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +19,11 @@ import squall.api.Outcome;
 import squall.worker.Ending;
 import squall.worker.Runner;
 import squall.worker.Texts;
+import squall.worker.Trouble;
 import squall.worker.linux.Command;
+import squall.worker.linux.Descriptor;
 import squall.worker.linux.Signal;
+import squall.worker.linux.Spawner.CannotRun;
 
 /**
  * One attempt, step by step: its files, its setup, its command, its finally script and the removal
@@ -29,6 +33,17 @@ import squall.worker.linux.Signal;
 final class ProcessRun implements Runner.Run, SetupCache.User {
   /** What shells return for a command that they cannot start. */
   private static final int NOT_STARTED = 127;
+
+  private static final ProcessTree.Result UNSTARTED =
+      new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0);
+
+  /** Descriptors that no new job may take: for checkpoints, results, /proc and connections. */
+  private static final int SPARE_DESCRIPTORS = 16;
+
+  /** A failure's finally script waits until the worker has settled that it is one. */
+  private static final long FAILURE_STANDS_MS = Runner.SHUTDOWN_RACE_MS + 100;
+
+  private static final long RETRY_MS = 200;
 
   private final Machine machine;
   private final RunnerSettings settings;
@@ -42,8 +57,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private Runnable withdrawFetch = () -> {};
   private volatile SetupCache.@Nullable Setup setup;
   private volatile @Nullable ProcessTree tree;
-  private volatile boolean exited;
   private boolean launched;
+
+  /** The job came to its end before we interrupted it. */
+  private boolean decided;
+
+  /** Starts the finally script early, while that waits for a failure to stand. */
+  private @Nullable Runnable endWait;
 
   /** Why we cut the job short, if we did. */
   private Outcome interruption = Outcome.OUTCOME_UNSPECIFIED;
@@ -73,8 +93,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         .loop()
         .execute(
             () -> {
-              interrupt(Outcome.OUTCOME_RELEASED);
-              running.signal(signal.get());
+              if (!decided) {
+                interrupt(Outcome.OUTCOME_RELEASED);
+                running.signal(signal.get());
+              }
             });
     return true;
   }
@@ -85,8 +107,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
-  public boolean hasExited() {
-    return exited;
+  public String abandon() {
+    if (!spec.getFinallyScript().isEmpty()) {
+      output.note("the worker had to leave before the finally script had ended.");
+    }
+    return tail();
   }
 
   @Override
@@ -107,14 +132,16 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   private void interrupt(Outcome reason) {
-    if (!exited) {
+    if (!decided || endWait != null) {
       interruption = reason;
     }
   }
 
   private void stopNow(Outcome reason) {
     interrupt(reason);
-    if (tree != null) {
+    if (endWait != null) {
+      endWait.run();
+    } else if (tree != null) {
       tree.stop();
     } else if (!launched) {
       launched = true;
@@ -154,6 +181,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private final Map<String, String> variables;
     private @Nullable CheckpointFile checkpoint;
     private boolean checkpointTooLarge;
+    private final Health.Before before = machine.health().before();
+    private @Nullable Trouble trouble;
+    private long decidedAtMs;
 
     Launch(JobFolder folder, @Nullable Path setupFolder) {
       this.folder = folder;
@@ -164,36 +194,35 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     void start() {
+      var bounds =
+          new ProcessTree.Bounds(Duration.ofMillis(spec.getTimeoutMs()), spec.getMemoryMib());
       try {
+        Descriptor.requireSpare(SPARE_DESCRIPTORS);
+        machine.workspace().restore();
         folder.create(lease, files, output, settings.user());
         checkpoint =
             new CheckpointFile(
                 folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
-      } catch (IOException | IllegalArgumentException e) {
-        failToStart("its folder could not be made: " + e);
-        return;
-      }
-      var bounds =
-          new ProcessTree.Bounds(Duration.ofMillis(spec.getTimeoutMs()), spec.getMemoryMib());
-      try {
         tree = machine.supervisor().start(command(lease.getCommandList()), bounds, output, this);
-      } catch (IOException | IllegalArgumentException e) {
-        failToStart("cannot run " + lease.getCommand(0) + ": " + e.getMessage() + ".");
+      } catch (CannotRun | IllegalArgumentException e) {
+        output.note("cannot run " + lease.getCommand(0) + ": " + e.getMessage() + ".");
+        onDecided(UNSTARTED);
+        onGone(UNSTARTED);
+      } catch (IOException e) {
+        String why = e instanceof AccessDeniedException ? ": Permission denied" : "";
+        trouble = new Trouble("a job could not be started (" + e.getMessage() + why + ")", false);
+        closeFiles();
+        makeRoomIfShort();
+        tidy(UNSTARTED);
       }
     }
 
     private Command command(List<String> arguments) throws IOException {
       Path cwd = folder.work().resolve(spec.getCwd());
       if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
-        throw new IOException(
-            "the machine " + settings.worker() + " has no folder " + spec.getCwd());
+        throw new CannotRun("the machine " + settings.worker() + " has no folder " + spec.getCwd());
       }
       return settings.user().impersonate(new Command(arguments, variables, cwd));
-    }
-
-    private void failToStart(String why) {
-      output.note(why);
-      onGone(new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0));
     }
 
     private void onSave(ByteString save) {
@@ -201,6 +230,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         events.saved(save);
       } else if (!checkpointTooLarge) {
         checkpointTooLarge = true;
+        onDecided(new ProcessTree.Result(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE, 1, 0, 0));
         if (tree != null) {
           tree.stop();
         }
@@ -215,8 +245,39 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     @Override
+    public void onDecided(ProcessTree.Result soFar) {
+      if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
+        decided = true;
+        decidedAtMs = machine.loop().nowMs();
+        events.decided(ending(soFar, "", Struct.getDefaultInstance()));
+      }
+    }
+
+    @Override
     public void onGone(ProcessTree.Result result) {
-      exited = true;
+      closeFiles();
+      ProcessTree.Result verdict =
+          checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
+      trouble = decided ? troubleBehind(verdict) : null;
+      if (trouble != null) {
+        output.note(trouble.what() + ".");
+        makeRoomIfShort();
+      }
+      if (spec.getFinallyScript().isEmpty()) {
+        tidy(verdict);
+        return;
+      }
+      if (decided) {
+        events.decided(ending(verdict, "", readResult(Output.withoutSecrets())));
+      }
+      if (decided && verdict.outcome() == Outcome.OUTCOME_UNSPECIFIED && !verdict.succeeded()) {
+        runFinallyOnceFailureStands(verdict);
+      } else {
+        runFinally(verdict, settings.finallyTime().toMillis());
+      }
+    }
+
+    private void closeFiles() {
       if (checkpoint != null) {
         checkpoint.finish();
       }
@@ -226,16 +287,40 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
                 .formatted(Limits.CHECKPOINT_BYTES >> 20));
       }
       output.finish();
-      ProcessTree.Result verdict =
-          checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
-      if (spec.getFinallyScript().isEmpty()) {
-        tidy(verdict);
-      } else {
-        runFinally(verdict);
+    }
+
+    /** A job that lost its files proves nothing by passing either: it may have found no tests. */
+    private @Nullable Trouble troubleBehind(ProcessTree.Result verdict) {
+      SetupCache.Setup used = setup;
+      if (checkpoint != null && !folder.root().toFile().isDirectory()) {
+        return new Trouble("the job's folder was removed while it ran", true);
+      }
+      if (used != null && !used.isWhole()) {
+        return new Trouble("the job's setup folder was removed while it ran", true);
+      }
+      return verdict.succeeded() ? null : machine.health().explain(verdict, output.tail(), before);
+    }
+
+    private void makeRoomIfShort() {
+      if (machine.health().isDiskInTrouble()) {
+        machine.setups().dropUnused(() -> {});
       }
     }
 
-    private void runFinally(ProcessTree.Result verdict) {
+    private void runFinallyOnceFailureStands(ProcessTree.Result verdict) {
+      Runnable begin =
+          () -> {
+            if (endWait != null) {
+              endWait = null;
+              runFinally(verdict, settings.finallyTime().toMillis());
+            }
+          };
+      endWait = begin;
+      machine.loop().schedule(decidedAtMs + FAILURE_STANDS_MS - machine.loop().nowMs(), begin);
+    }
+
+    /** While the machine cannot start the script, it is tried again for as long as it may run. */
+    private void runFinally(ProcessTree.Result verdict, long leftMs) {
       variables.put("SQUALL_OUTPUT", folder.output().toString());
       variables.put("SQUALL_OUTCOME", outcomeWord(verdict));
       variables.put("SQUALL_EXIT_CODE", String.valueOf(verdict.exitCode()));
@@ -249,8 +334,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
                 said,
                 result -> onFinallyGone(result, said, verdict));
       } catch (IOException | IllegalArgumentException e) {
-        output.note("the finally script could not be started: " + e.getMessage() + ".");
-        tidy(verdict);
+        if (e instanceof IOException && !(e instanceof CannotRun) && leftMs > 0) {
+          machine.loop().schedule(RETRY_MS, () -> runFinally(verdict, leftMs - RETRY_MS));
+        } else {
+          output.note("the finally script could not be started: " + e.getMessage() + ".");
+          tidy(verdict);
+        }
       }
     }
 
@@ -273,16 +362,27 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       return outcome.name().substring("OUTCOME_".length()).toLowerCase(Locale.ROOT);
     }
 
+    private Struct readResult(Output complaints) {
+      return ResultFile.read(folder.result(), secrets, complaints, machine.supervisor().chunk);
+    }
+
+    private Ending ending(ProcessTree.Result verdict, String said, Struct data) {
+      return new Ending(
+          verdict.outcome(),
+          verdict.exitCode(),
+          said,
+          data,
+          verdict.cpuMs(),
+          verdict.peakMemoryMib(),
+          trouble);
+    }
+
     private void tidy(ProcessTree.Result verdict) {
-      Struct data = ResultFile.read(folder.result(), secrets, output, machine.supervisor().chunk);
-      Ending ending =
-          new Ending(
-              verdict.outcome(),
-              verdict.exitCode(),
-              output.tail(),
-              data,
-              verdict.cpuMs(),
-              verdict.peakMemoryMib());
+      Struct data = readResult(output);
+      Ending ending = ending(verdict, output.tail(), data);
+      if (decided) {
+        events.decided(ending);
+      }
       machine.supervisor().remove(folder.root(), () -> end(ending));
     }
   }

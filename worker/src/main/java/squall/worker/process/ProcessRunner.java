@@ -40,14 +40,16 @@ public final class ProcessRunner implements Runner {
         new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
     Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
+    Health health = new Health(settings, loop);
     machine =
         new Machine(
             settings,
             workspace,
             supervisor,
             new FolderEvents(loop),
+            health,
             new ShippedFiles(loop, files),
-            new SetupCache(settings, supervisor, workspace));
+            new SetupCache(settings, supervisor, workspace, health));
     loop.start();
   }
 
@@ -70,6 +72,11 @@ public final class ProcessRunner implements Runner {
       @Override
       public void saved(ByteString checkpoint) {
         scheduler.execute(() -> events.saved(checkpoint));
+      }
+
+      @Override
+      public void decided(Ending soFar) {
+        scheduler.execute(() -> events.decided(soFar));
       }
 
       @Override

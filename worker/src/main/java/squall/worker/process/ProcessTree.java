@@ -62,6 +62,9 @@ final class ProcessTree {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
+    /** The command has exited or broken a bound, before anyone stopped it. */
+    default void onDecided(Result soFar) {}
+
     void onGone(Result result);
   }
 
@@ -184,6 +187,7 @@ final class ProcessTree {
     if (rootLives() && !stopping) {
       outcome = Outcome.OUTCOME_TIMEOUT;
       epitaph = "timed out after " + Durations.format(limit) + ".";
+      listener.onDecided(result());
       stop();
     }
   }
@@ -207,8 +211,9 @@ final class ProcessTree {
   }
 
   private void onOutOfMemory(long usedMib, int limitMib) {
-    if (!stopping) {
+    if (rootLives() && !stopping) {
       outcome = Outcome.OUTCOME_OUT_OF_MEMORY;
+      listener.onDecided(result());
     }
     stopping = true;
     listener.onDying();
@@ -241,6 +246,9 @@ final class ProcessTree {
     exitCode = remains.exitCode();
     charge(remains);
     listener.onDying();
+    if (!stopping) {
+      listener.onDecided(result());
+    }
     timers.add(loop.schedule(LINGER_MS, this::stop));
     sweep(1);
   }
@@ -277,6 +285,10 @@ final class ProcessTree {
     if (!epitaph.isEmpty()) {
       output.note(epitaph);
     }
-    listener.onGone(new Result(outcome, exitCode, cpuMicros / 1_000, memory.peakMib()));
+    listener.onGone(result());
+  }
+
+  private Result result() {
+    return new Result(outcome, exitCode, cpuMicros / 1_000, memory.peakMib());
   }
 }

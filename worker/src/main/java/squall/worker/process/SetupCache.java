@@ -15,8 +15,8 @@ import squall.worker.linux.Command;
 
 /**
  * Runs each setup script once, and keeps its folder for the jobs that share it. Folders that no job
- * uses are removed, the least recently used first, while the cache is too large. Lives on the event
- * loop.
+ * uses are removed, the least recently used first, while the cache is too large, and all at once
+ * when the disk is short. Lives on the event loop.
  */
 final class SetupCache {
   private static final ProcessTree.Bounds BOUNDS = new ProcessTree.Bounds(Duration.ofHours(1), 0);
@@ -32,9 +32,11 @@ final class SetupCache {
   private final RunnerSettings settings;
   private final Supervisor supervisor;
   private final Workspace workspace;
+  private final Health health;
   private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
 
-  SetupCache(RunnerSettings settings, Supervisor supervisor, Workspace workspace) {
+  SetupCache(RunnerSettings settings, Supervisor supervisor, Workspace workspace, Health health) {
+    this.health = health;
     this.settings = settings;
     this.supervisor = supervisor;
     this.workspace = workspace;
@@ -46,14 +48,33 @@ final class SetupCache {
    */
   Setup join(Lease lease, Files files, User user) {
     Setup setup = byKey.get(lease.getSetupKey());
+    if (setup != null && setup.ready && !setup.isWhole()) {
+      byKey.remove(setup.key);
+      setup.discardIfUnlisted();
+      setup = null;
+    }
     if (setup == null) {
-      Setup fresh = new Setup(lease.getSetupKey(), lease.getSpec());
+      Setup fresh = new Setup(lease.getSetupKey(), lease.getSpec(), files);
       byKey.put(fresh.key, fresh);
-      fresh.start(lease.getSpec(), files);
+      fresh.start();
       setup = fresh;
     }
     setup.users.add(user);
     return setup;
+  }
+
+  /** Removes every folder that no job uses, and runs a task once all are gone. */
+  void dropUnused(Runnable then) {
+    List<Setup> unused = unused();
+    if (unused.isEmpty()) {
+      then.run();
+    } else {
+      unused.getFirst().discard(() -> dropUnused(then));
+    }
+  }
+
+  private List<Setup> unused() {
+    return byKey.values().stream().filter(setup -> setup.ready && setup.users.isEmpty()).toList();
   }
 
   private void evict() {
@@ -63,7 +84,7 @@ final class SetupCache {
       boolean full = bytes > settings.cacheBytes() || byKey.size() > MOST_FOLDERS;
       if (full && setup.ready && setup.users.isEmpty()) {
         bytes -= setup.bytes;
-        setup.discard();
+        setup.discard(() -> {});
       }
     }
   }
@@ -71,16 +92,28 @@ final class SetupCache {
   /** One run of a setup script, and its folder. */
   final class Setup {
     private final String key;
+    private final JobSpec spec;
     private final Path folder = workspace.newPath("setup");
+
+    /** A file that shows by its absence that a cleaner has been at the folder. */
+    private final Path seal = folder.resolveSibling(folder.getFileName() + ".ready");
+
     private final Output output;
     private final List<User> users = new ArrayList<>();
+    private Files files;
     private @Nullable ProcessTree script;
     private boolean ready;
     private long bytes;
 
-    private Setup(String key, JobSpec spec) {
+    private Setup(String key, JobSpec spec, Files files) {
       this.key = key;
+      this.spec = spec;
+      this.files = files;
       output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
+    }
+
+    boolean isWhole() {
+      return seal.toFile().exists() && folder.toFile().isDirectory();
     }
 
     /** The folder, if the script has succeeded. */
@@ -98,15 +131,23 @@ final class SetupCache {
         byKey.remove(key, this);
         script.stop();
       }
+      discardIfUnlisted();
       evict();
     }
 
-    private void start(JobSpec spec, Files files) {
+    private void discardIfUnlisted() {
+      if (ready && users.isEmpty() && !byKey.containsValue(this)) {
+        discard(() -> {});
+      }
+    }
+
+    private void start() {
       Map<String, String> variables = Environments.shared(settings, spec);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
       Command command =
           new Command(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
       try {
+        workspace.restore();
         ShippedFiles.layOut(files, folder, settings.user());
         script =
             supervisor.start(settings.user().impersonate(command), BOUNDS, output, this::onEnd);
@@ -135,20 +176,42 @@ final class SetupCache {
           () -> {
             String kib = size.tail().strip();
             bytes = kib.matches("\\d{1,15}") ? Long.parseLong(kib) << 10 : 0;
+            try {
+              seal.toFile().createNewFile();
+            } catch (IOException e) {
+              output.note("the setup folder could not be kept: " + e.getMessage() + ".");
+              fail();
+              return;
+            }
             ready = true;
+            files = Files.getDefaultInstance();
             List.copyOf(users).forEach(user -> user.onSetUp(folder));
             evict();
           });
     }
 
     private void fail() {
-      discard();
+      List<Setup> unused = unused();
+      long unusedBytes = unused.stream().mapToLong(setup -> setup.bytes).sum();
+      if (users.isEmpty()
+          || unused.isEmpty()
+          || !health.mayHaveLackedSpace(output.tail(), unusedBytes)) {
+        giveUp();
+        return;
+      }
+      output.note("trying again, with the unused setup folders removed.");
+      supervisor.remove(folder, () -> dropUnused(this::start));
+    }
+
+    private void giveUp() {
+      discard(() -> {});
       List.copyOf(users).forEach(user -> user.onSetupFailed(output.tail()));
     }
 
-    private void discard() {
+    private void discard(Runnable then) {
       byKey.remove(key, this);
-      supervisor.remove(folder, () -> {});
+      seal.toFile().delete();
+      supervisor.remove(folder, then);
     }
   }
 }

@@ -1,26 +1,35 @@
 package squall.worker.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.Lease;
 import squall.worker.linux.EventLoop;
+import squall.worker.linux.Spawner.CannotRun;
 
 /** Fetches the files of a submission once, and keeps the latest few. Lives on the event loop. */
 public final class ShippedFiles {
   private static final long CACHE_BYTES = 8 << 20;
   private static final long RETRY_MS = 500;
+  private static final int PATH_BYTES = 4_096;
+  private static final Pattern LONG_NAME = Pattern.compile("/[^/]{256}");
 
   /** Where files come from. It answers on any thread, with nothing if it could not get them. */
   public interface Source {
@@ -64,6 +73,7 @@ public final class ShippedFiles {
   /** Makes a folder that holds the files. */
   static void layOut(Files files, Path folder, JobUser user) throws IOException {
     java.nio.file.Files.createDirectory(folder);
+    requireSoundPaths(files, folder);
     for (File file : files.getFilesList()) {
       write(file, folder);
     }
@@ -76,11 +86,34 @@ public final class ShippedFiles {
     }
   }
 
+  /** Refuses files that no machine could write, so that any later failure is this machine's. */
+  private static void requireSoundPaths(Files files, Path folder) throws CannotRun {
+    Set<Path> paths = new HashSet<>();
+    for (File file : files.getFilesList()) {
+      Path path = folder.resolve(file.getPath()).normalize();
+      if (!path.startsWith(folder) || path.equals(folder)) {
+        throw new CannotRun("the shipped file " + file.getPath() + " lies outside its folder");
+      }
+      // One character for each byte.
+      String bytes = new String(path.toString().getBytes(UTF_8), ISO_8859_1);
+      if (bytes.length() >= PATH_BYTES || LONG_NAME.matcher(bytes).find()) {
+        throw new CannotRun("the shipped file " + file.getPath() + " has too long a name");
+      }
+      if (!paths.add(path)) {
+        throw new CannotRun("the file " + file.getPath() + " is shipped twice");
+      }
+    }
+    for (Path path : paths) {
+      for (Path above = path.getParent(); above != null; above = above.getParent()) {
+        if (paths.contains(above)) {
+          throw new CannotRun(folder.relativize(above) + " is shipped as a file and as a folder");
+        }
+      }
+    }
+  }
+
   private static void write(File file, Path folder) throws IOException {
     Path path = folder.resolve(file.getPath()).normalize();
-    if (!path.startsWith(folder)) {
-      throw new IOException("the shipped file " + file.getPath() + " lies outside its folder");
-    }
     java.nio.file.Files.createDirectories(path.getParent());
     try (OutputStream out =
         java.nio.file.Files.newOutputStream(path, StandardOpenOption.CREATE_NEW)) {

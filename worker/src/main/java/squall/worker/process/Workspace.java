@@ -42,7 +42,8 @@ final class Workspace {
       """;
 
   private final Path folder;
-  private final Descriptor lock;
+  private final boolean sharedWithJobUser;
+  private Descriptor lock;
   private final Watchdog watchdog;
   private long made;
 
@@ -51,19 +52,41 @@ final class Workspace {
       throws IOException, InterruptedException {
     Path real = Files.createDirectories(parent).toRealPath();
     clearUpAfterDeadWorkers(real);
+    this.sharedWithJobUser = sharedWithJobUser;
+    folder = real.resolve(NAME + marks.prefix());
+    lock = make();
+    watchdog = Watchdog.start(folder);
+  }
+
+  /** Makes the folder again if it has gone, as when a cleaner has emptied /tmp. */
+  void restore() throws IOException {
+    if (!Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS)) {
+      lock.close();
+      lock = make();
+    }
+  }
+
+  /** Makes the folder, and returns its lock. */
+  private Descriptor make() throws IOException {
     // It gets its name only once locked, or a worker starting beside us would take it for dead.
-    Path unnamed =
-        Files.createDirectory(
-            real.resolve("." + NAME + marks.prefix()),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path unnamed = folder.resolveSibling("." + folder.getFileName());
+    Files.createDirectories(unnamed.getParent());
+    Files.deleteIfExists(unnamed);
+    Files.createDirectory(
+        unnamed,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     if (sharedWithJobUser) {
       Files.setPosixFilePermissions(unnamed, PosixFilePermissions.fromString("rwx--x--x"));
     }
-    lock = Descriptor.open(unnamed);
-    lock.tryLock();
-    folder = real.resolve(NAME + marks.prefix());
-    watchdog = Watchdog.start(folder);
-    Files.move(unnamed, folder);
+    Descriptor made = Descriptor.open(unnamed);
+    try {
+      made.tryLock();
+      Files.move(unnamed, folder);
+      return made;
+    } catch (IOException e) {
+      made.close();
+      throw e;
+    }
   }
 
   /** A path inside the folder that has not been used. */

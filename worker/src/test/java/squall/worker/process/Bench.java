@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,7 @@ abstract class Bench {
   final class Job implements Runner.Events {
     final List<String> saves = new CopyOnWriteArrayList<>();
     final Runner.Run run;
+    volatile @Nullable Ending decided;
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
 
     private Job(Lease lease) {
@@ -108,6 +110,11 @@ abstract class Bench {
     @Override
     public void saved(ByteString checkpoint) {
       saves.add(checkpoint.toStringUtf8());
+    }
+
+    @Override
+    public void decided(Ending soFar) {
+      decided = soFar;
     }
 
     @Override

@@ -110,6 +110,6 @@ class CheckpointFileTest extends Bench {
 
     assertThat(job.run.askToSave()).isTrue();
     eventually(() -> job.saves.contains("asked"));
-    assertThat(job.run.hasExited()).isFalse();
+    assertThat(job.decided != null).isFalse();
   }
 }

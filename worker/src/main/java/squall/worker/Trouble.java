@@ -1,0 +1,9 @@
+package squall.worker;
+
+/**
+ * Something that went wrong with the machine during an attempt, and may explain how that ended.
+ *
+ * @param what a clause such as "the work disk is full"
+ * @param mayBeJobsDoing the job may have caused it, and would then do so on every machine
+ */
+public record Trouble(String what, boolean mayBeJobsDoing) {}

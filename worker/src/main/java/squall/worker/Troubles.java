@@ -1,0 +1,83 @@
+package squall.worker;
+
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
+import squall.api.Outcome;
+import squall.api.Report;
+
+/**
+ * Hands back the attempts that met trouble on this machine. A job that may have caused it, as by
+ * filling the disk, gets its verdict once it has met trouble often enough.
+ */
+final class Troubles {
+  /**
+   * A job is blamed after so many doubts, unless all were this machine's and there are other
+   * machines.
+   */
+  private static final int ENOUGH_DOUBTS = 4;
+
+  /** After so many jobs in a row were blamed, the rest of their sweep is not tried again. */
+  private static final int ENOUGH_BLAMED = 3;
+
+  private final Throttle throttle;
+  private final Witness witness;
+  private final IntSupplier busySlots;
+  private final BiConsumer<Claim, Report> report;
+  private String blamedFamily = "";
+  private int blamedInARow;
+
+  Troubles(
+      Throttle throttle, Witness witness, IntSupplier busySlots, BiConsumer<Claim, Report> report) {
+    this.throttle = throttle;
+    this.witness = witness;
+    this.busySlots = busySlots;
+    this.report = report;
+  }
+
+  void onSuccess() {
+    blamedInARow = 0;
+    throttle.onSuccess();
+  }
+
+  void onTrouble(Failure failure, Trouble trouble) {
+    Failure.Background job = failure.background();
+    boolean likeTheLast = blamedInARow >= ENOUGH_BLAMED && job.family().equals(blamedFamily);
+    if (trouble.mayBeJobsDoing() && (likeTheLast || isProvenElsewhere(job))) {
+      blame(failure);
+      return;
+    }
+    throttle.onTrouble(trouble, busySlots.getAsInt());
+    if (trouble.mayBeJobsDoing() && job.doubts() >= ENOUGH_DOUBTS) {
+      witness.fleet(
+          fleet -> {
+            if (fleet.machines() == 1) {
+              blame(failure);
+            } else {
+              handBack(failure, trouble);
+            }
+          });
+    } else {
+      handBack(failure, trouble);
+    }
+  }
+
+  private static boolean isProvenElsewhere(Failure.Background job) {
+    return job.doubts() >= (job.doubts() > job.ourDoubts() ? ENOUGH_DOUBTS : Judge.MOST_DOUBTS);
+  }
+
+  private void blame(Failure failure) {
+    String family = failure.background().family();
+    blamedInARow = family.equals(blamedFamily) ? blamedInARow + 1 : 1;
+    blamedFamily = family;
+    throttle.forgive();
+    report.accept(failure.claim(), failure.claim().completion(failure.ending()));
+  }
+
+  /** Only a doubt counts against the job. */
+  private void handBack(Failure failure, Trouble trouble) {
+    Outcome outcome =
+        trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
+    Claim claim = failure.claim();
+    report.accept(claim, claim.release(outcome, trouble.what(), failure.ending()));
+  }
+}

@@ -1,0 +1,116 @@
+package squall.worker.process;
+
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import squall.api.Outcome;
+import squall.worker.Texts;
+import squall.worker.Trouble;
+import squall.worker.linux.Disk;
+import squall.worker.linux.EventLoop;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Self;
+
+/** Looks for what may have failed a job, other than the job itself. Lives on the event loop. */
+final class Health {
+  /** A disk with less than 1/32 free is full, unless that is this much. Ext4 keeps back 2%. */
+  private static final long AMPLE_BYTES = 64 << 20;
+
+  private static final long AMPLE_INODES = 64;
+
+  /** The folder that filled a disk may be gone before the jobs that this failed have ended. */
+  private static final long REMEMBER_MS = 5_000;
+
+  private static final long RECOUNT_KILLS_MS = 1_000;
+  private static final int KILLED = 128 + 9;
+  private static final Pattern SAYS_KILLED = Pattern.compile("Killed|SIGKILL|signal 9|\\b137\\b");
+
+  /** No counter shows a fork that was refused, so the words of shells and runtimes must. */
+  private static final Pattern SAYS_CANNOT_FORK =
+      Pattern.compile(
+          "Cannot fork|can't fork|fork: (retry|Resource temporarily|Cannot allocate)"
+              + "|unable to create native thread|can't start new thread");
+
+  private static final Pattern SAYS_NO_SPACE = Pattern.compile("(?i)no space left on device");
+
+  /** The machine as an attempt found it. */
+  record Before(long atMs, boolean diskInTrouble, long outOfMemoryKills) {}
+
+  private final EventLoop loop;
+  private final Path workDir;
+  private final Path tmpDir;
+  private final boolean jobsAreRoot;
+  private String lastDiskTrouble = "";
+  private long lastDiskTroubleAtMs = Long.MIN_VALUE;
+  private long outOfMemoryKills;
+  private long killsCountedAtMs = Long.MIN_VALUE;
+
+  Health(RunnerSettings settings, EventLoop loop) {
+    this.loop = loop;
+    workDir = settings.workDir();
+    tmpDir = Path.of(settings.environment().getOrDefault("TMPDIR", "/tmp"));
+    jobsAreRoot = Self.userId() == 0 && settings.user() instanceof JobUser.Same;
+  }
+
+  Before before() {
+    if (loop.nowMs() >= killsCountedAtMs + RECOUNT_KILLS_MS) {
+      killsCountedAtMs = loop.nowMs();
+      outOfMemoryKills = Processes.outOfMemoryKills();
+    }
+    return new Before(loop.nowMs(), isDiskInTrouble(), outOfMemoryKills);
+  }
+
+  /** What may explain a failure. Ask before the job's folder is removed. */
+  @Nullable Trouble explain(ProcessTree.Result failure, String output, Before before) {
+    if (failure.outcome() != Outcome.OUTCOME_UNSPECIFIED
+        && failure.outcome() != Outcome.OUTCOME_TIMEOUT) {
+      return null;
+    }
+    String lastWords = Texts.detail(output);
+    if (isDiskInTrouble()
+        || lastDiskTroubleAtMs >= Math.max(before.atMs(), loop.nowMs() - REMEMBER_MS)) {
+      return new Trouble(lastDiskTrouble, !before.diskInTrouble());
+    }
+    if (SAYS_NO_SPACE.matcher(lastWords).find() && (isLow(workDir) || isLow(tmpDir))) {
+      return new Trouble("a disk ran out of space", true);
+    }
+    if (failure.outcome() == Outcome.OUTCOME_UNSPECIFIED
+        && (failure.exitCode() == KILLED || SAYS_KILLED.matcher(lastWords).find())
+        && Processes.outOfMemoryKills() > before.outOfMemoryKills()) {
+      return new Trouble("the machine ran out of memory, and the kernel killed a process", true);
+    }
+    if (SAYS_CANNOT_FORK.matcher(lastWords).find()) {
+      return new Trouble("the machine could start no more processes", true);
+    }
+    return null;
+  }
+
+  /** Whether a script that has just failed might not have, had so many more bytes been free. */
+  boolean mayHaveLackedSpace(String output, long moreBytes) {
+    return isDiskInTrouble()
+        || SAYS_NO_SPACE.matcher(Texts.detail(output)).find()
+        || Disk.of(workDir, jobsAreRoot).freeBytes() < moreBytes;
+  }
+
+  boolean isDiskInTrouble() {
+    Disk disk = Disk.of(workDir, jobsAreRoot);
+    String trouble;
+    if (disk.readOnly()) {
+      trouble = "is read-only";
+    } else if (disk.freeBytes() < Math.min(AMPLE_BYTES, disk.bytes() / 32)) {
+      trouble = "is full";
+    } else if (disk.freeInodes() < Math.min(AMPLE_INODES, Math.ceilDiv(disk.inodes(), 32))) {
+      trouble = "is out of inodes";
+    } else {
+      return false;
+    }
+    lastDiskTrouble = "the disk that holds " + workDir + " " + trouble;
+    lastDiskTroubleAtMs = loop.nowMs();
+    return true;
+  }
+
+  private boolean isLow(Path folder) {
+    Disk disk = Disk.of(folder, jobsAreRoot);
+    return disk.freeBytes() < disk.bytes() / 10 || disk.freeInodes() < disk.inodes() / 10;
+  }
+}

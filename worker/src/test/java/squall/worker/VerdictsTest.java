@@ -1,0 +1,155 @@
+package squall.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_QUEUED;
+import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.api.Outcome.OUTCOME_FAILED;
+import static squall.api.Outcome.OUTCOME_RELEASED;
+import static squall.api.Outcome.OUTCOME_SUCCEEDED;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trouble on a machine is never a verdict, and a verdict that was earned is never erased. */
+class VerdictsTest {
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeTime time = cluster.time;
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "143, 0", "0, 3000", "1, 3000", "1, 40000"})
+  void anExitJustBeforeAShutdownIsNoVerdict(int exitCode, long tidyMs) {
+    FakeMachine machine = machine(4);
+    machine.tidyMs = tidyMs;
+    FakeJob job = cluster.submit(10_000);
+    job.exitCode = exitCode;
+    time.advance(10_900);
+    machine.worker.shutDown();
+    time.advance(20_000);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
+  @Test
+  void aJobThatSavedOnAShutdownAndExitedWithZeroKeepsThatSave() {
+    FakeMachine machine = machine(4);
+    FakeJob job = cluster.submit(60_000);
+    time.advance(1_000);
+    machine.copies.getFirst().save("last");
+    machine.copies.getFirst().endIn(0, Ending.exited(0, ""));
+    time.advance(0);
+    machine.worker.shutDown();
+    time.advance(2_000);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(job.checkpoint.getData().toStringUtf8()).isEqualTo("last");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3000", "1, 3000", "0, 40000", "1, 40000"})
+  void aVerdictOutlastsAShutdownDuringTheFinallyScript(int exitCode, long tidyMs) {
+    FakeMachine machine = machine(8);
+    machine.tidyMs = tidyMs;
+    List<FakeJob> jobs = cluster.sweep(8, 10);
+    jobs.forEach(job -> job.exitCode = exitCode);
+    time.advance(1_200);
+    machine.worker.shutDown();
+    time.advance(20_000);
+
+    assertThat(jobs)
+        .map(FakeJob::outcomes)
+        .containsOnly(List.of(exitCode == 0 ? OUTCOME_SUCCEEDED : OUTCOME_FAILED));
+    assertThat(machine.exit).isNotNull();
+  }
+
+  @Test
+  void aReclaimNoticeSignalsNoJobAndSoVoidsNoVerdict() {
+    FakeMachine machine = machine(4);
+    FakeJob job = cluster.submit(10_000);
+    job.exitCode = 1;
+    time.advance(10_100);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(2_000);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_FAILED);
+  }
+
+  @Test
+  void aVerdictThatWaitsHoldsUpNoOtherJob() {
+    machine(4);
+    List<FakeJob> jobs = cluster.sweep(600, 1);
+    time.advance(990);
+    assertThat(jobs).allMatch(job -> job.executions == 1 && job.attempts.isEmpty());
+  }
+
+  @Test
+  void aMachineWithRoomForFewJobsRunsThatManyAndSeldomTriesMore() {
+    FakeMachine machine = machine(64);
+    machine.roomForJobs = 10;
+    List<FakeJob> jobs = cluster.sweep(1_000, 1_000);
+    time.advance(110_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+    assertThat(executions(jobs)).isLessThan(1_120);
+
+    machine.roomForJobs = 64;
+    cluster.sweep(64, 100_000);
+    time.advance(40_000);
+    assertThat(machine.running()).isEqualTo(64);
+  }
+
+  @Test
+  void aMachineThatCanStartNothingFailsNothingSaysWhyAndRecovers() {
+    FakeMachine machine = machine(4);
+    machine.roomForJobs = 0;
+    List<FakeJob> jobs = cluster.sweep(100, 10);
+    time.advance(600_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_QUEUED);
+    assertThat(executions(jobs)).isLessThan(40);
+    assertThat(machine.session().status.getQuarantine()).contains("no descriptors");
+
+    machine.roomForJobs = 4;
+    time.advance(35_000);
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+    assertThat(machine.session().status.getQuarantine()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 500", "2, 1", "20, 1", "20, 500"})
+  void jobsThatFillEveryDiskStillEnd(int machines, int count) {
+    IntStream.range(0, machines).forEach(_ -> machine(4));
+    List<FakeJob> jobs = cluster.sweep(count, 100);
+    jobs.forEach(job -> job.diskNeed = 1_000);
+    time.advance(count == 1 ? 15_000 : 90_000);
+    assertThat(jobs)
+        .map(job -> job.state + " " + job.executions)
+        .allMatch(s -> s.matches("JOB_STATE_FAILED [1-7]"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 60_000})
+  void aJobThatFillsOneSmallDiskWaitsForAnotherMachine(long othersBusyMs) {
+    machine(1);
+    cluster.submit(othersBusyMs);
+    time.advance(10);
+    machine(4).disk = 1;
+    FakeJob job = cluster.submit(100);
+    job.diskNeed = 50;
+    time.advance(70_000);
+    assertThat(job.state).isEqualTo(JOB_STATE_SUCCEEDED);
+  }
+
+  private FakeMachine machine(int slots) {
+    FakeMachine machine = new FakeMachine(cluster, slots);
+    machine.realProcesses = true;
+    time.advance(100);
+    return machine;
+  }
+
+  private static int executions(List<FakeJob> jobs) {
+    return jobs.stream().mapToInt(job -> job.executions).sum();
+  }
+}

@@ -1,0 +1,122 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
+import static squall.api.Outcome.OUTCOME_RELEASED;
+import static squall.api.Outcome.OUTCOME_TIMEOUT;
+import static squall.api.Outcome.OUTCOME_UNSPECIFIED;
+
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.File;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.worker.Ending;
+
+/** What a runner puts down to the machine, and what to the job. */
+class TroubleTest extends Bench {
+  @ParameterizedTest
+  @ValueSource(strings = {"rm -r work/*", "rm -r work", "find work -type f -delete"})
+  void whatACleanerRemovedIsMadeAgain(String cleaner) throws Exception {
+    Lease.Builder lease = script("cat $SQUALL_SETUP_DIR/image").setSetupKey("k");
+    lease.getSpecBuilder().setSetupScript("printf v1 > image");
+    run(lease);
+    outside(cleaner);
+
+    Ending ending = run(lease);
+    assertThat(ending.output()).isEqualTo("v1");
+    assertThat(ending.trouble()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aJobWhoseFolderIsRemovedUnderItProvesNothing(int exitCode) throws Exception {
+    Job job =
+        start(script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; exit " + exitCode))
+            .saying("ready");
+    outside("rm -r work/*; touch go");
+    assertThat(job.end().trouble()).isNotNull().asString().contains("folder was removed");
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeIsTheMachinesFault() throws Exception {
+    outside("rm -r work; touch work");
+    assertThat(run(command("true")).trouble()).matches(it -> it != null && !it.mayBeJobsDoing());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"exit 1", "kill -9 $$", "rm -r $SQUALL_JOB_DIR; exit 1", "./absent", "exit 0"})
+  void whatAJobDoesToItselfIsNoTrouble(String text) throws Exception {
+    assertThat(run(script(text)).trouble()).isNull();
+  }
+
+  @Test
+  void aCommandOrFilesThatNoMachineCouldTakeAreTheJobsFault() throws Exception {
+    int digest = 0;
+    for (List<String> paths :
+        List.of(List.of("a", "a/b"), List.of("a", "./a"), List.of("é".repeat(128)))) {
+      var files = squall.api.Files.newBuilder();
+      paths.forEach(path -> files.addFiles(File.newBuilder().setPath(path)));
+      shipped = files.build();
+      assertOwnFault(command("true").setSpec(JobSpec.newBuilder().setFilesDigest("d" + ++digest)));
+    }
+    assertOwnFault(command("no-such-program"));
+    assertOwnFault(command("/etc/passwd"));
+    assertOwnFault(command("echo", "x".repeat(200_000)));
+    assertOwnFault(command("true").setSpec(JobSpec.newBuilder().setCwd("/no/such")));
+  }
+
+  @Test
+  void aVerdictIsToldWhileTheJobsDaemonsAreStillDying() throws Exception {
+    Job job = start(script("trap '' TERM; sleep 600 & exit 3"));
+    eventually(() -> job.decided != null);
+    job.run.stop(OUTCOME_RELEASED);
+    assertThat(job.decided).matches(it -> it != null && it.exitCode() == 3);
+    assertThat(job.end().outcome()).isEqualTo(OUTCOME_UNSPECIFIED);
+  }
+
+  @Test
+  void aTimeoutIsToldBeforeTheJobIsGone() throws Exception {
+    Job job =
+        start(
+            script("trap 'echo stopping' TERM; while :; do sleep 0.02; done")
+                .setSpec(JobSpec.newBuilder().setTimeoutMs(500)));
+    job.saying("stopping");
+    assertThat(job.decided).matches(it -> it != null && it.outcome() == OUTCOME_TIMEOUT);
+  }
+
+  @Test
+  void aJobThatWasStoppedHasNoVerdict() throws Exception {
+    Job job = start(script("trap 'exit 0' TERM; sleep 600 & echo ready; wait")).saying("ready");
+    job.run.stop(OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.decided).isNull();
+  }
+
+  @Test
+  void aJobsDaemonsCountTowardsItsMemoryAndNoOneElses() throws Exception {
+    JobSpec.Builder limit = JobSpec.newBuilder().setMemoryMib(20);
+    String hog =
+        "(sh -c 'x=$(head -c 40000000 /dev/zero | tr \"\\\\0\" x); sleep 60; :' &); sleep 60";
+    Job neighbour =
+        start(script("(sleep 60 &); until [ -e $DIR/go ]; do sleep 0.02; done").setSpec(limit));
+    assertThat(run(script(hog).setSpec(limit)).output()).contains("over its limit");
+    Files.createFile(dir.resolve("go"));
+    assertThat(neighbour.end().succeeded()).isTrue();
+  }
+
+  private void assertOwnFault(Lease.Builder lease) throws Exception {
+    Ending ending = run(lease);
+    assertThat(ending.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
+    assertThat(ending.trouble()).isNull();
+    assertThat(ending.output()).contains("cannot run");
+  }
+
+  private void outside(String script) throws Exception {
+    new ProcessBuilder("sh", "-c", script).directory(dir.toFile()).start().waitFor();
+  }
+}
