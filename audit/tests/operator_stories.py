@@ -34,7 +34,7 @@ def without(shape: str, *servers: int) -> Story:
 
 
 def dwindled(shape: str, early: list[int], seconds: float, *late: int) -> Story:
-    """The early ones are voted out, if they have been away for long enough."""
+    """Some go first, and the others some time later."""
     story = without(shape, *early).wait(seconds)
     return story.note("away", servers=late).note("stopped", servers=late).wait(1)
 
@@ -78,11 +78,8 @@ PLANTED: dict[str, dict[str, Story]] = {
         "one of three accepts a key": without("three", 1, 2).submit(),
         "two of five accept a key": without("five", 2, 3, 4).submit(),
         "one of four calls a key taken": without("four-tls", 1, 2, 3).submit(409),
-        "two of five accept before a vote": dwindled("five", [3, 4], 25, 2).submit(),
-        "two of four voters accept": dwindled("five", [4], 40, 2, 3).submit(),
-        "one of three voters accepts": dwindled("five", [3, 4], 40, 1, 2).submit(),
-        "one of two voters accepts": dwindled("three", [2], 40, 1).submit(),
-        "a minority votes the rest out": dwindled("five", [2, 3, 4], 40).submit(),
+        "two of five accept, with two long away": dwindled("five", [3, 4], 40, 2).submit(),
+        "one of three accepts, with one long away": dwindled("three", [2], 40, 1).submit(),
     },
     "rolling-restart": {
         "another server says 503": roll(503),
@@ -91,9 +88,6 @@ PLANTED: dict[str, dict[str, Story]] = {
 }
 
 LAWFUL: dict[str, Story] = {
-    "two of the three voters that are left answer": dwindled("five", [3, 4], 40, 2)
-    .call("/v1/leases/renew", {"leases": []})
-    .census(),
     "a token keeps to its limits": minted(Story())
     .submit(403, key="other", job=spec("second", queue="release"))
     .submit(job=spec(queue="team-x"))

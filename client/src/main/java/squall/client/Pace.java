@@ -37,7 +37,13 @@ record Pace(Duration patience, Duration limit) {
     return switch (String.valueOf(method.getBareMethodName())) {
       case "GetJobs", "StageRows", "GetLogs" -> BULK;
       case "Count", "Failures", "Act", "Rerun" -> SCAN;
-      case "AddServer", "RemoveServer", "CreateToken", "RevokeToken", "Complete", "Release" ->
+      case "AddServer",
+          "RemoveServer",
+          "TrustServer",
+          "CreateToken",
+          "RevokeToken",
+          "Complete",
+          "Release" ->
           SINGLE;
       default -> QUICK;
     };

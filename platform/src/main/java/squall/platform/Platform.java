@@ -1,5 +1,7 @@
 package squall.platform;
 
+import java.nio.ByteBuffer;
+
 /** All that one run of a server touches outside its own memory. A simulation replaces it whole. */
 public interface Platform {
   /** A new loop whose tasks do not wait for the disk, except to read. */
@@ -19,6 +21,14 @@ public interface Platform {
   Disk disk();
 
   Network network();
+
+  /**
+   * Memory that outlives the process but not the machine's boot, and is no part of any copy of the
+   * disk. It is all zeroes at first, and may be so at any start. A run may ask once.
+   *
+   * @param name says what it holds, and in which format
+   */
+  ByteBuffer bootMemory(String name, int bytes);
 
   /** Opens the store, creating it if there is none. Throws {@link StoreException} if damaged. */
   KeyValueStore openStore();

@@ -23,11 +23,13 @@ import squall.replication.directory.Steward;
 import squall.replication.log.SharedLog;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
+import squall.replication.replica.Marks;
 import squall.replication.replica.Retention;
 import squall.replication.replica.Site;
 import squall.replication.routing.Groups;
 import squall.replication.routing.Inbox;
 import squall.replication.routing.Services;
+import squall.replication.routing.Trust;
 import squall.replication.store.IdentityFile;
 import squall.replication.store.Storage;
 import squall.replication.wire.Identity;
@@ -49,6 +51,7 @@ public final class Node implements Cluster {
   private final Services services;
   private final Retention retention;
   private final DirectoryClient directory;
+  private final Trust trust;
   private final Health health;
   private volatile boolean caughtUp;
   private volatile long reserveBytes;
@@ -61,12 +64,15 @@ public final class Node implements Cluster {
     Identity identity = storage.identity();
     roster = new Roster(config.self(), identity.getDirectory(), identity.getLossesMap());
     gossip = new Gossip(control, platform.network(), roster, new Self());
+    // The control loop has run nothing yet, so its generator is free.
+    Marks marks = new Marks(platform, storage, config.partitions() + 1, control.random());
     Loop reader = platform.newBackgroundLoop("snapshots");
-    site = new Site(config.tuning(), roster, storage, reader, withDirectory(machines));
+    site = new Site(config.tuning(), roster, storage, marks, reader, withDirectory(machines));
     groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
     services = new Services(platform.newLoop("services"), platform.network(), roster);
     retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
     directory = new DirectoryClient(control, roster, gossip, groups);
+    trust = new Trust(control, roster, services, groups);
     health = new Health(config.clusterId(), roster);
   }
 
@@ -159,6 +165,11 @@ public final class Node implements Cluster {
         lost
             ? () -> directory.declareLost(name, via(on, callback))
             : () -> directory.remove(name, via(on, callback)));
+  }
+
+  /** Vouches that a running server's disk is no old copy, so that it waits for no absent member. */
+  public void trustServer(String name, Executor on, Consumer<Answer> callback) {
+    trust.grant(name, via(on, callback));
   }
 
   /** Passes all leadership to other servers, for good. Calls still work until the process ends. */

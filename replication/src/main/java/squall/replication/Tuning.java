@@ -5,8 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * Timers and limits. None of them bears on safety.
  *
- * @param voteOutMs how long a server may be silent before its groups carry on without it
- * @param replaceMs how long before its replicas are rebuilt on other servers
+ * @param replaceMs how long a server may be silent before its replicas are rebuilt on other servers
  * @param logKeepMs how long entries stay in the log, for the machine and for replicas that lag
  * @param logFloorBytes the size below which the log is not trimmed
  * @param logCapBytes the size past which it is trimmed whatever its age; a quarter of the disk
@@ -15,7 +14,6 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param snapshotBytesPerSecond what one server sends and receives in snapshots, all together
  */
 public record Tuning(
-    long voteOutMs,
     long replaceMs,
     long logKeepMs,
     long logFloorBytes,
@@ -29,16 +27,15 @@ public record Tuning(
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   public static final Tuning DEFAULT =
-      new Tuning(30_000, 90_000, 90_000, 64L << 20, 8L << 30, 4 << 20, 32L << 20);
+      new Tuning(90_000, 90_000, 64L << 20, 8L << 30, 4 << 20, 32L << 20);
 
   /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
-  public static final Tuning TINY =
-      new Tuning(6_000, 12_000, 4_000, 8 << 10, 1 << 20, 4 << 10, 1 << 20);
+  public static final Tuning TINY = new Tuning(12_000, 4_000, 8 << 10, 1 << 20, 4 << 10, 1 << 20);
 
   public Tuning {
     checkArgument(
-        voteOutMs > LEADER_TIMEOUT_MS && replaceMs >= voteOutMs,
-        "A server must be voted out after over %s ms, and replaced no sooner than that.",
+        replaceMs > LEADER_TIMEOUT_MS,
+        "A server must be silent for over %s ms before it is replaced.",
         LEADER_TIMEOUT_MS);
     checkArgument(
         logKeepMs > 0 && logFloorBytes >= 4096 && logCapBytes >= logFloorBytes,
@@ -50,7 +47,6 @@ public record Tuning(
   /** The same, but for how long and how large the log may be. */
   public Tuning withLog(long keepMs, long capBytes) {
     long floorBytes = Math.min(logFloorBytes, capBytes);
-    return new Tuning(
-        voteOutMs, replaceMs, keepMs, floorBytes, capBytes, saveBytes, snapshotBytesPerSecond);
+    return new Tuning(replaceMs, keepMs, floorBytes, capBytes, saveBytes, snapshotBytesPerSecond);
   }
 }

@@ -3,6 +3,7 @@ package squall.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
@@ -114,13 +115,21 @@ class CounterexamplesTest {
 
   @Test
   void anUncommittedRemovalDoesNotHideTheRealLeaderFromAPoll() {
-    cluster.world.network().isolate(c.host);
-    wires.block(sent -> sent.from(a) && sent.message().hasAppend());
-    wires.await(sent -> sent.from(a) && sent.message().getAppend().getEntriesCount() > 0);
-    cluster.world.network().heal();
+    Box heir = cluster.newBox("");
+    heir.start();
+    cluster.add(a, heir);
+    Predicate<Sent> removal =
+        sent -> sent.changesMembers(to -> !to.getVotersList().contains(c.name));
+    wires.block(removal);
+    cluster.remove(a, c, false);
+    wires.await(removal);
     cluster.world.network().isolate(a.host);
-    cluster.world.runFor(2000);
-    cluster.write(c, 1);
+    wires.block(
+        sent ->
+            sent.message().hasAppend()
+                ? !(sent.from(c) && sent.to(b))
+                : sent.message().hasBallot() && !sent.from(c));
+    wires.await(sent -> sent.from(b) && sent.to(c) && sent.message().getAck().getIndex() > 0);
 
     cluster.world.network().heal();
     cluster.world.network().isolate(c.host);
@@ -278,13 +287,17 @@ class CounterexamplesTest {
     c = cluster.others(a).get(1);
   }
 
-  /** It is voted out and comes back, but the leader does not hear that it has caught up. */
+  /** It is declared lost and added again, but the leader does not hear that it has caught up. */
   private void makeLearner(Box box) {
     box.host.pause();
+    cluster.world.runFor(3000);
+    cluster.remove(a, box, true);
     cluster.within(10_000, () -> a.view().partitions().getFirst().voters().size() == 2);
     wires.block(sent -> sent.from(box) && sent.message().hasAck());
     box.host.resume();
     cluster.world.runFor(1000);
+    cluster.add(a, box);
+    cluster.world.runFor(4000);
     assertThat(a.view().partitions().getFirst().catchingUp()).isEqualTo(List.of(box.name));
   }
 

@@ -257,8 +257,7 @@ class DiskTest {
 
   @Test
   void aSnapshotSlowerThanTheLogIsKeptStillArrivesOnce() {
-    var slow =
-        SimCluster.of(3, 1, 3, new Tuning(6000, 12_000, 1000, 8 << 10, 1 << 20, 4 << 10, 2000));
+    var slow = SimCluster.of(3, 1, 3, new Tuning(12_000, 1000, 8 << 10, 1 << 20, 4 << 10, 2000));
     Box leader = slow.leader(0);
     Box emptied = slow.others(leader).getFirst();
     Load load = new Load(slow, List.of(leader), 10);

@@ -78,7 +78,7 @@ class MembershipTest {
 
   @Test
   void aLostServersReplicasAreRebuiltThreeAtATimeEvenIfAnHeirDiesMeanwhile() {
-    var slowSnapshots = new Tuning(6000, 12_000, 4000, 8 << 10, 1 << 20, 4 << 10, 4000);
+    var slowSnapshots = new Tuning(12_000, 4000, 8 << 10, 1 << 20, 4 << 10, 4000);
     var cluster = SimCluster.of(6, 24, 3, slowSnapshots);
     Box a = cluster.box("a");
     cluster.write(a, 50);

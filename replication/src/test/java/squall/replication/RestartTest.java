@@ -79,7 +79,8 @@ class RestartTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void aRestartAMinuteAfterAnotherServerWentRecoversAndThatOneIsTakenBackFromTheLog(int servers) {
+  void aProcessRestartAMinuteAfterAnotherServerWentRecoversAndThatOneIsTakenBackFromTheLog(
+      int servers) {
     var slow = SimCluster.of(servers, 5, 3, Tuning.DEFAULT);
     Box gone = slow.box("a");
     Box restarted = slow.box("b");
@@ -87,7 +88,7 @@ class RestartTest {
     slow.world.runFor(60_000);
     slow.write(restarted, 3);
 
-    restarted.losePower();
+    restarted.kill();
     restarted.start();
 
     slow.within(3000, restarted.node()::caughtUp);
@@ -98,9 +99,10 @@ class RestartTest {
   }
 
   @Test
-  void bothVotersThatAreLeftMayRestartAndOneOnAnOldDisk() {
+  void bothThatAreLeftAfterALossMayRebootAndOneOnAnOldDisk() {
     c.losePower();
     cluster.world.runFor(10_000);
+    cluster.remove(a, c, true);
     cluster.write(a, 1);
 
     a.losePower();
@@ -108,11 +110,11 @@ class RestartTest {
     restartOn(Disk.OLD);
 
     cluster.write(a, 1);
-    assertThat(a.view().partitions()).allMatch(p -> p.voters().size() == 2);
+    assertThat(cluster.settle().partitions()).allMatch(p -> p.voters().size() == 2);
   }
 
   @Test
-  void aGroupNeverShrinksBelowTwoVoters() {
+  void oneOfThreeNeverCarriesOnAlone() {
     c.losePower();
     cluster.world.runFor(10_000);
     b.losePower();
@@ -122,12 +124,12 @@ class RestartTest {
   }
 
   @Test
-  void aLeaderThatHasJustGoneDeafVotesNobodyOut() {
+  void aLeaderThatHasJustGoneDeafRemovesNobody() {
     Box leader = cluster.leader(0);
     Box absent = cluster.others(leader).getFirst();
     Box third = cluster.others(leader).getLast();
     cluster.world.network().isolate(absent.host);
-    cluster.world.runFor(Tuning.TINY.voteOutMs() - 750);
+    cluster.world.runFor(Tuning.TINY.replaceMs() - 750);
     cluster.world.network().cut(third.host, leader.host);
     cluster.world.runFor(2000);
 
@@ -141,7 +143,7 @@ class RestartTest {
   @Test
   void declaringTheAbsentServerLostEndsTheWait() {
     c.losePower();
-    b.kill();
+    b.losePower();
     b.start();
     cluster.world.runFor(20_000);
     assertThat(b.view().servers().get(1).state()).isEqualTo("waiting");

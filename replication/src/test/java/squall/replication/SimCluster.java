@@ -212,6 +212,10 @@ final class SimCluster {
     return await(done -> via.node().removeServer(box.name, lost, clients, done));
   }
 
+  Answer trust(Box via, Box box) {
+    return await(done -> via.node().trustServer(box.name, clients, done));
+  }
+
   <T> T await(Consumer<Consumer<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
     call.accept(result::complete);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.Host.Crash;
 import squall.platform.sim.SimDisk;
 import squall.platform.sim.SimNetwork;
@@ -30,6 +31,7 @@ final class Storm {
   private final RandomGenerator random;
   private final int replicas;
   private final Map<Box, SimDisk.Backup> backups = new HashMap<>();
+  private final Map<Box, BootMemory> otherMachines = new HashMap<>();
 
   /** Servers that have lost data, or whose data is damaged, and that may not have caught up. */
   private final Set<Box> tainted = new LinkedHashSet<>();
@@ -58,6 +60,7 @@ final class Storm {
             this::powerCut,
             this::loseDisk,
             this::backUp,
+            this::move,
             this::damage,
             this::isolate,
             this::cutOneWay,
@@ -122,11 +125,30 @@ final class Storm {
     }
   }
 
+  /** The backup is then just what the mark on the machine that it leaves describes. */
+  private void move() {
+    Box box = any();
+    box.kill();
+    if (!tainted.contains(box)) {
+      backups.put(box, box.host.disk().backup());
+    }
+    switchMachines(box);
+    later(() -> start(box));
+  }
+
+  private void switchMachines(Box box) {
+    note(box + " moves to its other machine");
+    otherMachines.put(box, box.host.moveTo(otherMachines.getOrDefault(box, new BootMemory())));
+  }
+
   private void loseDisk() {
     for (Box box : victims()) {
       SimDisk.Backup backup = random.nextBoolean() ? backups.get(box) : null;
       note(box + (backup == null ? " is emptied" : " goes back to an old disk"));
-      box.losePower();
+      box.host.crash(pick(List.of(Crash.values())));
+      if (random.nextBoolean()) {
+        switchMachines(box);
+      }
       if (backup == null) {
         box.host.disk().wipe();
       } else {
@@ -176,10 +198,10 @@ final class Storm {
     }
   }
 
-  /** Two at once only from a healthy cluster of five replicas, where two are a minority. */
+  /** Two at once where there are five replicas, whichever of them can be reached. */
   private List<Box> victims() {
     if (tainted.isEmpty() && lost == null) {
-      if (replicas == 5 && !resized && healthy() && random.nextBoolean()) {
+      if (replicas == 5 && !resized && random.nextBoolean()) {
         tainted.add(any());
       }
       tainted.add(any());
@@ -340,7 +362,7 @@ final class Storm {
     }
   }
 
-  /** Mostly soon, and sometimes after the server has been voted out or replaced. */
+  /** Mostly soon, and sometimes after the server has been replaced. */
   private void later(Runnable undo) {
     world.after(healed ? 0 : random.nextLong(1L << (6 + random.nextInt(9))), undo);
   }

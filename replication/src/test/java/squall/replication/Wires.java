@@ -8,8 +8,10 @@ import squall.platform.Network.Traffic;
 import squall.platform.sim.SimNetwork;
 import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
+import squall.replication.log.Entry;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Frame;
+import squall.replication.wire.Membership;
 
 /** Lets a test see partition 0's messages one by one, hold some back, and deliver them late. */
 final class Wires {
@@ -29,6 +31,12 @@ final class Wires {
           || message.hasReject()
           || message.hasBallot()
           || message.hasVote();
+    }
+
+    boolean changesMembers(Predicate<Membership> how) {
+      return message.getAppend().getEntriesList().stream()
+          .map(sent -> new Entry(1, sent.getTerm(), sent.getKind(), sent.getBody()).membership())
+          .anyMatch(membership -> membership != null && how.test(membership));
     }
 
     boolean isRealBallot() {

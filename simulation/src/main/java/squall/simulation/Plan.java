@@ -66,12 +66,10 @@ record Plan(
         smallQueuesAtOnce);
   }
 
-  /** Saves, cuts of the log, snapshots and votings-out then happen all the time. */
+  /** Saves, cuts of the log, snapshots and replacements then happen all the time. */
   private static Tuning tinyTuning(RandomGenerator random) {
-    int voteOutMs = pick(random, 2_500, 4_000, 6_000);
     return new Tuning(
-        voteOutMs,
-        (long) voteOutMs * pick(random, 1, 2),
+        (long) pick(random, 2_500, 4_000, 6_000) * pick(random, 1, 2),
         pick(random, 300, 1_000, 4_000),
         4 << 10,
         pick(random, 16 << 10, 1 << 20),

@@ -120,7 +120,7 @@ final class Trial {
 
   /** Healing everything would hide a cluster that needs all its servers to make progress. */
   private void workDespiteOneServer(Nemesis nemesis) {
-    // A status may be two pulses old, and so miss a member that was voted out as the storm ended.
+    // A status may be two pulses old, and so miss a member that was replaced as the storm ended.
     simulation.awaitHealthy();
     simulation.runFor(3 * Tuning.PULSE_MS);
     simulation.awaitHealthy();

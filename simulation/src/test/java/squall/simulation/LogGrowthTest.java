@@ -32,7 +32,7 @@ final class LogGrowthTest {
 
   /** The log keeps 4 s, so only their age cuts entries: its cap is never reached. */
   private static final Tuning TUNING =
-      new Tuning(30_000, 90_000, 4_000, 256 << 10, 1L << 30, 4 << 20, 100 << 20);
+      new Tuning(90_000, 4_000, 256 << 10, 1L << 30, 4 << 20, 100 << 20);
 
   private final Lab lab = unwatchedLab();
 

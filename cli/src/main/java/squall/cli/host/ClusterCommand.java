@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
       ClusterInitCommand.class,
       ClusterStatusCommand.class,
       ClusterAddCommand.class,
+      ClusterTrustCommand.class,
       ClusterRemoveCommand.class
     })
 final class ClusterCommand {}

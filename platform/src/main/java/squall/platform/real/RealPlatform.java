@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   private final Path discardedFolder;
   private final FileDisk disk;
   private final FileChannel lock;
+  private final BootMemory bootMemory;
   private final PeerNetwork network;
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
 
@@ -50,6 +52,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
     discardedFolder = folder.resolve("store.discarded");
     disk = new FileDisk(folder);
     lock = lock(folder);
+    bootMemory = new BootMemory(folder, peers.clusterId());
     try {
       network =
           new PeerNetwork(
@@ -94,6 +97,11 @@ public final class RealPlatform implements Platform, AutoCloseable {
   @Override
   public PeerNetwork network() {
     return network;
+  }
+
+  @Override
+  public ByteBuffer bootMemory(String name, int bytes) {
+    return bootMemory.map(name, bytes);
   }
 
   @Override
@@ -162,6 +170,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
     network.close();
     loops.forEach(ThreadLoop::close);
     store().ifPresent(RocksStore::close);
+    bootMemory.close();
     lock.close();
   }
 

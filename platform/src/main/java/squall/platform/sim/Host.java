@@ -2,6 +2,10 @@ package squall.platform.sim;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +19,22 @@ public final class Host {
     KILL,
     /** The same, but peers are told nothing. */
     SILENT,
-    /** Peers are told nothing, and any part of what was not synced is lost. */
+    /**
+     * Peers are told nothing, and any part of what was not synced is lost, with the boot memory.
+     */
     POWER_LOSS
+  }
+
+  /** What one machine keeps between processes, until it loses power. */
+  public static final class BootMemory {
+    private final Map<String, byte[]> parts = new HashMap<>();
+
+    /** A copy, so that what is left of an ended process cannot write to it. */
+    ByteBuffer of(String name, int bytes) {
+      byte[] own = Arrays.copyOf(parts.getOrDefault(name, new byte[0]), bytes);
+      parts.put(name, own);
+      return ByteBuffer.wrap(own);
+    }
   }
 
   private final World world;
@@ -24,6 +42,7 @@ public final class Host {
   private final SplittableRandom chance;
   private final SimDisk disk;
   private @Nullable Run run;
+  private BootMemory bootMemory = new BootMemory();
   private long wallSkewMs;
   private int cores = 2;
 
@@ -74,7 +93,19 @@ public final class Host {
     }
     if (how == Crash.POWER_LOSS) {
       disk.files().losePower();
+      bootMemory = new BootMemory();
     }
+  }
+
+  /**
+   * Moves the disk and the address to another machine, and returns the memory of the one that they
+   * leave, which stays powered. The host must be down.
+   */
+  public BootMemory moveTo(BootMemory other) {
+    checkState(run == null, "%s is up", address);
+    BootMemory left = bootMemory;
+    bootMemory = other;
+    return left;
   }
 
   /**
@@ -107,6 +138,10 @@ public final class Host {
   /** Steps the wall clock, forward or back. */
   public void jumpWallClock(long byMs) {
     wallSkewMs += byMs;
+  }
+
+  BootMemory bootMemory() {
+    return bootMemory;
   }
 
   long wallSkewMs() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,6 +64,11 @@ final class Run implements Platform, Network {
   @Override
   public Network network() {
     return this;
+  }
+
+  @Override
+  public ByteBuffer bootMemory(String name, int bytes) {
+    return host.bootMemory().of(name, bytes);
   }
 
   @Override

@@ -199,6 +199,11 @@ public final class Consensus {
             new Entry(log.lastIndex() + 1, log.term(), EntryKind.ENTRY_KIND_COMMAND, command)));
   }
 
+  /** Appends an entry that the machine never sees, as the leader. */
+  public void proposeEmpty() {
+    succeed(node.replicate(EntryKind.ENTRY_KIND_EMPTY));
+  }
+
   /** The leader must have committed an entry of its term, and the change before this one. */
   public void change(Change change, String server) {
     MembershipChangeMode mode =

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import squall.replication.NodeConfig;
 import squall.replication.Server;
+import squall.replication.peers.Replicas;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Listing;
 
@@ -28,7 +29,7 @@ public final class Directories {
     List<String> names = config.seeds().stream().map(Server::name).sorted().toList();
     Layout layout = new Layout(directory);
     for (int group = 0; group <= config.partitions(); group++) {
-      for (int i = 0; i < layout.wanted(group, names.size()); i++) {
+      for (int i = 0; i < Replicas.wanted(directory, group, names.size()); i++) {
         layout.addBest(group, names);
       }
     }

@@ -1,5 +1,7 @@
 package squall.replication.directory;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -10,8 +12,10 @@ import java.util.stream.IntStream;
 import squall.replication.ClusterView;
 import squall.replication.ClusterView.PartitionView;
 import squall.replication.ClusterView.ServerView;
+import squall.replication.peers.Replicas;
 import squall.replication.peers.Roster;
 import squall.replication.replica.Memberships;
+import squall.replication.routing.Trust;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Report;
 
@@ -84,7 +88,7 @@ public final class Health {
     return groups()
         .allMatch(
             group ->
-                layout.servers(group).size() >= layout.wanted(group, staying)
+                layout.servers(group).size() >= Replicas.wanted(roster.directory(), group, staying)
                     && layout.servers(group).stream().allMatch(server -> current(server, group)));
   }
 
@@ -140,6 +144,8 @@ public final class Health {
     } else if (!roster.admitted(roster.self())) {
       problems.add("This server is not in the cluster. Add it with `squall cluster add`.");
     }
+    blamed(Report::getWaitsForList)
+        .forEach((name, groups) -> problems.add(describeWait(name, groups)));
     for (String name : roster.names()) {
       if (!roster.reachable(name) && !roster.lost(name)) {
         problems.add(
@@ -149,12 +155,6 @@ public final class Health {
             "The disk of server %s is full. It carries on once there is room.".formatted(name));
       }
     }
-    blamed(Report::getWaitsForList)
-        .forEach(
-            (name, groups) ->
-                problems.add(
-                    "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it, or if it is gone for good: %s"
-                        .formatted(describe(groups), name, lose(name))));
     blamed(Report::getEmptiedList)
         .forEach(
             (name, groups) ->
@@ -167,6 +167,29 @@ public final class Health {
       problems.add("There is no leader for %s.".formatted(describe(leaderless)));
     }
     return problems;
+  }
+
+  private String describeWait(String absent, BitSet groups) {
+    String trust =
+        roster.names().stream()
+            .filter(name -> roster.reachable(name) && trustWouldHelp(name, absent))
+            .map(name -> "`squall cluster trust " + name + "`")
+            .collect(joining(", "));
+    return "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it.%s If %s is gone for good: %s"
+        .formatted(
+            describe(groups),
+            absent,
+            trust.isEmpty()
+                ? ""
+                : " Or vouch for each disk that is not an old copy: " + trust + ".",
+            absent,
+            lose(absent));
+  }
+
+  private boolean trustWouldHelp(String server, String absent) {
+    List<Report> reports = roster.pulse(server).getReportsList();
+    return Trust.objection(reports).isEmpty()
+        && reports.stream().anyMatch(r -> r.getHoldsData() && r.getWaitsForList().contains(absent));
   }
 
   /** For each server that polling replicas name, their groups. */

@@ -21,10 +21,7 @@ import squall.replication.wire.Placement;
  * counts. The directory's own group is small, and counts toward nobody's load.
  */
 final class Layout {
-  private static final int DIRECTORY_REPLICAS = 5;
-
   private final int partitions;
-  private final int replicas;
   private final Map<String, String> zones = new HashMap<>();
   private final List<List<String>> servers = new ArrayList<>();
   private final List<String> leaders = new ArrayList<>();
@@ -32,7 +29,6 @@ final class Layout {
 
   Layout(Directory directory) {
     partitions = directory.getPartitions();
-    replicas = directory.getReplicas();
     for (Listing server : directory.getServersList()) {
       zones.put(server.getName(), server.getZone());
     }
@@ -66,12 +62,6 @@ final class Layout {
 
   String leader(int group) {
     return leaders.get(group);
-  }
-
-  /** How many replicas a group should have in a cluster of some size. */
-  int wanted(int group, int clusterSize) {
-    int odd = clusterSize > 2 && clusterSize % 2 == 0 ? clusterSize - 1 : clusterSize;
-    return group < partitions ? Math.min(replicas, clusterSize) : Math.min(DIRECTORY_REPLICAS, odd);
   }
 
   void remove(int group, String server) {

@@ -112,7 +112,7 @@ public final class Steward {
 
   /** A server that is gone or leaving keeps its place until another can take it. */
   private void repair(Layout layout, int group, List<String> staying, List<String> steady) {
-    int wanted = layout.wanted(group, Math.max(1, staying.size()));
+    int wanted = Math.max(1, roster.wantedVoters(group));
     for (String server : layout.servers(group)) {
       boolean unwanted = !staying.contains(server) || roster.apartMs(server) >= tuning.replaceMs();
       if (roster.lost(server)

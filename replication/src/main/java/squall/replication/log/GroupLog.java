@@ -31,6 +31,7 @@ public final class GroupLog {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Membership> memberships = new ArrayList<>();
   private Runnable onSynced = () -> {};
+  private Runnable onDurable = () -> {};
   private long lineage;
   private long baseIndex;
   private int baseTerm;
@@ -82,8 +83,20 @@ public final class GroupLog {
     onSynced = listener;
   }
 
+  /**
+   * Says what to run as soon as {@link #syncedTerm} or {@link #syncedRank} has changed: before
+   * anyone else hears of a sync, and before a write that replaces synced entries is begun.
+   */
+  public void onDurable(Runnable listener) {
+    onDurable = listener;
+  }
+
   public int term() {
     return term;
+  }
+
+  public int syncedTerm() {
+    return syncedTerm;
   }
 
   public boolean termSynced() {
@@ -98,6 +111,7 @@ public final class GroupLog {
           loop,
           _ -> {
             syncedTerm = newTerm;
+            onDurable.run();
             onSynced.run();
           });
     }
@@ -131,6 +145,10 @@ public final class GroupLog {
 
   public long synced() {
     return synced;
+  }
+
+  public Rank syncedRank() {
+    return new Rank(membershipAt(synced).getEra(), termAt(synced), synced);
   }
 
   public long commit() {
@@ -208,6 +226,7 @@ public final class GroupLog {
       memberships.removeIf(membership -> membership.getIndex() >= first);
       synced = Math.min(synced, first - 1);
       evicted = Math.min(evicted, first - 1);
+      onDurable.run();
     }
     fresh.forEach(this::add);
     write(fresh);
@@ -308,6 +327,7 @@ public final class GroupLog {
         synced = index;
       }
     }
+    onDurable.run();
     onSynced.run();
   }
 

@@ -72,6 +72,16 @@ public final class Roster {
         : Placement.getDefaultInstance();
   }
 
+  /** Fewer than configured only if fewer servers are left: silence changes nothing. */
+  public int wantedVoters(int group) {
+    Directory directory = directory();
+    long staying =
+        directory.getServersList().stream()
+            .filter(server -> !server.getLeaving() && !lost(server.getName()))
+            .count();
+    return Replicas.wanted(directory, group, (int) staying);
+  }
+
   /** How often each name has been declared lost. It spreads by gossip and needs no majority. */
   public Map<String, Integer> losses() {
     return losses;

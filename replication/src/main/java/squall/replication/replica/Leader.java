@@ -99,6 +99,14 @@ final class Leader implements Applier.Audience {
     }
   }
 
+  /** A restarted replica waits to see an entry after this index committed. */
+  void ensureEntryAfter(long index) {
+    if (log.lastIndex() <= index && !handover.underWay()) {
+      consensus.proposeEmpty();
+      wake();
+    }
+  }
+
   void heardPulse(String from, Report report) {
     if (feeds.of(from) != null && report.getTerm() > term && !report.getPolling()) {
       consensus.observeTerm(report.getTerm());

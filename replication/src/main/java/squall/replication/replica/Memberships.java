@@ -16,6 +16,10 @@ public final class Memberships {
         .toList();
   }
 
+  static List<String> members(List<Membership> memberships) {
+    return memberships.stream().flatMap(each -> members(each).stream()).distinct().toList();
+  }
+
   static boolean votes(Membership membership, String server) {
     return membership.getVotersList().contains(server);
   }

@@ -89,7 +89,12 @@ final class Participant implements Consensus.Owner {
     return leader;
   }
 
-  long leaderlessMs() {
+  /** For longer than an election takes. */
+  boolean longLeaderless() {
+    return leaderlessMs() > 2 * LEADER_TIMEOUT_MS;
+  }
+
+  private long leaderlessMs() {
     return leader != null ? 0 : nowMs() - contactAtMs;
   }
 

@@ -1,7 +1,5 @@
 package squall.replication.replica;
 
-import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
-
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -17,6 +15,7 @@ import squall.replication.peers.Outbox;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Membership;
+import squall.replication.wire.Poll;
 import squall.replication.wire.PollAnswer;
 import squall.replication.wire.Report;
 import squall.replication.wire.Saved;
@@ -46,6 +45,14 @@ public final class Replica {
   private Saved origin;
 
   private Rank floor = Rank.NONE;
+
+  /** Its poll has ended, so it may promise things, and its mark must follow its log. */
+  private boolean joined;
+
+  // Both last until the log has reached its floor.
+  private boolean diskIsOld;
+  private boolean trusted;
+
   private @Nullable Applier applier;
   private @Nullable RestartPoll poll;
   private @Nullable Participant participant;
@@ -74,6 +81,11 @@ public final class Replica {
   public void start() {
     seat.drawStart();
     log.onSynced(this::synced);
+    log.onDurable(this::keepMark);
+    diskIsOld = seat.mark.isAheadOf(log);
+    if (diskIsOld || !seat.mark.holdsTickets()) {
+      seat.mark.dropTickets();
+    }
     if (!log.blank()) {
       applier = new Applier(seat, origin);
       applier.wake();
@@ -88,11 +100,11 @@ public final class Replica {
 
   /** The term in which it leads, or 0. */
   public int leadingTerm() {
-    return participant != null && participant.leader() != null ? log.term() : 0;
+    return leader() != null ? log.term() : 0;
   }
 
   public void submit(Request request) {
-    Leader leader = participant == null ? null : participant.leader();
+    Leader leader = leader();
     if (leader == null) {
       request.redirect().run();
     } else {
@@ -114,6 +126,9 @@ public final class Replica {
     if (poll != null) {
       poll.tick();
     }
+    if (phase != Phase.DORMANT) {
+      issueTickets();
+    }
     publish();
   }
 
@@ -134,9 +149,15 @@ public final class Replica {
     Report theirs = seat.reportOf(from);
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
       LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
+      joined = diskIsOld = trusted = false;
+      seat.mark.erase();
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
       switchTo(Saved.newBuilder().setMembership(theirs.getMembership()), this::fallDormant);
     } else if (participant != null) {
+      // Until it has caught up, its mark must prove nothing.
+      if (floor().equals(Rank.NONE)) {
+        seat.mark.holdTicket(from, theirs.getTicketsOrDefault(seat.site.self, 0));
+      }
       participant.heardPulse(from, theirs);
     } else if (poll != null) {
       poll.noticed(from);
@@ -146,6 +167,14 @@ public final class Replica {
   public void disconnected(String server) {
     if (participant != null) {
       participant.disconnected(server);
+    }
+  }
+
+  /** An operator vouches that the disk is no old copy, so it need not wait for absent members. */
+  public void trustDisk() {
+    if (poll != null && !log.blank() && !diskIsOld) {
+      LOG.warn("On an operator's word, {} no longer waits for {}.", seat, poll.waitsFor());
+      trusted = true;
     }
   }
 
@@ -177,8 +206,12 @@ public final class Replica {
 
   private void beginPolling() {
     leave();
+    if (joined) {
+      joined = false;
+      seat.mark.dropTickets();
+    }
     phase = Phase.POLLING;
-    poll = new RestartPoll(seat, this::describe, this::polled);
+    poll = new RestartPoll(seat, this::describe, () -> trusted, this::polled);
     poll.begin();
   }
 
@@ -213,19 +246,35 @@ public final class Replica {
 
   private void takePart() {
     phase = Phase.TAKING_PART;
+    joined = true;
+    keepMark();
     participant = new Participant(seat, applier, new Surroundings());
     participant.start();
   }
 
+  private void keepMark() {
+    if (joined) {
+      seat.mark.follow(log);
+    }
+  }
+
+  private void issueTickets() {
+    List<String> others =
+        Memberships.members(log.membershipsFrom(log.commit())).stream()
+            .filter(member -> !member.equals(seat.site.self))
+            .toList();
+    seat.mark.issueTickets(others, seat.loop.random());
+  }
+
   /** The floor may be an unsynced tail that no log holds any more, so polls go on to lower it. */
   private void watchFloor(Participant current) {
-    if (Memberships.stranded(log.membership(), seat.site.roster)
-        && current.leaderlessMs() > 2 * LEADER_TIMEOUT_MS) {
+    if (Memberships.stranded(log.membership(), seat.site.roster) && current.longLeaderless()) {
       beginPolling();
     } else if (floor().equals(Rank.NONE)) {
       poll = null;
+      diskIsOld = trusted = false;
     } else if (poll == null) {
-      poll = new RestartPoll(seat, this::describe, this::polledAgain);
+      poll = new RestartPoll(seat, this::describe, () -> trusted, this::polledAgain);
       poll.begin();
     }
   }
@@ -238,23 +287,35 @@ public final class Replica {
   }
 
   private Rank floor() {
-    if (!log.rank().below(floor)) {
+    if (!log.syncedRank().below(floor)) {
       floor = Rank.NONE;
     }
     return floor;
   }
 
   private void answerPoll(String from, Envelope message) {
-    if (message.getPoll().getFreeze() && phase == Phase.TAKING_PART) {
+    Poll asked = message.getPoll();
+    if ((asked.getFreeze() && phase == Phase.TAKING_PART)
+        || (asked.getWake() && phase == Phase.DORMANT)) {
       beginPolling();
     }
-    PollAnswer.Builder answer = describe().toBuilder().setNonce(message.getPoll().getNonce());
+    if (asked.getWithdrawTicket()) {
+      seat.mark.withdrawTicketOf(from);
+    }
+    Leader leader = leader();
+    if (leader != null) {
+      leader.ensureEntryAfter(asked.getEntryAfter());
+    }
+    PollAnswer.Builder answer = describe().toBuilder().setNonce(asked.getNonce());
     seat.sendNow(from, seat.envelope().setPollAnswer(answer));
   }
 
   /** It counts entries that are not yet synced, since a leader sends those too. */
   private PollAnswer describe() {
     PollAnswer.Builder answer = PollAnswer.newBuilder().setStill(phase == Phase.POLLING);
+    answer.setJoined(joined).setTickets(seat.mark.tickets());
+    answer.setAnnounced(joined || (poll != null && poll.announced()));
+    answer.setLeads(leader() != null).setCommit(log.commit());
     if (!log.blank()) {
       answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
       answer.addAllMemberships(log.membershipsFrom(log.commit()));
@@ -265,7 +326,7 @@ public final class Replica {
     return answer.build();
   }
 
-  /** A replica that was only voted out keeps its copy, to be taken back from the log. */
+  /** A replica that is placed here keeps its copy, even while it is no member. */
   private boolean unwanted(Report leader) {
     List<String> placed = seat.placement().getServersList();
     return leader.hasMembership()
@@ -311,6 +372,10 @@ public final class Replica {
         });
   }
 
+  private @Nullable Leader leader() {
+    return participant == null ? null : participant.leader();
+  }
+
   private StoreKeys keys() {
     return new StoreKeys(seat.group, origin.getSlot());
   }
@@ -343,11 +408,13 @@ public final class Replica {
             .setTerm(log.term())
             .setCommit(log.commit())
             .setHoldsData(!log.blank())
+            .setDiskIsOld(diskIsOld)
+            .putAllTickets(seat.mark.tickets().getIssuedMap())
             .setPolling(phase == Phase.POLLING);
-    if (poll != null && phase == Phase.POLLING) {
+    if (poll != null && (participant == null || participant.longLeaderless())) {
       next.addAllWaitsFor(poll.waitsFor()).addAllEmptied(poll.emptied());
     }
-    Leader leader = participant == null ? null : participant.leader();
+    Leader leader = leader();
     if (participant != null) {
       participant.describe(next);
     }

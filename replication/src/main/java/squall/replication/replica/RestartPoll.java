@@ -1,14 +1,20 @@
 package squall.replication.replica;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static squall.replication.Tuning.PULSE_MS;
+import static squall.replication.replica.Heard.BY_LOG;
 
-import java.util.Comparator;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import squall.replication.log.Rank;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Envelope;
@@ -17,14 +23,36 @@ import squall.replication.wire.Poll;
 import squall.replication.wire.PollAnswer;
 
 /**
- * Finds out what a replica may have promised and forgotten, since it cannot tell that its disk is
- * old. It ends when every other member has answered two successive rounds under unchanged start
- * IDs. Members are all those in the best log seen, from its last committed membership onward.
+ * Finds out whether a replica that has just started may have promised things that its disk lacks.
+ * Raft is safe as long as no replica acts against a vote or an acknowledgement that it once gave.
+ * The poll ends in one of three ways, each of which rules that out while only a minority of the
+ * disks is old. "A majority" is of the voters of each membership in the best log seen, from its
+ * last committed membership onward.
  *
- * <p>Every listed server is asked, so that a blank or long-absent replica finds the members.
+ * <ol>
+ *   <li><b>Its disk reaches its {@link Mark}, and a majority accept each other's tickets.</b> Then
+ *       it has forgotten nothing. Had it taken part on another machine since, it would have ended a
+ *       poll there in one of the other two ways, and those withdraw its tickets at some member of
+ *       every majority. Members that have not joined may be stale in the same way, so their tickets
+ *       are checked too.
+ *   <li><b>Every member has answered two successive rounds under unchanged start IDs.</b> Whoever
+ *       holds one of its promises has then shown a term and a log at least as high. It takes the
+ *       term as voted in, and the log as its floor. Each of them must also have {@linkplain
+ *       #announced announced} itself, so that its withdrawal of this one's ticket lasts.
+ *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
+ *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
+ *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
+ *       takes part must have answered, to withdraw its tickets.
+ * </ol>
+ *
+ * <p>An operator's trust stands in for the answers of absent members in the second way. Every
+ * listed server is asked, so that a blank or long-absent replica finds the members.
  */
 final class RestartPoll {
   private static final long ASK_AGAIN_MS = 2 * PULSE_MS;
+
+  /** Before a mark will do, time to hear any server that knows this one was declared lost. */
+  private static final long WAIT_WITH_A_MARK_MS = 1000;
 
   /** Lost servers may have led in terms that no survivor heard of, and none is to be used twice. */
   private static final int TERMS_SKIPPED_BY_AN_ERA = 100_000;
@@ -38,46 +66,40 @@ final class RestartPoll {
   /** No majority is left, and this replica has the best log: it begins a new era, alone. */
   record Survivor(int term, int era) implements Outcome {}
 
-  private record Heard(String server, long start, int term, PollAnswer answer) {
-    Rank rank() {
-      int era = answer.getMembershipsCount() == 0 ? 0 : latest().getEra();
-      return new Rank(era, answer.getLastTerm(), answer.getLastIndex());
-    }
-
-    Membership latest() {
-      return answer.getMembershipsList().getLast();
-    }
-
-    long settled() {
-      return blank() ? 0 : answer.getMemberships(0).getIndex();
-    }
-
-    boolean blank() {
-      return answer.getMembershipsCount() == 0;
-    }
-  }
-
-  private static final Comparator<Heard> BY_LOG =
-      Comparator.comparing(Heard::rank).thenComparingLong(Heard::settled);
-
   private final Seat seat;
   private final Roster roster;
   private final Supplier<PollAnswer> own;
+  private final BooleanSupplier trusted;
   private final Consumer<Outcome> done;
+  private final long begunAtMs;
+
+  /** False if the replica takes part already, and polls on only to lower its floor. */
+  private final boolean starting;
+
   private Map<String, Heard> previous = Map.of();
   private Map<String, Heard> round = new TreeMap<>();
   private List<String> waitsFor = List.of();
   private List<String> emptied = List.of();
+
+  /** The first answer of the latest leader. Any entry after its last was made after this start. */
+  private @Nullable Heard leaderAtFirst;
+
+  private List<String> unannounced = List.of();
   private long nonce;
   private long askedAtMs;
   private boolean freeze;
   private boolean resting;
+  private boolean announced;
 
-  RestartPoll(Seat seat, Supplier<PollAnswer> own, Consumer<Outcome> done) {
+  RestartPoll(
+      Seat seat, Supplier<PollAnswer> own, BooleanSupplier trusted, Consumer<Outcome> done) {
     this.seat = seat;
     this.roster = seat.site.roster;
     this.own = own;
+    this.trusted = trusted;
     this.done = done;
+    this.begunAtMs = seat.loop.nowMs();
+    this.starting = !own.get().getJoined();
   }
 
   List<String> waitsFor() {
@@ -86,6 +108,11 @@ final class RestartPoll {
 
   List<String> emptied() {
     return emptied;
+  }
+
+  /** Whether every member has withdrawn its tickets, so that no mark of its own can be resumed. */
+  boolean announced() {
+    return announced;
   }
 
   void begin() {
@@ -119,41 +146,118 @@ final class RestartPoll {
 
   void hear(String from, Envelope message) {
     if (!resting && message.getPollAnswer().getNonce() == nonce) {
-      round.put(
-          from, new Heard(from, message.getStart(), message.getTerm(), message.getPollAnswer()));
+      Heard heard = new Heard(from, message.getStart(), message.getTerm(), message.getPollAnswer());
+      round.put(from, heard);
+      if (heard.answer().getLeads()
+          && (leaderAtFirst == null || heard.term() > leaderAtFirst.term())) {
+        leaderAtFirst = heard;
+      }
       judge();
     }
   }
 
   private void judge() {
-    round.put(roster.self(), new Heard(roster.self(), seat.start(), seat.log.term(), own.get()));
+    Heard self = new Heard(roster.self(), seat.start(), seat.log.term(), own.get());
+    round.put(roster.self(), self);
     Heard best = round.values().stream().max(BY_LOG).orElseThrow();
     boolean stranded = !best.blank() && Memberships.stranded(best.latest(), roster);
-    List<String> needed = needed(best, stranded);
+    // With no membership to trust, only hearing from every server shows that none knows better.
+    boolean needsAll = best.blank() || stranded || soleSurvivor(best.latest());
+    List<String> needed =
+        (needsAll ? roster.names() : Memberships.members(best.answer().getMembershipsList()))
+            .stream()
+                .filter(server -> !roster.lost(server))
+                .filter(server -> stranded || !excused(server))
+                .toList();
     waitsFor = needed.stream().filter(server -> !round.containsKey(server)).toList();
     emptied = waitsFor.isEmpty() && !stranded ? emptiedMajority(best, needed) : List.of();
-    if (!waitsFor.isEmpty() || !emptied.isEmpty() || best.blank()) {
-      return;
+    announced |= waitsFor.isEmpty() && !seat.mark.holdsTickets();
+    boolean majorityWillDo = !needsAll && starting && (waitsFor.isEmpty() || overdue());
+    Optional<Floor> committed =
+        majorityWillDo && overdue() ? committedSinceStart(best) : Optional.empty();
+    if (majorityWillDo && markHolds(self, best)) {
+      done.accept(new Floor(self.term(), Rank.NONE));
+    } else if (committed.isPresent()) {
+      endWithoutMark(committed.get());
+    } else if (waitsFor.isEmpty() && emptied.isEmpty() && !best.blank()) {
+      heardEveryone(best, needed, stranded);
     }
+  }
+
+  private boolean excused(String server) {
+    return trusted.getAsBoolean() && !round.containsKey(server) && !roster.reachable(server);
+  }
+
+  /** Whether it has given every member time to answer. */
+  private boolean overdue() {
+    long waitMs = seat.mark.holdsTickets() ? WAIT_WITH_A_MARK_MS : ASK_AGAIN_MS;
+    return seat.loop.nowMs() - begunAtMs >= waitMs;
+  }
+
+  private boolean markHolds(Heard self, Heard best) {
+    if (!seat.mark.holdsTickets()
+        || !roster.admitted(self.server())
+        || self.rank().era() != best.rank().era()) {
+      return false;
+    }
+    Set<Heard> others =
+        round.values().stream()
+            .filter(other -> !other.equals(self) && roster.admitted(other.server()))
+            .filter(other -> self.isAcceptedBy(other) && other.isAcceptedBy(self))
+            .collect(toSet());
+    return Sets.powerSet(others).stream()
+        .map(some -> Sets.union(some, Set.of(self)))
+        .filter(best::isMajority)
+        .anyMatch(all -> all.stream().allMatch(one -> all.stream().allMatch(one::isAcceptedBy)));
+  }
+
+  private void heardEveryone(Heard best, List<String> needed, boolean stranded) {
     freeze = stranded;
     if (!needed.stream().allMatch(this::answeredTwice)) {
       begin();
     } else if (stranded) {
       chooseSurvivor(best, needed);
     } else {
-      done.accept(new Floor(highestTerm(best, needed), best.rank()));
+      unannounced = unannounced(best, needed);
+      if (unannounced.isEmpty()) {
+        endWithoutMark(new Floor(highestTerm(best, needed), best.rank()));
+      }
     }
   }
 
-  /** With no membership to trust, only hearing from every server shows that none knows better. */
-  private List<String> needed(Heard best, boolean stranded) {
-    List<String> servers =
-        best.blank() || stranded || soleSurvivor(best.latest())
-            ? roster.names()
-            : best.answer().getMembershipsList().stream()
-                .flatMap(membership -> Memberships.members(membership).stream())
-                .toList();
-    return servers.stream().distinct().filter(server -> !roster.lost(server)).toList();
+  /** Such a member could yet resume from a mark on another machine, with this one's old ticket. */
+  private List<String> unannounced(Heard best, List<String> needed) {
+    if (!starting || seat.mark.holdsTickets() || trusted.getAsBoolean()) {
+      return List.of();
+    }
+    return Memberships.members(best.answer().getMembershipsList()).stream()
+        .filter(server -> needed.contains(server) && !server.equals(roster.self()))
+        .filter(server -> !heard(server).answer().getAnnounced())
+        .toList();
+  }
+
+  private Optional<Floor> committedSinceStart(Heard best) {
+    Heard first = leaderAtFirst;
+    List<Heard> joined = round.values().stream().filter(h -> h.answer().getJoined()).toList();
+    if (first == null || first.rank().era() != best.rank().era() || !best.isMajority(joined)) {
+      return Optional.empty();
+    }
+    return joined.stream()
+        .filter(now -> now.answer().getLeads() && now.term() == first.term())
+        .map(now -> new Rank(first.rank().era(), now.term(), now.answer().getCommit()))
+        .filter(committed -> first.rank().below(committed))
+        .map(committed -> new Floor(committed.term(), committed))
+        .findAny();
+  }
+
+  /** The answers that end it must have withdrawn its tickets, so one with a mark asks again. */
+  private void endWithoutMark(Outcome outcome) {
+    if (seat.mark.holdsTickets()) {
+      seat.mark.dropTickets();
+      begin();
+    } else {
+      done.accept(outcome);
+    }
   }
 
   private static boolean soleSurvivor(Membership membership) {
@@ -183,7 +287,7 @@ final class RestartPoll {
     String chosen = holders.stream().max(BY_LOG).map(Heard::server).orElse("");
     if (still && chosen.equals(roster.self())) {
       int term = Math.addExact(highestTerm(best, needed), TERMS_SKIPPED_BY_AN_ERA);
-      done.accept(new Survivor(term, best.rank().era() + 1));
+      endWithoutMark(new Survivor(term, best.rank().era() + 1));
     } else {
       resting = true;
     }
@@ -204,8 +308,13 @@ final class RestartPoll {
 
   private void ask(String server) {
     if (!server.equals(roster.self())) {
-      seat.sendNow(
-          server, seat.envelope().setPoll(Poll.newBuilder().setNonce(nonce).setFreeze(freeze)));
+      Poll.Builder poll = Poll.newBuilder().setNonce(nonce).setFreeze(freeze);
+      poll.setWake(unannounced.contains(server));
+      poll.setWithdrawTicket(starting && !seat.mark.holdsTickets());
+      if (starting && overdue() && leaderAtFirst != null) {
+        poll.setEntryAfter(leaderAtFirst.rank().index());
+      }
+      seat.sendNow(server, seat.envelope().setPoll(poll));
     }
   }
 }

@@ -19,6 +19,7 @@ final class Seat {
   final Loop loop;
   final ApplyTurns turns;
   final GroupLog log;
+  final Mark mark;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
   private long start;
@@ -30,6 +31,7 @@ final class Seat {
     this.turns = turns;
     this.outbox = outbox;
     this.log = log;
+    this.mark = site.marks.of(group);
   }
 
   /** The random ID of this start. */

@@ -33,11 +33,13 @@ public final class Site {
   final SharedStore store;
   final Loop snapshotReader;
   final Machine.Factory machines;
+  final Marks marks;
 
   public Site(
       Tuning tuning,
       Roster roster,
       Storage storage,
+      Marks marks,
       Loop snapshotReader,
       Machine.Factory machines) {
     this.self = roster.self();
@@ -49,6 +51,7 @@ public final class Site {
     this.store = storage.store();
     this.snapshotReader = snapshotReader;
     this.machines = machines;
+    this.marks = marks;
   }
 
   public boolean diskFull() {

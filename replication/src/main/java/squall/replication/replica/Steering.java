@@ -12,9 +12,9 @@ import squall.replication.peers.Roster;
 import squall.replication.wire.Membership;
 
 /**
- * Brings a group's membership to its placement, one server at a time. It also votes out a member
- * that has been gone for long, which a restarted replica would otherwise wait for. That needs no
- * word from the directory, and the member is added again when it returns.
+ * Brings a group's membership to its placement, one server at a time. A voter is removed only once
+ * another has taken its place, however long it has been silent. So a majority of the voters is
+ * always a majority of the configured replicas, or of all servers if there are fewer.
  */
 final class Steering {
   private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
@@ -42,29 +42,30 @@ final class Steering {
     }
     List<String> learners = now.getLearnersList();
     List<String> voters = now.getVotersList();
-    return change(Change.REMOVE, learners, server -> gone(server) || !placed.contains(server))
-        || change(Change.REMOVE, voters, server -> gone(server) && canSpare(voters))
-        || change(Change.PROMOTE, learners, this::caughtUp)
+    boolean complete =
+        placed.stream().allMatch(server -> voters.contains(server) && caughtUp(server));
+    Predicate<String> unwanted = server -> !placed.contains(server) || !roster.admitted(server);
+    // Data of earlier releases may have too few voters. Absent members then count again at once.
+    boolean tooFew = voters.size() / 2 < placed.size() / 2 && heardAreMajorityOf(voters.size() + 1);
+    Predicate<String> owed = server -> tooFew && !roster.reachable(server);
+    return change(Change.REMOVE, learners, unwanted)
+        || (voters.size() > roster.wantedVoters(seat.group)
+            && heardAreMajorityOf(voters.size() - 1)
+            && change(Change.REMOVE, voters, unwanted.and(s -> complete || !roster.reachable(s))))
+        || change(Change.PROMOTE, learners, owed.or(this::caughtUp))
         || (learners.size() < Consensus.MAX_LEARNERS
-            && change(Change.ADD_LEARNER, placed, server -> missing(now, server)))
-        || (placed.stream().allMatch(server -> voters.contains(server) && caughtUp(server))
-            && change(Change.REMOVE, voters, server -> !placed.contains(server)));
+            && change(
+                Change.ADD_LEARNER, placed, owed.or(roster::prompt).and(s -> missing(now, s))));
   }
 
-  private boolean gone(String server) {
-    return !roster.admitted(server) || roster.apartMs(server) >= seat.site.tuning.voteOutMs();
-  }
-
-  /** A removal that is sent but never committed would leave the others waiting for this leader. */
-  private boolean canSpare(List<String> voters) {
-    long heard = 1 + feeds.voters().stream().map(Feed::server).filter(roster::prompt).count();
-    return voters.size() > 2 && 2 * heard > voters.size() - 1;
+  /** A change that is sent but never committed would leave the others waiting for this leader. */
+  private boolean heardAreMajorityOf(int voters) {
+    return 2 * (1 + feeds.voters().stream().map(Feed::server).filter(roster::prompt).count())
+        > voters;
   }
 
   private boolean missing(Membership now, String server) {
-    return roster.admitted(server)
-        && roster.prompt(server)
-        && !Memberships.members(now).contains(server);
+    return roster.admitted(server) && !Memberships.members(now).contains(server);
   }
 
   private boolean caughtUp(String server) {

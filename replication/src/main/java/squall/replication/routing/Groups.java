@@ -85,6 +85,10 @@ public final class Groups {
     shards.forEach(shard -> shard.heardPulse(from));
   }
 
+  void trustDisk() {
+    shards.forEach(Shard::trustDisk);
+  }
+
   void disconnected(String server) {
     shards.forEach(shard -> shard.disconnected(server));
   }

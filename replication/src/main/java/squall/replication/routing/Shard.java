@@ -93,6 +93,10 @@ final class Shard {
                 }));
   }
 
+  void trustDisk() {
+    loop.execute(() -> groups.values().forEach(group -> group.replica().trustDisk()));
+  }
+
   void disconnected(String server) {
     loop.execute(
         () -> {

@@ -42,10 +42,10 @@ public final class Storage {
   private final Loop logLoop;
   private final Loop upkeep;
   private final Quarantine quarantine;
-  private final Identity identity;
   private final SharedLog log;
   private final SharedStore store;
   private final AtomicReference<@Nullable Identity> unwritten = new AtomicReference<>();
+  private Identity identity;
   private List<Remains> groups;
 
   /**
@@ -84,6 +84,12 @@ public final class Storage {
   /** As it was at the start. */
   public Identity identity() {
     return identity;
+  }
+
+  /** Only during the start. It blocks until the disk has it. */
+  public void noteBoot(long boot) throws IOException {
+    identity = identity.toBuilder().setBoot(boot).build();
+    IdentityFile.write(disk, identity);
   }
 
   public SharedLog log() {

@@ -16,6 +16,7 @@ import squall.api.ListTokensRequest;
 import squall.api.RemoveServerRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Token;
+import squall.api.TrustServerRequest;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Node;
@@ -76,6 +77,17 @@ final class AdminService extends AdminGrpc.AdminImplBase {
             changeServers(
                     done -> node.removeServer(request.getName(), request.getLost(), loop, done))
                 .thenApply(_ -> logged(by, deed)));
+  }
+
+  @Override
+  public void trustServer(TrustServerRequest request, StreamObserver<Done> caller) {
+    String by = callerName();
+    Calls.answerOnLoop(
+        loop,
+        caller,
+        () ->
+            changeServers(done -> node.trustServer(request.getName(), loop, done))
+                .thenApply(_ -> logged(by, "trusted the disk of server " + request.getName())));
   }
 
   @Override

@@ -12,8 +12,9 @@ import squall.simulation.cluster.SimServer;
 import squall.simulation.cluster.Stage;
 
 /**
- * Old, empty and damaged disks, within what is promised: a minority at a time. Like an operator, it
- * takes the cluster's own word for when that minority has caught up.
+ * Old, empty and damaged disks, within what is promised: a minority of the configured replicas at a
+ * time, whichever of them can be reached. Like an operator, it takes the cluster's own word for
+ * when that minority has caught up.
  */
 final class DiskLosses {
   private static final int BACKUP_EVERY_MS = 3_000;
@@ -42,11 +43,16 @@ final class DiskLosses {
     stage.repeat(BACKUP_EVERY_MS, () -> true, () -> backUp(servers.any()));
   }
 
+  /** How many disks may be lost at once. */
+  int bearable() {
+    return (stage.setup().replicas() - 1) / 2;
+  }
+
   /** Says whether a loss can be borne now. If so, the caller must call {@link #awaitRepair}. */
   boolean reserve() {
-    boolean bearable = whole && stage.setup().replicas() > 1;
-    whole &= !bearable;
-    return bearable;
+    boolean reserved = whole && bearable() > 0;
+    whole &= !reserved;
+    return reserved;
   }
 
   void awaitRepair() {
@@ -61,8 +67,10 @@ final class DiskLosses {
     if (!reserve()) {
       return;
     }
-    if (stage.setup().replicas() == 5 && stage.oneIn(2)) {
-      servers.whenHealthy(this::loseTwo);
+    if (bearable() > 1 && stage.oneIn(2)) {
+      List<SimServer> all = new ArrayList<>(servers.all());
+      Collections.shuffle(all, stage.random());
+      loseAll(all.subList(0, bearable()));
     } else if (stage.oneIn(4)) {
       damageWhileRunning(servers.any());
     } else {
@@ -96,12 +104,26 @@ final class DiskLosses {
     spells.cast(server + " is down, with " + how, downMs, server::startSoon);
   }
 
-  /** Two of five are a minority only while all five vote, so the cluster has just been healthy. */
-  private void loseTwo() {
-    List<SimServer> all = new ArrayList<>(servers.all());
-    Collections.shuffle(all, stage.random());
-    all.subList(0, 2).forEach(server -> lose(server, spells.anyLengthMs()));
+  /** The caller has reserved the loss. */
+  void loseAll(List<SimServer> minority) {
+    minority.forEach(server -> lose(server, spells.anyLengthMs()));
     awaitRepair();
+  }
+
+  /**
+   * Moves a server to a new machine. What it returns puts the disk back on the first, which has not
+   * rebooted, just as it was when it left. The caller has reserved the loss.
+   */
+  Runnable moveAway(SimServer server) {
+    server.crash(Host.Crash.KILL, 0);
+    SimDisk.Backup asItLeft = server.disk().backup();
+    Host.BootMemory first = server.host().moveTo(new Host.BootMemory());
+    return () -> {
+      server.crash(Host.Crash.KILL, 0);
+      server.host().moveTo(first);
+      server.disk().restore(asItLeft);
+      stage.trace().count("disks lost", 1);
+    };
   }
 
   /**

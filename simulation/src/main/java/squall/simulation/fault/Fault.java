@@ -10,6 +10,10 @@ public enum Fault {
   DISK_LOSS,
   /** A disk is lost while the leader is down and the third replica lags. */
   DISK_LOSS_AT_THE_WORST_TIME,
+  /** Of five, two are cut off for long and then a third, and the last two lose their disks. */
+  DISK_LOSS_AFTER_LONG_CUTS,
+  /** A disk runs on another machine for a while, and an old copy then starts on the first. */
+  OLD_DISK_ON_A_FORMER_MACHINE,
   FULL_DISK,
   SLOW_DISK,
   STALLED_DISK,

@@ -68,6 +68,8 @@ public final class Nemesis {
           servers.all().forEach(s -> crash(s, Host.Crash.POWER_LOSS, stage.anyScale(50, 2_000)));
       case DISK_LOSS -> losses.loseAny();
       case DISK_LOSS_AT_THE_WORST_TIME -> ambush();
+      case DISK_LOSS_AFTER_LONG_CUTS -> dwindle();
+      case OLD_DISK_ON_A_FORMER_MACHINE -> ambushOnAFormerMachine();
       case FULL_DISK -> onDisks("full", this::fill, disk -> disk.setCapacity(ROOMY_BYTES));
       case SLOW_DISK ->
           onDisks("slow", d -> d.setLatency(1, stage.anyScale(20, 900)), d -> d.setLatency(0.2, 3));
@@ -95,9 +97,17 @@ public final class Nemesis {
     }
   }
 
-  /** It lasts until the next {@link #heal}. The other servers are a majority of every partition. */
+  /**
+   * It lasts until the next {@link #heal}. The other servers are a majority of every partition, and
+   * one of them may restart meanwhile.
+   */
   public void breakOneServerForGood() {
     SimServer server = target();
+    SimServer other = stage.any(othersThan(server));
+    if (stage.oneIn(2)) {
+      stage.after(
+          stage.anyScale(1, 3_000), () -> crash(other, Host.Crash.KILL, stage.between(0, 500)));
+    }
     SimDisk disk = server.disk();
     switch (stage.between(1, 7)) {
       case 1 -> crash(server, anyCrash(), HOUR_MS);
@@ -132,10 +142,12 @@ public final class Nemesis {
     spells.cast(server + " is down by " + how, downMs, server::startSoon);
   }
 
-  /** A member is kept away until it may be voted out, and is taken back afterwards. */
+  /** A server is added, or kept away until it may be replaced and is taken back afterwards. */
   private void strikeAtAChangeOfMembers() {
-    if (spells.isEmpty()) {
-      network.isolate(servers.any(), stage.setup().tuning().voteOutMs() + stage.between(0, 300));
+    if (servers.all().size() == stage.setup().replicas()) {
+      operator.addServer();
+    } else if (spells.isEmpty()) {
+      network.isolate(servers.any(), stage.setup().tuning().replaceMs() + stage.between(0, 300));
     }
     // Long enough for the other side to elect a leader, under the membership that it knows.
     int apartMs = stage.between(2_000, 5_000);
@@ -186,22 +198,64 @@ public final class Nemesis {
 
   /** Of those that hold the newest entries, one is then down and the other has forgotten them. */
   private void ambush() {
-    List<SimServer> others = new ArrayList<>(servers.all());
     SimServer leader = target();
-    others.remove(leader);
-    Collections.shuffle(others, stage.random());
+    List<SimServer> others = othersThan(leader);
     if (others.size() >= 2 && losses.reserve()) {
-      int lagMs = stage.between(200, 2_000);
-      network.isolate(others.getFirst(), lagMs);
-      spells.cast(
-          "an ambush",
-          lagMs,
-          () -> {
-            crash(leader, Host.Crash.SILENT, stage.between(1_000, 4_000));
-            losses.lose(others.getLast(), stage.between(0, 300));
-            losses.awaitRepair();
-          });
+      ambush(leader, others.getFirst(), () -> losses.lose(others.getLast(), stage.between(0, 300)));
     }
+  }
+
+  private void ambushOnAFormerMachine() {
+    SimServer leader = target();
+    List<SimServer> others = othersThan(leader);
+    if (others.size() >= 2 && losses.reserve()) {
+      Runnable moveBack = losses.moveAway(others.getLast());
+      spells.cast(
+          others.getLast() + " runs on another machine",
+          stage.between(0, 1_500),
+          () -> ambush(leader, others.getFirst(), moveBack));
+    }
+  }
+
+  private void ambush(SimServer leader, SimServer lagging, Runnable loseDisk) {
+    int lagMs = stage.between(200, 2_000);
+    network.isolate(lagging, lagMs);
+    spells.cast(
+        "an ambush",
+        lagMs,
+        () -> {
+          crash(leader, Host.Crash.SILENT, stage.between(1_000, 4_000));
+          loseDisk.run();
+          losses.awaitRepair();
+        });
+  }
+
+  /** Whatever the last ones answer by themselves is lost with their disks. */
+  private void dwindle() {
+    SimServer leader = target();
+    List<SimServer> others = othersThan(leader);
+    if (losses.bearable() < 2 || !losses.reserve()) {
+      return;
+    }
+    int longMs = stage.between(2_000, 7_000);
+    int briefMs = stage.between(500, 3_000);
+    network.separate(others.subList(2, others.size()), longMs + briefMs);
+    spells.cast(
+        "the others are long away",
+        longMs,
+        () -> {
+          network.isolate(others.get(1), briefMs);
+          spells.cast(
+              "two are left", briefMs, () -> losses.loseAll(List.of(leader, others.getFirst())));
+        });
+  }
+
+  /** In a random order. */
+  private List<SimServer> othersThan(SimServer server) {
+    List<SimServer> others = new ArrayList<>(servers.all());
+    others.remove(server);
+    Collections.shuffle(others, stage.random());
+    return others;
   }
 
   private void onDisks(String what, Consumer<SimDisk> harm, Consumer<SimDisk> mend) {

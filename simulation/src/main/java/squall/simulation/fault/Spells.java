@@ -32,7 +32,7 @@ final class Spells {
     this.stage = stage;
   }
 
-  /** From much less than an election to more than it takes to be voted out. */
+  /** From much less than an election to more than it takes to be replaced. */
   int anyLengthMs() {
     return stage.anyScale(150, 9_000);
   }

@@ -40,7 +40,7 @@ public record ServerConfig(
   public static final long DEFAULT_DISK_RESERVE_BYTES = 1536L << 20;
 
   /** The version of all that servers say to each other. Raise it with any change to that. */
-  private static final int PEER_PROTOCOL = 2;
+  private static final int PEER_PROTOCOL = 3;
 
   /** Throws IllegalArgumentException, with a message for the operator, if anything is amiss. */
   public static ServerConfig read(Settings settings) {
@@ -132,8 +132,9 @@ public record ServerConfig(
   private static Tuning readTuning(Settings settings) {
     Tuning usual = Tuning.DEFAULT;
     Function<String, Long> millis = text -> Durations.parse(text).toMillis();
+    // It does nothing now, but a file that has it must not keep a server from starting.
+    var _ = settings.optional("vote_out_after", millis);
     return new Tuning(
-            settings.optional("vote_out_after", millis).orElse(usual.voteOutMs()),
             settings.optional("replace_after", millis).orElse(usual.replaceMs()),
             usual.logKeepMs(),
             usual.logFloorBytes(),

@@ -120,7 +120,7 @@ class ConfigTest {
         "LISTEN | 127.0.0.1:7401 | They must differ",
         "LISTEN | 0.0.0.0:7400 | without TLS",
         "TLS_KEY | a.key | made without TLS",
-        "REPLACE_AFTER | 5s | replaced no sooner"
+        "REPLACE_AFTER | 1s | before it is replaced"
       })
   void aBadSettingIsRefusedByName(String key, String value, String message) throws IOException {
     ClusterFolder folder = found("one", false, "a=127.0.0.1:7400");
