@@ -5,12 +5,12 @@
   <artifactId>squall-client</artifactId>
   <description>The Java client.</description>
 
-  <properties><maven.compiler.release>17</maven.compiler.release></properties>
+  <properties><maven.compiler.release>17</maven.compiler.release><maven.compiler.testRelease>25</maven.compiler.testRelease></properties>
 
   <dependencies>
     <dependency><groupId>squall</groupId><artifactId>squall-api</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
-    <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty</artifactId></dependency>
-    <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
+    <dependency><groupId>squall</groupId><artifactId>squall-server</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

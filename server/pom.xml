@@ -8,7 +8,7 @@
   <dependencies>
     <dependency><groupId>squall</groupId><artifactId>squall-core</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-replication</artifactId></dependency>
-    <dependency><groupId>com.linecorp.armeria</groupId><artifactId>armeria-grpc</artifactId></dependency>
+    <dependency><groupId>com.linecorp.armeria</groupId><artifactId>armeria-grpc</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.linecorp.armeria</groupId><artifactId>armeria-grpc-protocol</artifactId></dependency>
     <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java-util</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-toml</artifactId></dependency>

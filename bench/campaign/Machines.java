@@ -12,7 +12,7 @@ import squall.worker.Scheduler;
 import squall.worker.Settings;
 import squall.worker.ThreadScheduler;
 import squall.worker.Worker;
-import squall.worker.grpc.GrpcLink;
+import squall.worker.network.NetworkLink;
 
 /**
  * Real workers whose jobs are timers, so that one host can end millions. It makes results up: use
@@ -29,7 +29,7 @@ void main(String[] args) throws InterruptedException {
     Scheduler scheduler =
         new ThreadScheduler(
             Executors.newSingleThreadScheduledExecutor(), Throwable::printStackTrace);
-    GrpcLink link = new GrpcLink(channels, scheduler);
+    NetworkLink link = new NetworkLink(channels, scheduler);
     String name = "timer-" + ProcessHandle.current().pid() + "-" + i;
     Settings settings = new Settings(name, slots, 0, Map.of(), List.of(), Duration.ZERO);
     Runner runner =

@@ -3,21 +3,19 @@ package squall.cli;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.BindableService;
-import io.grpc.Server;
 import io.grpc.Status;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Action;
@@ -52,6 +50,7 @@ import squall.api.Sweep;
 import squall.cli.output.Text;
 import squall.client.JobStates;
 import squall.core.IndexRanges;
+import squall.server.host.http.LoopbackServer;
 
 /** Serves jobs that a test lays out, in pages of two, and records what commands send. */
 public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoCloseable {
@@ -61,17 +60,20 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private final List<Job> jobs = new CopyOnWriteArrayList<>();
   private final List<Message> requests = new CopyOnWriteArrayList<>();
   private final AtomicInteger callsToFail = new AtomicInteger();
-  private final Server server;
+  private final LoopbackServer server;
 
   public FakeCluster(BindableService... others) throws IOException {
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    NettyServerBuilder builder = NettyServerBuilder.forAddress(address).addService(this);
-    Arrays.stream(others).forEach(builder::addService);
-    server = builder.build().start();
+    server =
+        new LoopbackServer(
+            null,
+            ForkJoinPool.commonPool(),
+            Stream.concat(Stream.of(this), Arrays.stream(others))
+                .map(BindableService::bindService)
+                .toList());
   }
 
   public String url() {
-    return "http://127.0.0.1:" + server.getPort();
+    return server.url();
   }
 
   public Desk desk() {
@@ -276,6 +278,6 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
 
   @Override
   public void close() {
-    server.shutdownNow();
+    server.close();
   }
 }

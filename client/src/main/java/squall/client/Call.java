@@ -32,6 +32,7 @@ final class Call<Q, R> {
   private final MethodDescriptor<Q, R> method;
   private final Q request;
   private final Pace pace;
+  private final RetryBudget retries;
   private final CompletableFuture<R> answer;
   private final long startNanos = System.nanoTime();
   private final List<Attempt> open = new ArrayList<>(1);
@@ -41,6 +42,7 @@ final class Call<Q, R> {
   private @Nullable Future<?> timer;
   private @Nullable SquallException refusal;
   private boolean waitingToRetry;
+  private boolean awaitsBudget;
   private boolean ended;
 
   Call(Caller caller, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> answer) {
@@ -48,11 +50,13 @@ final class Call<Q, R> {
     this.method = method;
     this.request = request;
     this.pace = Pace.of(method, request);
+    this.retries = caller.retriesFor(method);
     this.answer = answer;
   }
 
   void attempt() {
     waitingToRetry = false;
+    awaitsBudget = false;
     if (answer.isCancelled()) {
       end();
       return;
@@ -96,6 +100,7 @@ final class Call<Q, R> {
     }
     if (failure.code() == Status.Code.RESOURCE_EXHAUSTED) {
       refusal = failure;
+      retries.refused();
       retryAfter(failure.retryAfter().orElse(backoff()));
       return;
     }
@@ -116,16 +121,28 @@ final class Call<Q, R> {
   }
 
   private void retryAfter(Duration delay) {
+    awaitsBudget = false;
     waitingToRetry = true;
     if (since(startNanos).plus(delay).compareTo(caller.giveUpAfter()) < 0) {
-      after(delay, this::attempt);
+      after(delay, this::askToRepeat);
     } else {
       giveUp();
     }
   }
 
+  private void askToRepeat() {
+    after(caller.giveUpAfter().minus(since(startNanos)), this::giveUp);
+    awaitsBudget = true;
+    retries.repeat(this);
+  }
+
+  boolean awaitsRepeat() {
+    return awaitsBudget && !ended;
+  }
+
   /** Starts no more attempts, but lets a long one finish while its server is there. */
   private void giveUp() {
+    awaitsBudget = false;
     if (pace.isLong() && open.stream().anyMatch(attempt -> attempt.server.isConnected())) {
       after(Pace.QUICK.patience(), this::giveUp);
     } else if (refusal != null && open.isEmpty() && !anyOutcomeUnknown()) {
@@ -191,8 +208,7 @@ final class Call<Q, R> {
     Attempt(Server server) {
       this.server = server;
       this.answersAtStart = server.answers();
-      CallOptions options =
-          CallOptions.DEFAULT.withDeadlineAfter(pace.limit()).withExecutor(caller.thread());
+      CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(pace.limit());
       this.call = server.channel().newCall(method, options);
     }
 
@@ -221,6 +237,7 @@ final class Call<Q, R> {
       if (status.isOk() && received != null) {
         server.countAnswer();
         end();
+        retries.succeeded(failures + silences > 0);
         caller.deliver(() -> answer.complete(received));
       } else {
         onFailure(server, Failures.of(server.url(), status, trailers));

@@ -1,6 +1,7 @@
 package squall.client;
 
 import io.grpc.MethodDescriptor;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -8,10 +9,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import squall.api.Methods;
 
 /** Makes calls to whichever server answers. One network thread owns all of its state. */
 final class Caller {
-  private final ScheduledExecutorService thread;
+  private final EventLoop thread;
+  private final RetryBudget readRetries;
+  private final RetryBudget otherRetries;
   private final Servers servers;
   private final ClientOptions options;
   private final Set<Call<?, ?>> unanswered = new HashSet<>();
@@ -19,7 +23,9 @@ final class Caller {
 
   Caller(Channels channels, ClientOptions options) {
     this.thread = channels.nextThread();
-    this.servers = new Servers(channels, options.firstServer());
+    this.servers = new Servers(channels, thread, options.firstServer());
+    this.readRetries = new RetryBudget(thread);
+    this.otherRetries = new RetryBudget(thread);
     this.options = options;
   }
 
@@ -71,6 +77,11 @@ final class Caller {
 
   ScheduledExecutorService thread() {
     return thread;
+  }
+
+  /** Reads have their own, so that a storm of them never holds up a submission. */
+  RetryBudget retriesFor(MethodDescriptor<?, ?> method) {
+    return Methods.isRead(method) ? readRetries : otherRetries;
   }
 
   Servers servers() {

@@ -1,22 +1,22 @@
 package squall.client;
 
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.NettyChannelBuilder;
-import io.grpc.stub.MetadataUtils;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
-import squall.api.Limits;
+import squall.api.Frames;
 
 /**
  * Opens channels to a cluster's servers. They all share this object's threads and TLS context, so
@@ -25,15 +25,9 @@ import squall.api.Limits;
  * <p>A channel's callbacks run on those threads and must not block.
  */
 public final class Channels implements AutoCloseable {
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-
-  /** A fixed window spares every connection the pings that would tune it. */
-  private static final int WINDOW_BYTES = 8 << 20;
-
   private final ConnectionSettings settings;
   private final SslProvider provider;
-  private final @Nullable SslContext tls;
+  private final Map<String, SslContext> tlsByProtocol = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
 
   /** Starts {@code threads} daemon threads, each when it is first needed. */
@@ -42,15 +36,15 @@ public final class Channels implements AutoCloseable {
   }
 
   /** Native TLS is slow to load, but repays that over thousands of connections. */
-  // Outside this build gRPC brings Netty 4.1, which lacks the successor of NioEventLoopGroup.
+  // A program may bring Netty 4.1, which lacks the successor of NioEventLoopGroup.
   @SuppressWarnings("deprecation")
   public Channels(ConnectionSettings settings, int threads, SslProvider provider) {
     this.settings = settings;
     this.provider = provider;
-    this.tls =
-        settings.servers().stream().anyMatch(ServerUrl::tls)
-            ? tlsContext(settings, provider)
-            : null;
+    if (settings.caFile() != null && settings.servers().stream().anyMatch(ServerUrl::tls)) {
+      // A file that cannot be used is reported now, rather than on a network thread.
+      var unused = tls(Frames.CLIENT_PROTOCOL);
+    }
     this.loops = new NioEventLoopGroup(threads, new DefaultThreadFactory("squall-io", true));
   }
 
@@ -64,42 +58,57 @@ public final class Channels implements AutoCloseable {
   }
 
   /** One of the shared threads, each in its turn. */
-  ScheduledExecutorService nextThread() {
+  EventLoop nextThread() {
     return loops.next();
   }
 
-  /**
-   * A channel with a connection of its own, whose calls carry the token. Shut it down after use.
-   */
-  public ManagedChannel open(ServerUrl server) {
-    return builder(server).build();
+  /** A channel with a connection of its own, whose calls carry the token. Close it after use. */
+  public FrameChannel open(ServerUrl server) {
+    return open(server, nextThread());
   }
 
-  /** What {@link #open} builds, for callers that want to change it first. */
-  public NettyChannelBuilder builder(ServerUrl server) {
-    Metadata headers = new Metadata();
-    headers.put(AUTHORIZATION, "Bearer " + settings.token().secret());
-    NettyChannelBuilder builder =
-        NettyChannelBuilder.forAddress(server.host().replaceAll("[\\[\\]]", ""), server.port())
-            .eventLoopGroup(loops)
-            .channelType(NioSocketChannel.class)
-            .directExecutor()
-            .disableRetry()
-            .disableServiceConfigLookUp()
-            .flowControlWindow(WINDOW_BYTES)
-            .maxInboundMessageSize(2 * Limits.REPLY_BYTES)
-            .keepAliveTime(15, TimeUnit.SECONDS)
-            .keepAliveTimeout(10, TimeUnit.SECONDS)
-            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
-    if (!server.tls()) {
-      return builder.usePlaintext();
-    }
-    return builder.sslContext(tls != null ? tls : tlsContext(settings, provider));
+  /** The same for a worker, which servers keep apart from callers. */
+  public FrameChannel openForWorker(ServerUrl server) {
+    return openForWorker(server, nextThread(), NioSocketChannel::new);
   }
 
-  /** The TLS context that recognises a cluster's servers, and asks them for HTTP/2. */
-  public static SslContext tlsContext(ConnectionSettings settings, SslProvider provider) {
-    SslContextBuilder builder = SslContextBuilder.forClient();
+  /** A worker's channel on a thread and a socket of the caller's choice. */
+  public FrameChannel openForWorker(
+      ServerUrl server, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+    return open(server, Frames.WORKER_PROTOCOL, loop, sockets);
+  }
+
+  FrameChannel open(ServerUrl server, EventLoop loop) {
+    return open(server, Frames.CLIENT_PROTOCOL, loop, NioSocketChannel::new);
+  }
+
+  private FrameChannel open(
+      ServerUrl server, String protocol, EventLoop loop, ChannelFactory<NioSocketChannel> sockets) {
+    var greeting =
+        new FrameChannel.Greeting(
+            protocol, settings.token().secret(), server.tls() ? tls(protocol) : null);
+    return new FrameChannel(new Bootstrap().channelFactory(sockets), loop, server, greeting);
+  }
+
+  private SslContext tls(String protocol) {
+    return tlsByProtocol.computeIfAbsent(
+        protocol, absent -> tlsContext(settings, provider, protocol));
+  }
+
+  /** The TLS context that recognises a cluster's servers, and asks them for a protocol. */
+  public static SslContext tlsContext(
+      ConnectionSettings settings, SslProvider provider, String protocol) {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(provider)
+            .protocols("TLSv1.3")
+            .endpointIdentificationAlgorithm("HTTPS")
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    protocol));
     String pin = settings.token().pin();
     try {
       if (pin != null) {
@@ -107,7 +116,7 @@ public final class Channels implements AutoCloseable {
       } else if (settings.caFile() != null) {
         builder.trustManager(settings.caFile().toFile());
       }
-      return GrpcSslContexts.configure(builder, provider).build();
+      return builder.build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new IllegalArgumentException("TLS cannot be set up: " + e.getMessage(), e);
     }

@@ -36,6 +36,15 @@ public final class RetryHints {
         .filter(hint -> !hint.isNegative());
   }
 
+  /** Trailers that carry a hint, or none for 0. */
+  static Metadata trailers(int hintMs) {
+    Metadata trailers = new Metadata();
+    if (hintMs > 0) {
+      trailers.put(PUSHBACK, Integer.toString(hintMs));
+    }
+    return trailers;
+  }
+
   private static Optional<Duration> retryInfo(byte[] details) {
     try {
       for (Any detail : com.google.rpc.Status.parseFrom(details).getDetailsList()) {

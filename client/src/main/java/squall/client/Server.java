@@ -1,38 +1,35 @@
 package squall.client;
 
-import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
+import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /** One server as a client knows it. Used only on the client's thread. */
 final class Server {
   private final ServerUrl url;
   private final Channels channels;
-  private @Nullable ManagedChannel channel;
+  private final EventLoop thread;
+  private @Nullable FrameChannel channel;
   private long answers;
 
-  Server(ServerUrl url, Channels channels) {
+  Server(ServerUrl url, Channels channels, EventLoop thread) {
     this.url = url;
     this.channels = channels;
+    this.thread = thread;
   }
 
   ServerUrl url() {
     return url;
   }
 
-  ManagedChannel channel() {
+  FrameChannel channel() {
     if (channel == null) {
-      channel = channels.open(url);
-    } else if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
-      // Calls pace themselves. gRPC's own backoff would shun a restarted server for minutes.
-      channel.resetConnectBackoff();
+      channel = channels.open(url, thread);
     }
     return channel;
   }
 
-  /** False also for a frozen server, whose kernel accepts connections that it never greets. */
   boolean isConnected() {
-    return channel != null && channel.getState(false) == ConnectivityState.READY;
+    return channel != null && channel.isConnected();
   }
 
   long answers() {
@@ -45,7 +42,7 @@ final class Server {
 
   void close() {
     if (channel != null) {
-      channel.shutdownNow();
+      channel.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package squall.client;
 
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,8 +14,8 @@ import java.util.function.Predicate;
 final class Servers {
   private final List<Server> order = new ArrayList<>();
 
-  Servers(Channels channels, int first) {
-    channels.settings().servers().forEach(url -> order.add(new Server(url, channels)));
+  Servers(Channels channels, EventLoop thread, int first) {
+    channels.settings().servers().forEach(url -> order.add(new Server(url, channels, thread)));
     Collections.rotate(order, -first);
     // Or all the clients of a failed server would move to the same one.
     Collections.shuffle(order.subList(1, order.size()));

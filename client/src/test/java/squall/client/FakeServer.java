@@ -1,49 +1,64 @@
 package squall.client;
 
-import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.AdminGrpc;
+import squall.api.JobsGrpc;
+import squall.api.LeasesGrpc;
+import squall.server.host.http.LoopbackServer;
+import squall.server.host.security.TlsFiles;
 
 /** A server on a real socket, whose answers a test scripts. */
 final class FakeServer implements AutoCloseable {
-  private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Map<String, ServerCallHandler<?, ?>> methods = new ConcurrentHashMap<>();
   private final List<Object> requests = new CopyOnWriteArrayList<>();
-  private final io.grpc.Server server;
-  private final boolean tls;
+  private final LoopbackServer server;
   private volatile boolean silent;
 
   FakeServer() throws IOException {
     this(null);
   }
 
-  FakeServer(@Nullable SslContext context) throws IOException {
-    var builder =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    builder.fallbackHandlerRegistry(
-        new HandlerRegistry() {
-          @Override
-          public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
-              String name, @Nullable String authority) {
-            return methods.get(name);
-          }
-        });
-    tls = context != null;
-    server = (context != null ? builder.sslContext(context) : builder).build().start();
+  FakeServer(@Nullable TlsFiles tls) throws IOException {
+    var services =
+        Stream.of(
+            JobsGrpc.getServiceDescriptor(),
+            LeasesGrpc.getServiceDescriptor(),
+            AdminGrpc.getServiceDescriptor());
+    server =
+        new LoopbackServer(tls, Thread::startVirtualThread, services.map(this::scripted).toList());
+  }
+
+  private ServerServiceDefinition scripted(ServiceDescriptor descriptor) {
+    var service = ServerServiceDefinition.builder(descriptor);
+    descriptor.getMethods().forEach(method -> service.addMethod(scripted(method)));
+    return service.build();
+  }
+
+  @SuppressWarnings("unchecked") // Each handler is filed under its own method.
+  private <Q, R> ServerMethodDefinition<Q, R> scripted(MethodDescriptor<Q, R> method) {
+    ServerCallHandler<Q, R> absent =
+        ServerCalls.asyncUnaryCall((_, to) -> ServerCalls.asyncUnimplementedUnaryCall(method, to));
+    return ServerMethodDefinition.create(
+        method,
+        (call, headers) ->
+            ((ServerCallHandler<Q, R>) methods.getOrDefault(method.getFullMethodName(), absent))
+                .startCall(call, headers));
   }
 
   static RuntimeException overloaded(int retryAfterMs) {
@@ -56,7 +71,7 @@ final class FakeServer implements AutoCloseable {
 
   <Q, R> void on(MethodDescriptor<Q, R> method, Function<Q, R> answer) {
     var handler = ServerCalls.<Q, R>asyncUnaryCall((request, to) -> handle(answer, request, to));
-    methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
+    methods.put(method.getFullMethodName(), handler);
   }
 
   private <Q, R> void handle(Function<Q, R> answer, Q request, StreamObserver<R> to) {
@@ -82,11 +97,11 @@ final class FakeServer implements AutoCloseable {
   }
 
   ServerUrl url() {
-    return new ServerUrl(tls, "127.0.0.1", server.getPort());
+    return ServerUrl.parse(server.url());
   }
 
   @Override
   public void close() {
-    server.shutdownNow();
+    server.close();
   }
 }

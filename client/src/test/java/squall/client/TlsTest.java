@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.grpc.netty.GrpcSslContexts;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Job;
 import squall.api.JobsGrpc;
+import squall.server.host.security.TlsFiles;
 
 @Timeout(30)
 class TlsTest {
@@ -94,9 +94,11 @@ class TlsTest {
 
   private String call(Identity identity, String token, @Nullable Path caFile) throws Exception {
     var tls =
-        SslContextBuilder.forServer(
-            identity.keys().getPrivate(), identity.certificate(), ca.certificate());
-    try (FakeServer server = new FakeServer(GrpcSslContexts.configure(tls).build());
+        new TlsFiles(
+            List.of(identity.certificate(), ca.certificate()),
+            identity.keys().getPrivate(),
+            Instant.MAX);
+    try (FakeServer server = new FakeServer(tls);
         SquallClient client =
             SquallClient.connect(
                 ConnectionSettings.of(server.url().toString(), token).withCaFile(caFile))) {

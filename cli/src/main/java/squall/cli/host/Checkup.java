@@ -21,8 +21,8 @@ import squall.platform.real.LibraryFolder;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
-import squall.server.host.http.Connections;
 import squall.server.host.security.TlsFiles;
+import squall.server.host.transport.Connections;
 
 /** The verdict on one thing that a server needs from its machine. */
 record Checkup(String check, Verdict verdict, String detail) {

@@ -26,7 +26,7 @@ import squall.cli.output.Text;
 import squall.client.SquallClient;
 import squall.client.SquallException;
 import squall.server.host.config.ServerConfig;
-import squall.server.host.http.Connections;
+import squall.server.host.transport.Connections;
 
 @Command(
     description = {

@@ -4,17 +4,12 @@ import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
-import io.grpc.netty.GrpcSslContexts;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import squall.api.AdminGrpc;
 import squall.api.Attempt;
 import squall.api.Counts;
@@ -37,7 +32,9 @@ import squall.api.Result;
 import squall.api.SubmitReply;
 import squall.api.SubmitSweepReply;
 import squall.api.Sweep;
+import squall.server.host.http.LoopbackServer;
 import squall.server.host.security.Authority;
+import squall.server.host.security.TlsFiles;
 
 /** Gives every call one fixed answer, so that commands can be run through without a cluster. */
 final class StandIn {
@@ -78,22 +75,22 @@ final class StandIn {
   static void main(String[] args) throws IOException {
     Authority authority = Authority.create("training");
     Authority.Issued issued = authority.issue("server", List.of("127.0.0.1"));
-    var tls = SslContextBuilder.forServer(issued.key(), issued.chain());
-    SslContext context = GrpcSslContexts.configure(tls, SslProvider.JDK).build();
-    IO.println("http://127.0.0.1:" + builder().build().start().getPort());
-    IO.println("https://127.0.0.1:" + builder().sslContext(context).build().start().getPort());
+    IO.println(serve(null).url());
+    IO.println(serve(new TlsFiles(issued.chain(), issued.key(), Instant.MAX)).url());
     IO.println("t." + authority.pin());
     System.in.transferTo(OutputStream.nullOutputStream());
     System.exit(0);
   }
 
-  private static NettyServerBuilder builder() {
-    return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-        .directExecutor()
-        .addService(service(JobsGrpc.getServiceDescriptor()))
-        .addService(service(FleetsGrpc.getServiceDescriptor()))
-        .addService(service(AdminGrpc.getServiceDescriptor()))
-        .addService(new OneLease());
+  private static LoopbackServer serve(@Nullable TlsFiles tls) throws IOException {
+    return new LoopbackServer(
+        tls,
+        Runnable::run,
+        List.of(
+            service(JobsGrpc.getServiceDescriptor()),
+            service(FleetsGrpc.getServiceDescriptor()),
+            service(AdminGrpc.getServiceDescriptor()),
+            new OneLease().bindService()));
   }
 
   private static ServerServiceDefinition service(ServiceDescriptor descriptor) {

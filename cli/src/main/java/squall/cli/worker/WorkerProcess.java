@@ -21,8 +21,8 @@ import squall.worker.Scheduler;
 import squall.worker.Settings;
 import squall.worker.ThreadScheduler;
 import squall.worker.Worker;
-import squall.worker.grpc.GrpcLink;
 import squall.worker.linux.Self;
+import squall.worker.network.NetworkLink;
 import squall.worker.notice.Cloud;
 import squall.worker.notice.NoticeWatcher;
 import squall.worker.process.JobUser;
@@ -55,7 +55,7 @@ final class WorkerProcess implements Observer {
   /** Returns the exit code. The process must then end, which is what stops its threads. */
   int run(ConnectionSettings cluster, @Nullable Notices notices, @Nullable String rehearsal)
       throws IOException, InterruptedException {
-    GrpcLink link = new GrpcLink(new Channels(cluster, 1), scheduler);
+    NetworkLink link = new NetworkLink(new Channels(cluster, 1), scheduler);
     ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
     try {
       Self.blot(WorkerCommand.TOKEN_VARIABLE);
@@ -79,7 +79,8 @@ final class WorkerProcess implements Observer {
   }
 
   /** The only use of the rig's classes, which a worker's archive leaves out. */
-  private Worker rehearsing(String role, GrpcLink link, ProcessRunner runner) throws IOException {
+  private Worker rehearsing(String role, NetworkLink link, ProcessRunner runner)
+      throws IOException {
     Rehearsal rig = new Rehearsal(role, scheduler, terminal.in(), terminal.out());
     return new Worker(settings, scheduler, rig.wrap(link), rig.wrap(runner), link, this);
   }

@@ -1,6 +1,5 @@
 package squall.rig.bench;
 
-import io.grpc.ManagedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,6 +9,7 @@ import squall.api.LeasesGrpc;
 import squall.client.Channels;
 import squall.client.ClientOptions;
 import squall.client.ConnectionSettings;
+import squall.client.FrameChannel;
 import squall.client.ServerUrl;
 import squall.client.SquallClient;
 
@@ -27,7 +27,7 @@ final class Driver implements AutoCloseable {
 
   private final List<Thread> feeders = new ArrayList<>();
   private final List<InstantWorker> workers = new ArrayList<>();
-  private final List<ManagedChannel> connections = new ArrayList<>();
+  private final List<FrameChannel> connections = new ArrayList<>();
 
   Driver(Load load, ConnectionSettings cluster, Ledger ledger) {
     this.load = load;
@@ -50,7 +50,7 @@ final class Driver implements AutoCloseable {
         new InstantWorker.Shared(load, contents, ledger, clients.getFirst(), channels.scheduler());
     List<ServerUrl> servers = channels.settings().servers();
     for (int i = 0; i < load.workers(); i++) {
-      connections.add(channels.open(servers.get(i % servers.size())));
+      connections.add(channels.openForWorker(servers.get(i % servers.size())));
       workers.add(new InstantWorker(shared));
       workers.getLast().start("bench-" + i, LeasesGrpc.newStub(connections.getLast()));
     }
@@ -76,7 +76,7 @@ final class Driver implements AutoCloseable {
   public void close() {
     feeders.forEach(Thread::interrupt);
     workers.forEach(InstantWorker::stop);
-    connections.forEach(ManagedChannel::shutdownNow);
+    connections.forEach(FrameChannel::close);
     clients.forEach(SquallClient::close);
     channels.close();
   }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static squall.rig.fill.Texts.JOBS_IN_SUBMISSION;
 
 import com.google.common.base.Throwables;
-import io.grpc.ManagedChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import squall.api.SubmitRequest;
 import squall.client.Channels;
 import squall.client.ClientOptions;
 import squall.client.ConnectionSettings;
+import squall.client.FrameChannel;
 import squall.client.SquallClient;
 
 /**
@@ -60,11 +60,11 @@ final class Users implements AutoCloseable {
   /** Leases waiting jobs and reports their results. */
   double finish(long jobs, Duration length) throws InterruptedException {
     Quota quota = new Quota(Math.min(jobs, stock.waiting()), length);
-    List<ManagedChannel> connections = new ArrayList<>();
+    List<FrameChannel> connections = new ArrayList<>();
     List<Finisher> workers = new ArrayList<>();
     for (int i = 0; i < WORKERS; i++) {
       var servers = channels.settings().servers();
-      connections.add(channels.open(servers.get(i % servers.size())));
+      connections.add(channels.openForWorker(servers.get(i % servers.size())));
       workers.add(new Finisher(quota, stock));
       workers.getLast().start("fill-" + i, LeasesGrpc.newStub(connections.getLast()));
     }
@@ -75,7 +75,7 @@ final class Users implements AutoCloseable {
     } finally {
       renewals.cancel(false);
       workers.forEach(Finisher::stop);
-      connections.forEach(ManagedChannel::shutdown);
+      connections.forEach(FrameChannel::close);
     }
   }
 

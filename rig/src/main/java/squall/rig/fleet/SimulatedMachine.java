@@ -15,7 +15,7 @@ import squall.worker.Scheduler;
 import squall.worker.Settings;
 import squall.worker.Witness;
 import squall.worker.Worker;
-import squall.worker.grpc.GrpcLink;
+import squall.worker.network.NetworkLink;
 
 /**
  * The real worker code on real sockets, with jobs that are timers. It is its worker's scheduler, so
@@ -42,7 +42,7 @@ final class SimulatedMachine implements Machine, Scheduler {
     Harness harness =
         new Harness(
             number, new Spells(berth.life().spells()), script.clock(), this, berth.history());
-    link = new TappedLink(new GrpcLink(script.cluster().servers(), sockets, this), harness);
+    link = new TappedLink(new NetworkLink(script.cluster().servers(), sockets, this), harness);
     Settings settings =
         new Settings(
             berth.name(),

@@ -1,6 +1,5 @@
 package squall.rig.servers;
 
-import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +9,7 @@ import squall.api.ClusterStatusRequest;
 import squall.api.ServerStatus;
 import squall.client.Channels;
 import squall.client.ConnectionSettings;
+import squall.client.FrameChannel;
 import squall.client.ServerUrl;
 
 /** Asks one particular server what it knows of the cluster. */
@@ -24,7 +24,7 @@ public final class Statuses implements AutoCloseable {
 
   /** Empty if it does not answer. */
   Optional<ClusterStatus> from(ServerUrl server) {
-    ManagedChannel channel = channels.open(server);
+    FrameChannel channel = channels.open(server);
     try {
       return Optional.of(
           AdminGrpc.newBlockingStub(channel)
@@ -33,7 +33,7 @@ public final class Statuses implements AutoCloseable {
     } catch (StatusRuntimeException _) {
       return Optional.empty();
     } finally {
-      channel.shutdownNow();
+      channel.close();
     }
   }
 

@@ -30,7 +30,7 @@ final class Dialer {
             .toList();
     tls =
         cluster.servers().stream().anyMatch(ServerUrl::tls)
-            ? Channels.tlsContext(cluster, SslProvider.OPENSSL)
+            ? Channels.tlsContext(cluster, SslProvider.OPENSSL, "h2")
             : null;
   }
 

@@ -2,15 +2,12 @@ package squall.rig.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.grpc.Server;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -36,6 +33,7 @@ import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
 import squall.client.ConnectionSettings;
+import squall.server.host.http.LoopbackServer;
 
 /** A figure is verified only if the scheduler did all the work. */
 class BenchTest {
@@ -71,19 +69,17 @@ class BenchTest {
 
   private static Figures run(Shortcut shortcut) throws Exception {
     Scheduler scheduler = new Scheduler(shortcut);
-    Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .executor(GlobalEventExecutor.INSTANCE)
-            .addService(JobsGrpc.bindService(scheduler))
-            .addService(LeasesGrpc.bindService(scheduler))
-            .build()
-            .start();
+    LoopbackServer server =
+        new LoopbackServer(
+            null,
+            GlobalEventExecutor.INSTANCE,
+            List.of(JobsGrpc.bindService(scheduler), LeasesGrpc.bindService(scheduler)));
     try {
-      var cluster = ConnectionSettings.of("http://127.0.0.1:" + server.getPort(), "token");
+      var cluster = ConnectionSettings.of(server.url(), "token");
       Load load = new Load(1, 1, 5, 5, 1, Duration.ZERO, Duration.ofMillis(300));
       return new Bench(load, cluster, () -> 0, _ -> {}).run();
     } finally {
-      server.shutdownNow().awaitTermination();
+      server.close();
     }
   }
 

@@ -3,12 +3,8 @@ package squall.rig.fill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.Server;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +23,7 @@ import squall.api.Selector;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.client.ConnectionSettings;
+import squall.server.host.http.LoopbackServer;
 
 /** A fill counts only if the store kept all that it was given. */
 class UsersTest {
@@ -66,14 +63,11 @@ class UsersTest {
   }
 
   private static Stock fillAndCheck(Flaw flaw) throws Exception {
-    Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .executor(GlobalEventExecutor.INSTANCE)
-            .addService(JobsGrpc.bindService(new Store(flaw)))
-            .build()
-            .start();
+    LoopbackServer server =
+        new LoopbackServer(
+            null, GlobalEventExecutor.INSTANCE, List.of(JobsGrpc.bindService(new Store(flaw))));
     Stock stock = new Stock();
-    var cluster = ConnectionSettings.of("http://127.0.0.1:" + server.getPort(), "token");
+    var cluster = ConnectionSettings.of(server.url(), "token");
     try (Users users = new Users(cluster, stock)) {
       var _ = users.submit(100, UNTIL_DONE);
       var _ = users.read(10, UNTIL_DONE);
@@ -81,7 +75,7 @@ class UsersTest {
       users.checkCounts();
       return stock;
     } finally {
-      server.shutdownNow().awaitTermination();
+      server.close();
     }
   }
 

@@ -6,13 +6,9 @@ import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.api.JobState.JOB_STATE_RUNNING;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 
-import io.grpc.Server;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +40,7 @@ import squall.api.ServerMessage;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
+import squall.server.host.http.LoopbackServer;
 
 /**
  * A scheduler in memory, on one thread, in which a test can plant a bug for the rig to find. It
@@ -72,29 +69,27 @@ final class ToyServer implements AutoCloseable {
   private final Map<String, SubmitReply> byKey = new HashMap<>();
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private final Set<Machine> hungry = new LinkedHashSet<>();
-  private final Server server;
+  private final LoopbackServer server;
 
   ToyServer(Bug bug, int leaseMs) throws IOException {
     this.bug = bug;
     this.leaseMs = leaseMs;
     server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .executor(thread)
-            .addService(new Jobs())
-            .addService(new Leases())
-            .addService(new Fleets())
-            .build()
-            .start();
+        new LoopbackServer(
+            null,
+            thread,
+            List.of(
+                new Jobs().bindService(), new Leases().bindService(), new Fleets().bindService()));
     var _ = thread.scheduleAtFixedRate(this::expire, 0, leaseMs / 10, TimeUnit.MILLISECONDS);
   }
 
   String url() {
-    return "http://127.0.0.1:" + server.getPort();
+    return server.url();
   }
 
   @Override
   public void close() {
-    var _ = server.shutdownNow();
+    server.close();
     thread.shutdownNow();
   }
 

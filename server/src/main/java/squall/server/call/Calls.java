@@ -1,6 +1,7 @@
 package squall.server.call;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
@@ -115,7 +116,11 @@ public final class Calls {
     return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
-  private static Throwable toStatus(Throwable failure) {
+  /** What a caller is told of a failure. One that is no refusal is a bug, and is logged. */
+  public static StatusRuntimeException toStatus(Throwable failure) {
+    if (failure instanceof StatusRuntimeException status) {
+      return status;
+    }
     if (failure instanceof Refusal refusal) {
       return refusal.toStatus();
     }

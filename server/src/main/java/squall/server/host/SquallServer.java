@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,14 +22,15 @@ import squall.server.FrontConfig;
 import squall.server.host.config.PrivateFiles;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.http.ApiServer;
-import squall.server.host.http.Connections;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.Tokens;
+import squall.server.host.transport.Connections;
 
 /** One server process: its replicas and its front, on real threads, disks and sockets. */
 public final class SquallServer {
   private static final Logger LOG = LoggerFactory.getLogger(SquallServer.class);
   private static final long WATCH_MS = 250;
+  private static final Pattern CALL_LOOPS = Pattern.compile("front|replicas-.*");
   private static final Duration HAND_OVER = Duration.ofSeconds(3);
   private static final Duration LAST_CALLS = Duration.ofSeconds(2);
 
@@ -64,7 +66,7 @@ public final class SquallServer {
     loop = platform.newLoop("host");
     Tokens tokens = new Tokens(node, loop);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    api = new ApiServer(apiOptions(config, tls, platform.cores()), tokens, registry);
+    api = new ApiServer(apiOptions(config, tls, platform.cores()), threads(), tokens, registry);
 
     List<ServerServiceDefinition> services = new ArrayList<>();
     front.services().forEach(service -> services.add(service.bindService()));
@@ -134,6 +136,14 @@ public final class SquallServer {
     diskLow = low;
   }
 
+  private ApiServer.Threads threads() {
+    return new ApiServer.Threads(
+        platform.loops().stream()
+            .filter(each -> CALL_LOOPS.matcher(each.name()).matches())
+            .toList(),
+        platform.newBackgroundLoop("pages"));
+  }
+
   private static ApiServer.Options apiOptions(
       ServerConfig config, @Nullable TlsFiles tls, int cores) {
     long files = Connections.openFileLimit();
@@ -148,9 +158,9 @@ public final class SquallServer {
         tls,
         Math.clamp(cores / 2, 1, 8),
         config.maxConnections() == 0 ? room : config.maxConnections(),
-        shareOfHeap(1 << 30),
-        // These wait outside the heap, where the JVM allows as much again.
-        Runtime.getRuntime().maxMemory() / 3,
+        shareOfHeap(1 << 30) / 2,
+        // Most of these wait outside the heap, where the JVM allows as much again.
+        Runtime.getRuntime().maxMemory() / 5,
         config.openMetrics());
   }
 

@@ -1,70 +1,59 @@
 package squall.server.host.http;
 
 import static io.netty.handler.flush.FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
-import com.google.api.AnnotationsProto;
-import com.google.api.HttpRule;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.Descriptors;
-import com.google.protobuf.Message;
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpMethod;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
-import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.common.util.EventLoopGroups;
-import com.linecorp.armeria.server.Route;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.grpc.GrpcService;
-import io.grpc.Codec;
-import io.grpc.DecompressorRegistry;
-import io.grpc.MethodDescriptor;
-import io.grpc.ServerInterceptors;
-import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.logging.LoggingHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.api.Limits;
 import squall.server.dashboard.Dashboard;
-import squall.server.host.security.Access;
 import squall.server.host.security.TlsFiles;
-import squall.server.host.security.Tokens;
+import squall.server.host.security.TokenCheck;
+import squall.server.host.transport.Acceptor;
+import squall.server.host.transport.CallGuard;
+import squall.server.host.transport.Connections;
+import squall.server.host.transport.Endpoint;
 
-/** A server's one port for clients: every service as gRPC and as JSON, health and metrics. */
+/** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
-  private static final MediaType PROMETHEUS_TEXT =
-      MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
-
   /**
    * Where to listen, and how much to take on.
    *
-   * @param bodyBytes memory for requests that have not been answered
-   * @param unsentBytes memory for messages that workers have not taken
+   * @param threads event loops for workers, and as many for callers
+   * @param callBytes memory for open calls and their requests, for each rank of call
+   * @param unsentBytes memory for replies that workers have not taken, and as much for callers'
    * @param openMetrics whether /metrics needs no token
    */
   public record Options(
@@ -72,50 +61,74 @@ public final class ApiServer implements AutoCloseable {
       @Nullable TlsFiles tls,
       int threads,
       int maxConnections,
-      long bodyBytes,
+      long callBytes,
       long unsentBytes,
       boolean openMetrics) {}
+
+  /**
+   * The threads behind the port.
+   *
+   * @param services every loop that works on calls
+   * @param background turns large replies into JSON
+   */
+  public record Threads(List<? extends Executor> services, Executor background) {}
 
   private final Options options;
   private final PrometheusMeterRegistry metrics;
   private final Connections connections;
-  private final Door door;
-  private final EventLoopGroup loops;
+  private final CallGuard guard;
+  private final HttpRoutes routes;
+  private final EventLoopGroup workerLoops;
+  private final EventLoopGroup callerLoops;
+  private final CompletableFuture<Channel> listener = new CompletableFuture<>();
   private final ExecutorService sideThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("json").daemon().factory());
   private @Nullable Server server;
 
-  public ApiServer(Options options, Tokens tokens, PrometheusMeterRegistry metrics) {
+  public ApiServer(
+      Options options, Threads threads, TokenCheck tokens, PrometheusMeterRegistry metrics) {
     this.options = options;
     this.metrics = metrics;
-    this.loops = EventLoopGroups.newEventLoopGroup(options.threads(), "clients", true);
-    this.connections = new Connections(options.maxConnections());
-    this.door =
-        new Door(
+    workerLoops = EventLoopGroups.newEventLoopGroup(options.threads(), "workers", true);
+    callerLoops = EventLoopGroups.newEventLoopGroup(options.threads(), "callers", true);
+    connections = new Connections(options.maxConnections());
+    guard =
+        new CallGuard(
             tokens,
-            connections,
-            new CallMeters(metrics),
-            options.bodyBytes(),
-            options.unsentBytes());
+            threads.services(),
+            options.callBytes(),
+            options.unsentBytes() / options.threads());
+    routes =
+        new HttpRoutes(
+            guard, tokens, new JsonExchange.SideThreads(sideThread, threads.background()));
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
         "squall.connections.limit", "Connections past which more are refused.", connections::limit);
-    gauge("squall.worker.streams", "Workers connected to this server.", door::openStreams);
+    gauge("squall.worker.streams", "Workers connected to this server.", guard::openStreams);
   }
 
   /** Binds the port and serves. The services run on event loops, and must not block. */
   public void start(List<ServerServiceDefinition> services, BooleanSupplier healthy)
       throws IOException {
+    Map<String, Endpoint> endpoints =
+        services.stream()
+            .flatMap(service -> service.getMethods().stream())
+            .map(method -> new Endpoint(method, metrics))
+            .collect(toUnmodifiableMap(each -> each.method().getFullMethodName(), each -> each));
     ServerBuilder builder = transport();
-    List<ServerServiceDefinition> guarded =
-        services.stream().map(service -> ServerInterceptors.intercept(service, door)).toList();
-    GrpcService grpc = grpc(guarded);
-    guarded.forEach(
-        service -> service.getMethods().forEach(method -> route(builder, grpc, method)));
-    routeHealth(builder, healthy);
-    routeMetrics(builder);
+    endpoints.values().forEach(endpoint -> routes.addCall(builder, endpoint));
+    routes.addHealth(builder, healthy);
+    routes.addMetrics(builder, metrics::scrape, options.openMetrics());
     Dashboard.addTo(builder);
     Server built = builder.build();
+    Acceptor acceptor =
+        new Acceptor(
+            connections,
+            guard,
+            endpoints,
+            framesTls(),
+            new Acceptor.Loops(workerLoops, options.threads()),
+            new Acceptor.Loops(callerLoops, options.threads()));
     try {
       built.start().join();
     } catch (CompletionException e) {
@@ -124,22 +137,31 @@ public final class ApiServer implements AutoCloseable {
           e);
     }
     server = built;
+    // Armeria shows its listening socket only as the parent of a connection.
+    try (Socket first = new Socket()) {
+      first.connect(built.activePorts().keySet().iterator().next());
+      listener.join().pipeline().addFirst(acceptor);
+    }
   }
 
-  /** Ends the calls whose token has been revoked since they began. Any thread may call. */
+  /** Ends the calls whose token has been revoked since they began. */
   public void expelRevoked() {
-    door.expelRevoked();
+    guard.expelRevoked();
   }
 
   /** Turns new calls away, and waits a while for the open ones to end. */
   public void drain(Duration limit) {
-    door.shut();
-    await(() -> door.openCalls() == 0, limit);
-    door.expelAll();
+    guard.shut();
+    await(() -> guard.openCalls() == 0, limit);
+    guard.expelAll();
+  }
+
+  int port() {
+    return ((InetSocketAddress) listener.join().localAddress()).getPort();
   }
 
   public int workers() {
-    return door.openStreams();
+    return guard.openStreams();
   }
 
   @Override
@@ -153,7 +175,19 @@ public final class ApiServer implements AutoCloseable {
           Duration.ofSeconds(1));
     }
     sideThread.shutdownNow();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    workerLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    callerLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private @Nullable SslContext framesTls() throws IOException {
+    TlsFiles tls = options.tls();
+    if (tls == null) {
+      return null;
+    }
+    return SslContextBuilder.forServer(tls.key(), tls.chain())
+        .sslProvider(SslProvider.OPENSSL)
+        .protocols("TLSv1.3")
+        .build();
   }
 
   private ServerBuilder transport() {
@@ -166,16 +200,11 @@ public final class ApiServer implements AutoCloseable {
         .port(
             new InetSocketAddress(options.listen().getHost(), options.listen().getPort()),
             tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
-        .workerGroup(loops, false)
-        .maxNumConnections(options.maxConnections() + Connections.MAX_BEING_REFUSED)
-        .childChannelPipelineCustomizer(
-            pipeline -> {
-              joinFlushes(pipeline);
-              connections.opened(pipeline.channel());
-            })
-        // The door bounds bodies. This timeout lasts only until a body has arrived.
+        .workerGroup(callerLoops, false)
+        .childChannelPipelineCustomizer(this::adapt)
+        // Calls bound their own bodies, and their own time.
         .maxRequestLength(0)
-        .requestTimeout(Duration.ofMinutes(1))
+        .requestTimeoutMillis(0)
         // A vanished machine never closes its connection, but it fails to answer a ping.
         .pingInterval(Duration.ofSeconds(30))
         .idleTimeout(Duration.ofSeconds(90))
@@ -192,75 +221,13 @@ public final class ApiServer implements AutoCloseable {
         .disableDateHeader();
   }
 
-  /** A reply's headers, body and trailers then share one TLS record and one packet. */
-  private static void joinFlushes(ChannelPipeline pipeline) {
+  private void adapt(ChannelPipeline pipeline) {
+    listener.complete(pipeline.channel().parent());
+    guard.attachTo(pipeline.channel());
+    // A reply's headers, body and trailers then share one TLS record and one packet.
     String aboveTls = pipeline.context(LoggingHandler.class).name();
     pipeline.addAfter(
         aboveTls, null, new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
-  }
-
-  private static GrpcService grpc(List<ServerServiceDefinition> services) {
-    return GrpcService.builder()
-        .addServiceDefinitions(services)
-        .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-        // The door can weigh only what it can see.
-        .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, true))
-        .exceptionHandler((_, _, cause, _) -> GrpcDialect.statusOfLostCaller(cause))
-        .maxRequestMessageLength(Limits.REQUEST_BYTES)
-        .build();
-  }
-
-  private <Q, R> void route(
-      ServerBuilder builder, GrpcService grpc, ServerMethodDefinition<Q, R> definition) {
-    MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
-    Descriptors.MethodDescriptor declared =
-        ((ProtoMethodDescriptorSupplier) Objects.requireNonNull(method.getSchemaDescriptor()))
-            .getMethodDescriptor();
-    GrpcDialect asGrpc = new GrpcDialect(grpc, declared.getInputType());
-    Route grpcRoute = Route.builder().exact("/" + method.getFullMethodName()).build();
-    if (method.getType() != MethodDescriptor.MethodType.UNARY) {
-      builder.service(grpcRoute, door.streaming(method, asGrpc));
-      return;
-    }
-    builder.service(grpcRoute, door.unary(method, asGrpc));
-    var marshaller = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
-    Message prototype = (Message) Objects.requireNonNull(marshaller.getMessagePrototype());
-    builder.service(
-        jsonRoute(declared.getOptions().getExtension(AnnotationsProto.http)),
-        door.unary(method, new JsonDialect<>(definition, prototype, sideThread)));
-  }
-
-  private static Route jsonRoute(HttpRule rule) {
-    return rule.hasGet()
-        ? Route.builder().methods(HttpMethod.GET).path(rule.getGet()).build()
-        : Route.builder().methods(HttpMethod.POST).path(rule.getPost()).build();
-  }
-
-  private static void routeHealth(ServerBuilder builder, BooleanSupplier healthy) {
-    builder.service(
-        "/healthz",
-        (_, _) ->
-            healthy.getAsBoolean()
-                ? HttpResponse.of(HttpStatus.OK, MediaType.PLAIN_TEXT_UTF_8, "ok\n")
-                : HttpResponse.of(
-                    HttpStatus.SERVICE_UNAVAILABLE,
-                    MediaType.PLAIN_TEXT_UTF_8,
-                    "Not caught up, or stopping. 'squall cluster status' says more.\n"));
-  }
-
-  private void routeMetrics(ServerBuilder builder) {
-    builder.service(
-        "/metrics",
-        (call, _) ->
-            options.openMetrics()
-                ? HttpResponse.of(scrape())
-                : door.guard(call, Access.METRICS, JsonReplies::refusal, this::scrape));
-  }
-
-  private CompletableFuture<HttpResponse> scrape() {
-    return CompletableFuture.supplyAsync(
-        () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, HttpData.ofUtf8(metrics.scrape())),
-        sideThread);
   }
 
   private static void await(BooleanSupplier condition, Duration limit) {

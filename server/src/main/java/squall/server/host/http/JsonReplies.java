@@ -19,7 +19,6 @@ import com.linecorp.armeria.common.ShuttingDownException;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.HttpResponseException;
 import com.linecorp.armeria.server.HttpStatusException;
-import com.linecorp.armeria.server.RequestTimeoutException;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -55,13 +54,15 @@ final class JsonReplies implements ServerErrorHandler {
     return reply instanceof Counts ? QUOTED_NUMBER.matcher(json).replaceAll("$1") : json;
   }
 
-  static HttpResponse refusal(ServiceRequestContext call, StatusRuntimeException refusal) {
-    Status status = refusal.getStatus();
-    CallMeters.noteCode(call, status.getCode());
-    int httpStatus = number(refusal, Refusal.HTTP_STATUS).orElse(httpStatus(status.getCode()));
+  static HttpResponse refusal(StatusRuntimeException refusal) {
+    return refusal(refusal.getStatus(), refusal.getTrailers());
+  }
+
+  static HttpResponse refusal(Status status, @Nullable Metadata trailers) {
+    int httpStatus = number(trailers, Refusal.HTTP_STATUS).orElse(httpStatus(status.getCode()));
     ResponseHeadersBuilder headers = ResponseHeaders.builder(httpStatus);
     ObjectNode body = error(status.getCode().name(), String.valueOf(status.getDescription()));
-    number(refusal, Refusal.PUSHBACK_MS)
+    number(trailers, Refusal.PUSHBACK_MS)
         .ifPresent(
             waitMs -> {
               headers.addInt(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(waitMs, 1000));
@@ -75,21 +76,10 @@ final class JsonReplies implements ServerErrorHandler {
 
   @Override
   public @Nullable HttpResponse onServiceException(ServiceRequestContext call, Throwable cause) {
-    return switch (cause) {
-      case StatusRuntimeException status -> refusal(call, status);
-      case RequestTimeoutException _ ->
-          refusal(
-              call,
-              Status.DEADLINE_EXCEEDED
-                  .withDescription("The request did not arrive whole, in time.")
-                  .asRuntimeException());
-      default -> {
-        if (!isRoutine(cause)) {
-          LOG.error("A call to {} failed", call.config().route().patternString(), cause);
-        }
-        yield null;
-      }
-    };
+    if (!isRoutine(cause)) {
+      LOG.error("A call to {} failed", call.config().route().patternString(), cause);
+    }
+    return null;
   }
 
   @Override
@@ -134,11 +124,8 @@ final class JsonReplies implements ServerErrorHandler {
     return AggregatedHttpResponse.of(headers.build(), HttpData.ofUtf8(json + "\n"));
   }
 
-  private static Optional<Integer> number(
-      StatusRuntimeException refusal, Metadata.Key<String> key) {
-    return Optional.ofNullable(refusal.getTrailers())
-        .map(trailers -> trailers.get(key))
-        .map(Ints::tryParse);
+  private static Optional<Integer> number(@Nullable Metadata trailers, Metadata.Key<String> key) {
+    return Optional.ofNullable(trailers).map(given -> given.get(key)).map(Ints::tryParse);
   }
 
   /** For statuses that did not begin as a {@link Refusal}. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import squall.api.ResultData;
 import squall.server.call.Refusal;
+import squall.server.host.transport.Parts;
 
 /**
  * Readies a body for protobuf's parser. That would pass unquoted words, repeated keys and text

@@ -6,43 +6,24 @@ import java.util.Set;
 import squall.api.FleetsGrpc;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
+import squall.api.Methods;
 import squall.api.Role;
 import squall.api.Roles;
 import squall.api.Token;
 import squall.server.call.Refusal;
 
-/** Which roles may make one kind of call. A method that is not named here changes something. */
+/** Which roles may make one kind of call. */
 public record Access(String action, Set<Role> roles) {
   public static final Access METRICS =
       new Access("/metrics", Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY));
 
-  private static final Set<String> READS =
-      Set.of(
-          "GetJob",
-          "GetJobs",
-          "GetLogs",
-          "GetCheckpoint",
-          "GetFiles",
-          "Explain",
-          "GetSweep",
-          "ListSweeps",
-          "ListJobs",
-          "Count",
-          "Follow",
-          "Failures",
-          "ListActions",
-          "GetFleet",
-          "Fit",
-          "ListQueues",
-          "GetTimeline",
-          "GetCluster");
   private static final Set<String> FOR_WORKERS =
       Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet");
 
   public static Access of(MethodDescriptor<?, ?> method) {
     String name = String.valueOf(method.getBareMethodName());
     Set<Role> roles = EnumSet.of(Role.ROLE_ADMIN);
-    if (READS.contains(name)) {
+    if (Methods.isRead(method)) {
       roles.addAll(Set.of(Role.ROLE_USER, Role.ROLE_READ_ONLY));
     }
     // These services themselves hold a limited token to its queues.

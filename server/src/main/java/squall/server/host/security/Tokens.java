@@ -17,7 +17,7 @@ import squall.server.call.Refusal.Kind;
 import squall.server.call.SharedRead;
 
 /** Recognises tokens from this server's copy of the cluster's settings, and changes them there. */
-public final class Tokens {
+public final class Tokens implements TokenCheck {
   private static final long REFRESH_TIMEOUT_MS = 2_000;
 
   /** Strangers can cause refreshes, so there are at most twenty a second, shared by all. */
@@ -47,6 +47,7 @@ public final class Tokens {
    * Checks an Authorization header, from any thread. A known token is answered at once. Any other
    * may be newer than this server's settings, so it is answered on {@code later}, after a refresh.
    */
+  @Override
   public CompletableFuture<Pass> recognise(@Nullable String header, Executor later) {
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       return CompletableFuture.failedFuture(
@@ -65,12 +66,12 @@ public final class Tokens {
         : recogniseAfterRefresh(hash, later);
   }
 
-  /** Any thread may ask. */
+  @Override
   public boolean isRevoked(Pass pass) {
     return current().table().find(pass.hash()) == null;
   }
 
-  /** It changes whenever a token is made or revoked. */
+  @Override
   public @Nullable ByteString asStored() {
     return current().stored();
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import squall.api.CompleteRequest;
 import squall.api.Counts;
 import squall.api.Done;
@@ -79,7 +80,12 @@ final class EchoServer implements AutoCloseable {
     var options =
         new ApiServer.Options(
             HostAndPort.fromParts("127.0.0.1", port), null, 1, maxConnections, 0, 32 << 20, false);
-    api = new ApiServer(options, tokens, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    api =
+        new ApiServer(
+            options,
+            new ApiServer.Threads(List.of(loop), ForkJoinPool.commonPool()),
+            tokens,
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     api.start(List.of(new Jobs().bindService(), new Leases().bindService()), () -> healthy);
   }
 

@@ -173,14 +173,6 @@ class GrpcApiTest {
     await().until(() -> server.events.contains("broken") && server.api.workers() == 0);
   }
 
-  @Test
-  void aBrokenConnectionCountsAsACancelAndARealFaultDoesNot() {
-    assertThat(GrpcDialect.statusOfLostCaller(new IOException("write failed: Broken pipe")))
-        .extracting(Status::getCode)
-        .isEqualTo(Status.Code.CANCELLED);
-    assertThat(GrpcDialect.statusOfLostCaller(new IllegalStateException("A bug."))).isNull();
-  }
-
   private static WorkerMessage.Builder bulky(int bytes) {
     var checkpoint = CheckpointRequest.newBuilder().setData(ByteString.copyFrom(new byte[bytes]));
     return WorkerMessage.newBuilder().addReports(Report.newBuilder().setCheckpoint(checkpoint));

@@ -1,8 +1,7 @@
-package squall.worker.grpc;
+package squall.worker.network;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -24,6 +23,7 @@ import squall.api.LeasesGrpc;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.client.Channels;
+import squall.client.FrameChannel;
 import squall.client.ServerUrl;
 import squall.worker.Link;
 import squall.worker.Witness;
@@ -32,29 +32,29 @@ import squall.worker.Witness;
  * One worker's link over real sockets. Each stream has a connection of its own, and the worker's
  * few other calls borrow the newest, so it never holds more than one.
  */
-public final class GrpcLink implements Link, Witness {
+public final class NetworkLink implements Link, Witness {
   private static final long QUESTION_MS = 3_000;
   private static final long FILES_MS = 30_000;
 
   /** Lends a link the channel for each of its streams. */
   public interface Lender {
-    ManagedChannel open(ServerUrl server);
+    FrameChannel open(ServerUrl server);
 
-    void done(ManagedChannel channel);
+    void done(FrameChannel channel);
   }
 
   private final List<ServerUrl> servers;
   private final Lender lender;
   private final Executor scheduler;
-  private volatile @Nullable ManagedChannel newest;
+  private volatile @Nullable FrameChannel newest;
 
   /** Listeners and answers run on {@code scheduler}. */
-  public GrpcLink(Channels channels, Executor scheduler) {
+  public NetworkLink(Channels channels, Executor scheduler) {
     this(channels.settings().servers(), new Own(channels), scheduler);
   }
 
   /** A link whose channels are another's to make, and perhaps to share. */
-  public GrpcLink(List<ServerUrl> servers, Lender lender, Executor scheduler) {
+  public NetworkLink(List<ServerUrl> servers, Lender lender, Executor scheduler) {
     this.servers = servers;
     this.lender = lender;
     this.scheduler = scheduler;
@@ -72,7 +72,7 @@ public final class GrpcLink implements Link, Witness {
 
   @Override
   public Stream open(int server, Listener listener) {
-    ManagedChannel channel = lender.open(servers.get(server));
+    FrameChannel channel = lender.open(servers.get(server));
     newest = channel;
     ClientCall<WorkerMessage, ServerMessage> call =
         channel.newCall(LeasesGrpc.getWorkMethod(), CallOptions.DEFAULT);
@@ -139,7 +139,7 @@ public final class GrpcLink implements Link, Witness {
 
   private <Q, R> void ask(
       MethodDescriptor<Q, R> method, Q request, long timeoutMs, Consumer<Optional<R>> answer) {
-    ManagedChannel channel = newest;
+    FrameChannel channel = newest;
     if (channel == null) {
       scheduler.execute(() -> answer.accept(Optional.empty()));
       return;
@@ -169,13 +169,13 @@ public final class GrpcLink implements Link, Witness {
 
   private record Own(Channels channels) implements Lender {
     @Override
-    public ManagedChannel open(ServerUrl server) {
-      return channels.open(server);
+    public FrameChannel open(ServerUrl server) {
+      return channels.openForWorker(server);
     }
 
     @Override
-    public void done(ManagedChannel channel) {
-      channel.shutdownNow();
+    public void done(FrameChannel channel) {
+      channel.close();
     }
   }
 }

@@ -1,4 +1,4 @@
-package squall.server.host.http;
+package squall.server.host.transport;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -11,25 +11,24 @@ import squall.server.call.Refusal;
  * Two bytes on the wire can become an object of two hundred in memory, so a request within the
  * limit on bytes could still fill the heap. Large ones have their parts counted before parsing.
  */
-final class Parts {
+public final class Parts {
   /** Several for each of the most items that a call may hold, unless the heap is under 512 MiB. */
-  static final long MAX_VALUES = Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
+  public static final long MAX_VALUES = Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
 
   /** A message within a message counts as this many values. */
-  static final int MESSAGE_WEIGHT = 4;
+  public static final int MESSAGE_WEIGHT = 4;
 
   private static final int MAX_DEPTH = 100;
 
   private Parts() {}
 
   /** Throws a refusal if the encoded message has too many parts. */
-  static void check(Descriptor type, byte[] bytes, int offset) {
+  static void check(Descriptor type, byte[] bytes) {
     if (bytes.length / 2L * MESSAGE_WEIGHT <= MAX_VALUES) {
       return;
     }
     try {
-      if (count(type, CodedInputStream.newInstance(bytes, offset, bytes.length - offset), 0)
-          > MAX_VALUES) {
+      if (count(type, CodedInputStream.newInstance(bytes), 0) > MAX_VALUES) {
         throw tooMany();
       }
     } catch (IOException e) {
@@ -37,7 +36,7 @@ final class Parts {
     }
   }
 
-  static Refusal tooMany() {
+  public static Refusal tooMany() {
     return Refusal.Kind.TOO_LARGE.because(
         "The request is over the limit of " + MAX_VALUES + " values. Send it in smaller parts.");
   }

@@ -1,0 +1,44 @@
+package squall.api;
+
+/**
+ * The protocol between Squall's own programs and a server. It carries the same calls as gRPC, on
+ * the same port, for a fraction of the work and memory.
+ *
+ * <p>A connection begins with its protocol's name: by ALPN under TLS, and otherwise as its first
+ * bytes. Then each frame is a 32-bit length of its payload, a 32-bit number that the client gave
+ * the call, a byte for its kind, and the payload.
+ */
+public final class Frames {
+  /** A worker's connection, which a server keeps on threads that callers never use. */
+  public static final String WORKER_PROTOCOL = "squall-worker/1";
+
+  public static final String CLIENT_PROTOCOL = "squall-client/1";
+
+  public static final int HEADER_BYTES = 9;
+
+  /** The client's first frame, with its token. It is answered as a ping is. */
+  public static final byte TOKEN = 1;
+
+  /** Empty. The server answers with one of its own. */
+  public static final byte PING = 2;
+
+  /** Begins a call. The payload is the method's full name. */
+  public static final byte OPEN = 3;
+
+  /** One protobuf message. */
+  public static final byte MESSAGE = 4;
+
+  /** From the server: a message that also ends its call with success. */
+  public static final byte LAST_MESSAGE = 5;
+
+  /** From the client, on a stream: it will send no more. */
+  public static final byte HALF_CLOSE = 6;
+
+  /**
+   * Ends a call. The client's is empty. The server's has a byte for the gRPC code, 32 bits for the
+   * milliseconds to wait before a retry or 0, and the message in UTF-8.
+   */
+  public static final byte CLOSE = 7;
+
+  private Frames() {}
+}

@@ -1,0 +1,371 @@
+package squall.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Deadline;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import squall.api.Frames;
+import squall.api.Limits;
+
+/**
+ * Calls to one server, over one connection in {@link Frames}. The first call makes the connection,
+ * as does the first after it breaks. gRPC's stubs work on it, from any thread, and never retry.
+ *
+ * <p>One event loop owns its state. Unless a call names an executor, its listener runs there and
+ * must not block.
+ */
+public final class FrameChannel extends io.grpc.Channel implements AutoCloseable {
+  /** While calls are open, a server that is silent this long is pinged, and then given up. */
+  private static final int SILENCE_S = 10;
+
+  /** How a connection begins. */
+  record Greeting(String protocol, String token, @Nullable SslContext tls) {}
+
+  private final Bootstrap bootstrap;
+  private final EventLoop loop;
+  private final ServerUrl server;
+  private final Greeting greeting;
+  private @Nullable Connection connection;
+  private boolean closed;
+
+  FrameChannel(Bootstrap bootstrap, EventLoop loop, ServerUrl server, Greeting greeting) {
+    this.bootstrap = bootstrap;
+    this.loop = loop;
+    this.server = server;
+    this.greeting = greeting;
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    return new FrameCall<>(method, options);
+  }
+
+  @Override
+  public String authority() {
+    return server.host() + ":" + server.port();
+  }
+
+  /** False also for a frozen server, whose kernel accepts connections. Only its loop may ask. */
+  boolean isConnected() {
+    return connection != null && connection.greeted;
+  }
+
+  /** Ends the connection and its calls. */
+  @Override
+  public void close() {
+    onLoop(
+        () -> {
+          closed = true;
+          if (connection != null) {
+            connection.fail(Status.UNAVAILABLE.withDescription("The channel is closed."));
+          }
+        });
+  }
+
+  private void onLoop(Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+    } else if (!loop.isShutdown()) {
+      loop.execute(task);
+    }
+  }
+
+  private static ByteBuf frame(int id, byte kind, int length) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(Frames.HEADER_BYTES + length)
+        .writeInt(length)
+        .writeInt(id)
+        .writeByte(kind);
+  }
+
+  private static ByteBuf frame(int id, byte kind, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return frame(id, kind, bytes.length).writeBytes(bytes);
+  }
+
+  private static ByteBuf frame(MessageLite message) {
+    int length = message.getSerializedSize();
+    ByteBuf frame = frame(0, Frames.MESSAGE, length);
+    try {
+      var out = CodedOutputStream.newInstance(frame.nioBuffer(Frames.HEADER_BYTES, length));
+      message.writeTo(out);
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return frame.writerIndex(Frames.HEADER_BYTES + length);
+  }
+
+  /** One socket, and the calls that are open on it. */
+  private final class Connection extends LengthFieldBasedFrameDecoder {
+    final IntObjectMap<FrameCall<?, ?>> calls = new IntObjectHashMap<>(2);
+    private final ChannelFuture connected;
+    private final Channel socket;
+    private final @Nullable Future<?> silenceChecks;
+    private int silentChecks;
+    private int lastId;
+    private boolean greeted;
+    private boolean flushDue;
+
+    Connection() {
+      super(2 * Limits.REPLY_BYTES, 0, Integer.BYTES, Frames.HEADER_BYTES - Integer.BYTES, 0);
+      String host = server.host().replaceAll("[\\[\\]]", "");
+      connected =
+          bootstrap
+              .clone(loop)
+              .option(ChannelOption.TCP_NODELAY, true)
+              .handler(this)
+              .connect(host, server.port());
+      socket = connected.channel();
+      // A worker has its own, quicker rule for silence.
+      silenceChecks =
+          greeting.protocol().equals(Frames.WORKER_PROTOCOL)
+              ? null
+              : loop.scheduleWithFixedDelay(this::checkSilence, SILENCE_S, SILENCE_S, SECONDS);
+      SslContext tls = greeting.tls();
+      if (tls == null) {
+        write(Unpooled.copiedBuffer(greeting.protocol(), US_ASCII));
+      } else if (socket.isOpen()) {
+        SslHandler handler = tls.newHandler(socket.alloc(), host, server.port());
+        handler.setHandshakeTimeoutMillis(0);
+        socket.pipeline().addFirst(handler);
+      }
+      write(frame(0, Frames.TOKEN, greeting.token()));
+      connected.addListener(done -> loop.execute(this::onConnected));
+    }
+
+    private void onConnected() {
+      if (connected.isSuccess()) {
+        flush();
+      } else {
+        fail(Status.UNAVAILABLE.withCause(connected.cause()));
+      }
+    }
+
+    /** Frames that are written in one turn of the loop share a TLS record and a packet. */
+    void write(ByteBuf frame) {
+      var unused = socket.write(frame, socket.voidPromise());
+      if (!flushDue && connected.isSuccess()) {
+        flushDue = true;
+        loop.execute(this::flush);
+      }
+    }
+
+    private void flush() {
+      flushDue = false;
+      socket.flush();
+    }
+
+    private void checkSilence() {
+      silentChecks = calls.isEmpty() ? 0 : silentChecks + 1;
+      if (silentChecks == 2) {
+        write(frame(0, Frames.PING, 0));
+      } else if (silentChecks > 2) {
+        fail(Status.UNAVAILABLE.withDescription("it has stopped answering"));
+      }
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf bytes)
+        throws Exception {
+      silentChecks = 0;
+      for (ByteBuf frame; (frame = (ByteBuf) super.decode(context, bytes)) != null; ) {
+        try {
+          greeted = true;
+          FrameCall<?, ?> call = calls.get(frame.skipBytes(Integer.BYTES).readInt());
+          if (call != null) {
+            call.receive(frame.readByte(), frame);
+          }
+        } finally {
+          frame.release();
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+      super.channelInactive(context);
+      fail(Status.UNAVAILABLE.withDescription("it closed the connection"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      // Writes fail too when the socket cannot connect, which has the better cause.
+      if (connected.isSuccess()) {
+        fail(Status.UNAVAILABLE.withDescription("the connection failed").withCause(cause));
+      }
+    }
+
+    void fail(Status status) {
+      if (equals(connection)) {
+        connection = null;
+        if (silenceChecks != null) {
+          silenceChecks.cancel(false);
+        }
+        // A close through TLS would wait for a server that may be gone.
+        ChannelHandlerContext bySocket = socket.pipeline().firstContext();
+        var unused = bySocket == null ? socket.close() : bySocket.close();
+        List.copyOf(calls.values()).forEach(call -> call.end(status, new Metadata()));
+      }
+    }
+  }
+
+  private final class FrameCall<Q, R> extends ClientCall<Q, R> {
+    private final MethodDescriptor<Q, R> method;
+    private final CallOptions options;
+    private @Nullable Listener<R> listener;
+
+    /** Null before the call starts and after it ends. */
+    private @Nullable Connection on;
+
+    private @Nullable Future<?> timeout;
+    private int id;
+
+    FrameCall(MethodDescriptor<Q, R> method, CallOptions options) {
+      this.method = method;
+      this.options = options;
+    }
+
+    @Override
+    public void start(Listener<R> given, Metadata headers) {
+      listener = given;
+      onLoop(this::open);
+    }
+
+    private void open() {
+      if (closed) {
+        loop.execute(
+            () ->
+                tell(Status.UNAVAILABLE.withDescription("The channel is closed."), new Metadata()));
+        return;
+      }
+      Connection open = connection == null ? new Connection() : connection;
+      connection = open;
+      on = open;
+      id = ++open.lastId;
+      open.calls.put(id, this);
+      open.write(frame(id, Frames.OPEN, method.getFullMethodName()));
+      Deadline deadline = options.getDeadline();
+      if (deadline != null) {
+        Runnable expire = () -> abandon(Status.DEADLINE_EXCEEDED.withDescription("no answer"));
+        timeout = loop.schedule(expire, deadline.timeRemaining(NANOSECONDS), NANOSECONDS);
+      }
+    }
+
+    @Override
+    public void sendMessage(Q message) {
+      ByteBuf frame = frame((MessageLite) message);
+      onLoop(() -> send(frame.setInt(Integer.BYTES, id)));
+    }
+
+    @Override
+    public void halfClose() {
+      if (!method.getType().clientSendsOneMessage()) {
+        onLoop(() -> send(frame(id, Frames.HALF_CLOSE, 0)));
+      }
+    }
+
+    /** Messages are delivered as they come. What a call asks for bounds what it gets. */
+    @Override
+    public void request(int count) {}
+
+    @Override
+    public void cancel(@Nullable String why, @Nullable Throwable cause) {
+      onLoop(() -> abandon(Status.CANCELLED.withDescription(why).withCause(cause)));
+    }
+
+    private void send(ByteBuf frame) {
+      if (on == null) {
+        frame.release();
+      } else {
+        on.write(frame);
+      }
+    }
+
+    private void abandon(Status status) {
+      send(frame(id, Frames.CLOSE, 0));
+      end(status, new Metadata());
+    }
+
+    void receive(byte kind, ByteBuf payload) {
+      if (kind == Frames.CLOSE) {
+        Status status = Status.fromCodeValue(payload.readByte());
+        Metadata trailers = RetryHints.trailers(payload.readInt());
+        end(status.withDescription(payload.toString(UTF_8)), trailers);
+        return;
+      }
+      try {
+        R message = parse(payload);
+        deliver(() -> requireNonNull(listener).onMessage(message));
+      } catch (InvalidProtocolBufferException e) {
+        abandon(Status.INTERNAL.withDescription("its reply cannot be read").withCause(e));
+      }
+      if (kind == Frames.LAST_MESSAGE) {
+        end(Status.OK, new Metadata());
+      }
+    }
+
+    @SuppressWarnings("unchecked") // The parser is that of this method's reply.
+    private R parse(ByteBuf payload) throws InvalidProtocolBufferException {
+      var replies = (MethodDescriptor.PrototypeMarshaller<R>) method.getResponseMarshaller();
+      MessageLite prototype = (MessageLite) requireNonNull(replies.getMessagePrototype());
+      return (R) prototype.getParserForType().parseFrom(payload.nioBuffer());
+    }
+
+    void end(Status status, Metadata trailers) {
+      if (on != null) {
+        on.calls.remove(id);
+        on = null;
+        if (timeout != null) {
+          timeout.cancel(false);
+        }
+        tell(status, trailers);
+      }
+    }
+
+    private void tell(Status status, Metadata trailers) {
+      deliver(() -> requireNonNull(listener).onClose(status, trailers));
+    }
+
+    private void deliver(Runnable event) {
+      Executor executor = options.getExecutor();
+      if (executor == null) {
+        event.run();
+      } else {
+        executor.execute(event);
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package squall.server.host.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpObject;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.stream.SubscriptionOption;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import org.jspecify.annotations.Nullable;
+import org.reactivestreams.Subscriber;
+import org.reactivestreams.Subscription;
+import squall.server.call.Calls;
+import squall.server.host.security.TokenCheck;
+import squall.server.host.transport.ClientConnection;
+import squall.server.host.transport.Endpoint;
+import squall.server.host.transport.Exchange;
+import squall.server.host.transport.IncomingCall;
+
+/** One call over HTTP. Its body is read only once the call is let in. Its event loop owns it. */
+abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
+  /** Armeria's state for an open request, as measured. */
+  private static final int OVERHEAD_BYTES = 10 << 10;
+
+  final ServiceRequestContext context;
+  final EventLoop loop;
+  final Channel channel;
+  final IncomingCall call;
+  private @Nullable Runnable whenOver;
+
+  HttpExchange(ServiceRequestContext context, Endpoint endpoint) {
+    this.context = context;
+    loop = context.eventLoop().withoutContext();
+    channel = requireNonNull(context.log().partial().channel());
+    call = IncomingCall.of(endpoint, ClientConnection.of(channel), this);
+  }
+
+  abstract HttpResponse response();
+
+  abstract void read(ByteBuf bytes);
+
+  final HttpResponse serve(TokenCheck tokens) {
+    var _ = context.log().whenComplete().thenRun(this::over);
+    String header = context.request().headers().get(HttpHeaderNames.AUTHORIZATION);
+    Calls.whenDone(
+        tokens.recognise(header, loop),
+        pass -> {
+          if (call.open(pass)) {
+            opened();
+          }
+        },
+        call::fail);
+    return response();
+  }
+
+  void opened() {
+    context.request().subscribe(this, loop, SubscriptionOption.WITH_POOLED_OBJECTS);
+  }
+
+  /** Runs a task once the response has left, or never will. */
+  final void whenOver(Runnable task) {
+    if (context.log().isComplete()) {
+      task.run();
+    } else {
+      whenOver = task;
+    }
+  }
+
+  private void over() {
+    call.cancel();
+    if (whenOver != null) {
+      whenOver.run();
+    }
+  }
+
+  @Override
+  public final int overheadBytes() {
+    return OVERHEAD_BYTES;
+  }
+
+  @Override
+  public final void onSubscribe(Subscription subscription) {
+    subscription.request(Long.MAX_VALUE);
+  }
+
+  @Override
+  public final void onNext(HttpObject part) {
+    if (part instanceof HttpData data) {
+      try (data) {
+        read(data.byteBuf());
+      }
+    }
+  }
+
+  @Override
+  public final void onError(Throwable failure) {
+    call.cancel();
+  }
+}

@@ -1,0 +1,103 @@
+package squall.server.host.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.api.AnnotationsProto;
+import com.google.api.HttpRule;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.Route;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import squall.server.call.Calls;
+import squall.server.host.security.Access;
+import squall.server.host.security.TokenCheck;
+import squall.server.host.transport.CallGuard;
+import squall.server.host.transport.ClientConnection;
+import squall.server.host.transport.Endpoint;
+
+/** The paths of the HTTP API. */
+final class HttpRoutes {
+  private static final MediaType PROMETHEUS_TEXT =
+      MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
+
+  private final CallGuard guard;
+  private final TokenCheck tokens;
+  private final JsonExchange.SideThreads side;
+
+  /** Callers that come while it is being made share it. */
+  private CompletableFuture<HttpData> scrape = CompletableFuture.completedFuture(HttpData.empty());
+
+  HttpRoutes(CallGuard guard, TokenCheck tokens, JsonExchange.SideThreads side) {
+    this.guard = guard;
+    this.tokens = tokens;
+    this.side = side;
+  }
+
+  /** As gRPC and, unless it is a stream, as JSON at the path that the .proto gives. */
+  void addCall(ServerBuilder builder, Endpoint endpoint) {
+    builder.service(
+        Route.builder().exact("/" + endpoint.method().getFullMethodName()).build(),
+        (context, _) -> new GrpcExchange(context, endpoint).serve(tokens));
+    if (!endpoint.isStream()) {
+      var schema = (ProtoMethodDescriptorSupplier) endpoint.method().getSchemaDescriptor();
+      HttpRule rule =
+          requireNonNull(schema)
+              .getMethodDescriptor()
+              .getOptions()
+              .getExtension(AnnotationsProto.http);
+      builder.service(
+          rule.hasGet()
+              ? Route.builder().methods(HttpMethod.GET).path(rule.getGet()).build()
+              : Route.builder().methods(HttpMethod.POST).path(rule.getPost()).build(),
+          (context, _) -> new JsonExchange(context, endpoint, side).serve(tokens));
+    }
+  }
+
+  void addHealth(ServerBuilder builder, BooleanSupplier healthy) {
+    builder.service(
+        "/healthz",
+        (_, _) ->
+            healthy.getAsBoolean()
+                ? HttpResponse.of(HttpStatus.OK, MediaType.PLAIN_TEXT_UTF_8, "ok\n")
+                : HttpResponse.of(
+                    HttpStatus.SERVICE_UNAVAILABLE,
+                    MediaType.PLAIN_TEXT_UTF_8,
+                    "Not caught up, or stopping. 'squall cluster status' says more.\n"));
+  }
+
+  void addMetrics(ServerBuilder builder, Supplier<String> metrics, boolean open) {
+    builder.service(
+        "/metrics",
+        (context, _) ->
+            HttpResponse.of(
+                (open ? CompletableFuture.completedFuture(true) : mayReadMetrics(context))
+                    .thenCompose(_ -> scrape(metrics))
+                    .thenApply(text -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, text))
+                    .exceptionally(
+                        failure -> JsonReplies.refusal(Calls.toStatus(Calls.cause(failure))))));
+  }
+
+  private CompletableFuture<?> mayReadMetrics(ServiceRequestContext context) {
+    var connection = ClientConnection.of(requireNonNull(context.log().partial().channel()));
+    return tokens
+        .recognise(
+            context.request().headers().get(HttpHeaderNames.AUTHORIZATION), context.eventLoop())
+        .thenAccept(pass -> guard.check(connection, Access.METRICS, pass));
+  }
+
+  private synchronized CompletableFuture<HttpData> scrape(Supplier<String> metrics) {
+    if (scrape.isDone()) {
+      scrape = CompletableFuture.supplyAsync(() -> HttpData.ofUtf8(metrics.get()), side.requests());
+    }
+    return scrape;
+  }
+}

@@ -1,0 +1,227 @@
+package squall.server.host.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import squall.api.Frames;
+
+/**
+ * Sits on the listening socket, ahead of the HTTP server. It reads each connection's first bytes,
+ * which name its protocol, and then passes it to the workers' loops or the callers'.
+ *
+ * <p>Only a few handshakes are under way at once, so connections that are open keep their share of
+ * each loop. One that waits costs nothing if its client gives up, and in a rush the newest goes
+ * first, as its client is the likeliest to be there still. The accepting thread owns all this.
+ */
+public final class Acceptor extends ChannelInboundHandlerAdapter {
+  private static final ByteBuf WORKER = name(Frames.WORKER_PROTOCOL);
+  private static final ByteBuf CLIENT = name(Frames.CLIENT_PROTOCOL);
+  private static final int TLS_HEADER_BYTES = 5;
+  private static final int TLS_HANDSHAKE = 22;
+  private static final int FIRST_BYTES = 16 << 10;
+  private static final int HANDSHAKES_PER_LOOP = 4;
+  private static final int RUSH_MS = 250;
+  private static final int SILENT_S = 90;
+
+  /** One TLS record for each turn of a loop, or one connection's calls could fill seconds. */
+  private static final RecvByteBufAllocator ONE_RECORD =
+      new AdaptiveRecvByteBufAllocator(256, 2 << 10, 16 << 10).maxMessagesPerRead(1);
+
+  /** The event loops of workers, or of callers. */
+  public record Loops(EventLoopGroup group, int count) {}
+
+  private final Connections connections;
+  private final CallGuard guard;
+  private final Map<String, Endpoint> endpoints;
+  private final @Nullable SslContext tls;
+  private final Line workers;
+  private final Line callers;
+
+  /** Connections in neither of Squall's own protocols go on to the handlers behind this one. */
+  public Acceptor(
+      Connections connections,
+      CallGuard guard,
+      Map<String, Endpoint> endpoints,
+      @Nullable SslContext tls,
+      Loops workers,
+      Loops callers) {
+    this.connections = connections;
+    this.guard = guard;
+    this.endpoints = endpoints;
+    this.tls = tls;
+    this.workers = new Line(workers);
+    this.callers = new Line(callers);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext listener, Object accepted) {
+    Channel channel = (Channel) accepted;
+    channel.pipeline().addLast(new Arrival(listener, channel));
+    var _ = listener.channel().eventLoop().register(channel);
+    connections.opened(channel, listener.channel().eventLoop());
+  }
+
+  private static ByteBuf name(String protocol) {
+    return Unpooled.unreleasableBuffer(Unpooled.copiedBuffer(protocol, US_ASCII));
+  }
+
+  /** The connections that wait for a handshake on one group of loops. */
+  private static final class Line {
+    final EventLoopGroup loops;
+    final SequencedSet<Arrival> waiting = new LinkedHashSet<>();
+    int free;
+
+    Line(Loops loops) {
+      this.loops = loops.group();
+      free = HANDSHAKES_PER_LOOP * loops.count();
+    }
+
+    void advance() {
+      while (free > 0 && !waiting.isEmpty()) {
+        free--;
+        boolean rush = CallLoop.nowMs() - waiting.getFirst().acceptedMs > RUSH_MS;
+        (rush ? waiting.removeLast() : waiting.removeFirst()).handOver(this);
+      }
+    }
+  }
+
+  /** One connection, until its loop has its first bytes. */
+  private final class Arrival extends ChannelInboundHandlerAdapter {
+    private final ChannelHandlerContext listener;
+    private final Channel channel;
+    private final long acceptedMs = CallLoop.nowMs();
+    private final ByteBuf first = Unpooled.buffer(0);
+    private final Future<?> timeout;
+    private @Nullable Line line;
+    private boolean framed;
+    private boolean admitted;
+    private boolean moved;
+
+    Arrival(ChannelHandlerContext listener, Channel channel) {
+      this.listener = listener;
+      this.channel = channel;
+      timeout =
+          listener.executor().schedule(() -> ClientConnection.drop(channel), SILENT_S, SECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      first.writeBytes(bytes);
+      bytes.release();
+      if (first.readableBytes() >= FIRST_BYTES) {
+        channel.config().setAutoRead(false);
+      }
+    }
+
+    /** A client that has already hung up is seen to have before its turn comes. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (line == null && namesItsProtocol()) {
+        boolean worker = speaks(WORKER);
+        framed = worker || speaks(CLIENT);
+        admitted = connections.admits(channel, worker);
+        line = worker ? workers : callers;
+        line.waiting.add(this);
+        listener.executor().execute(line::advance);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      timeout.cancel(false);
+      if (line != null && !moved) {
+        line.waiting.remove(this);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+
+    private boolean namesItsProtocol() {
+      int length = first.readableBytes();
+      if (tls == null) {
+        return length >= WORKER.readableBytes();
+      }
+      return length >= TLS_HEADER_BYTES
+          && (first.getByte(0) != TLS_HANDSHAKE
+              || length >= Math.min(FIRST_BYTES, TLS_HEADER_BYTES + first.getUnsignedShort(3)));
+    }
+
+    /** A TLS hello lists its protocols in the clear. */
+    private boolean speaks(ByteBuf protocol) {
+      int at = ByteBufUtil.indexOf(protocol, first);
+      return tls == null ? at == 0 : at >= 0;
+    }
+
+    void handOver(Line from) {
+      timeout.cancel(false);
+      channel
+          .deregister()
+          .addListener(
+              _ -> {
+                moved = true;
+                if (!channel.isActive()) {
+                  handshakeOver();
+                } else if (framed) {
+                  var _ = from.loops.register(channel);
+                } else {
+                  listener.fireChannelRead(channel);
+                }
+              });
+    }
+
+    /** Once it has moved, this runs on its new loop. */
+    @Override
+    public void channelRegistered(ChannelHandlerContext context) {
+      if (!moved) {
+        return;
+      }
+      try {
+        context.pipeline().remove(this);
+        channel.config().setRecvByteBufAllocator(ONE_RECORD).setAutoRead(true);
+        ClientConnection connection = guard.attachTo(channel);
+        connection.noRoom = admitted ? null : CallGuard.full(connections.limit(), "connections");
+        if (framed) {
+          serveFrames(connection);
+        }
+        channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();
+      } finally {
+        listener.executor().execute(this::handshakeOver);
+      }
+    }
+
+    private void serveFrames(ClientConnection connection) {
+      if (tls == null) {
+        first.skipBytes(WORKER.readableBytes());
+      } else {
+        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      }
+      channel.pipeline().addLast(new FrameConnection(connection, endpoints));
+    }
+
+    private void handshakeOver() {
+      if (line != null) {
+        line.free++;
+        line.advance();
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package squall.server.host.transport;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.grpc.StatusRuntimeException;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.server.call.Refusal;
+import squall.server.host.security.Access;
+import squall.server.host.security.TokenCheck;
+import squall.server.host.security.Tokens;
+
+/** What all event loops share in letting calls in: the tokens, the budgets and the counts. */
+public final class CallGuard {
+  /** A worker's stream costs a fraction of this, so the heap's size bounds their number. */
+  private static final int STREAM_BYTES = 16 << 10;
+
+  private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / STREAM_BYTES;
+
+  final TokenCheck tokens;
+  final LongAdder openCalls = new LongAdder();
+  final AtomicInteger openStreams = new AtomicInteger();
+  private final List<? extends Executor> serviceLoops;
+  private final List<Budget> budgets;
+  private final long unsentBytesPerLoop;
+  private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
+  private volatile boolean shut;
+  private @Nullable ByteString tokensChecked;
+
+  /**
+   * Guards the calls that {@code serviceLoops} work on.
+   *
+   * @param callBytes memory for open calls and their requests, for each rank of call
+   */
+  public CallGuard(
+      TokenCheck tokens,
+      List<? extends Executor> serviceLoops,
+      long callBytes,
+      long unsentBytesPerLoop) {
+    this.tokens = tokens;
+    this.serviceLoops = serviceLoops;
+    this.unsentBytesPerLoop = unsentBytesPerLoop;
+    budgets = Stream.generate(() -> new Budget(callBytes)).limit(CallClass.PAGE.rank + 1).toList();
+  }
+
+  /** The state of a connection that has reached its event loop. */
+  @CanIgnoreReturnValue
+  public ClientConnection attachTo(Channel channel) {
+    ClientConnection known = channel.attr(ClientConnection.KEY).get();
+    return known != null ? known : new ClientConnection(channel, loopOf(channel.eventLoop()));
+  }
+
+  /** Throws a refusal unless this server takes such a call on that connection. */
+  public void check(ClientConnection connection, Access access, Tokens.Pass pass) {
+    if (shut) {
+      throw stopping();
+    }
+    if (tokens.isRevoked(pass)) {
+      throw revoked();
+    }
+    access.check(pass.token());
+    if (connection.noRoom != null) {
+      throw connection.noRoom;
+    }
+  }
+
+  /** Ends the streams and waiting calls of tokens that were revoked after they came in. */
+  public void expelRevoked() {
+    ByteString now = tokens.asStored();
+    if (!Objects.equals(now, tokensChecked)) {
+      tokensChecked = now;
+      loops.values().forEach(loop -> loop.forEachCall(IncomingCall::checkToken));
+    }
+  }
+
+  /** Refuses every new call. */
+  public void shut() {
+    shut = true;
+  }
+
+  public void expelAll() {
+    StatusRuntimeException stopping = stopping().toStatus();
+    loops.values().forEach(loop -> loop.forEachCall(call -> call.fail(stopping)));
+  }
+
+  public long openCalls() {
+    return openCalls.sum();
+  }
+
+  public int openStreams() {
+    return openStreams.get();
+  }
+
+  void checkRoomForStream() {
+    if (openStreams.get() >= MAX_STREAMS) {
+      throw full(MAX_STREAMS, "workers");
+    }
+  }
+
+  Budget budgetOf(CallClass callClass) {
+    return budgets.get(callClass.rank);
+  }
+
+  private CallLoop loopOf(EventLoop thread) {
+    return loops.computeIfAbsent(
+        thread, _ -> new CallLoop(thread, this, serviceLoops, unsentBytesPerLoop));
+  }
+
+  static Refusal revoked() {
+    return Refusal.Kind.UNAUTHENTICATED.because("The token was revoked.");
+  }
+
+  private static Refusal stopping() {
+    return Refusal.Kind.UNAVAILABLE.because("This server is stopping. Use another.");
+  }
+
+  /** "Unavailable" rather than "overloaded", since that makes a client try the next server. */
+  static Refusal full(long limit, String what) {
+    return Refusal.Kind.UNAVAILABLE.because(
+        "This server holds %d %s, its limit. Use another server, or add one."
+            .formatted(limit, what));
+  }
+}

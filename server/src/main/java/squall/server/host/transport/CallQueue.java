@@ -1,0 +1,188 @@
+package squall.server.host.transport;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SequencedSet;
+
+/**
+ * One event loop's calls of one class that have arrived and not begun. Connections take turns, and
+ * one that has been quiet goes first (start-time fair queueing).
+ *
+ * <p>Even a refusal costs something. So a connection that sends more than its share is left unread
+ * until the queue is short again, unless it also carries calls that matter more.
+ */
+final class CallQueue {
+  /** A connection with this many calls waiting is left unread. */
+  private static final int CALLS_TO_PAUSE = 32;
+
+  /** In a lasting overload, a connection with this many waiting has more refused at once. */
+  private static final int CALLS_TO_REFUSE = 192;
+
+  /** A queue that has not been empty for this long is no mere burst. */
+  private static final int LASTING_MS = 500;
+
+  /** Below this length, paused connections are read again. */
+  private static final int SHORT = 128;
+
+  /** Each pause that soon follows another may last twice as long. */
+  private static final int FIRST_PAUSE_MS = 125;
+
+  private static final int LONGEST_PAUSE_MS = 8_000;
+
+  /** Each may hold megabytes. */
+  private static final int PAGES_AT_ONCE = 4;
+
+  private final CallClass callClass;
+  private final Budget budget;
+  private final PriorityQueue<Flow> flows =
+      new PriorityQueue<>(Comparator.comparingLong(flow -> flow.turn));
+  private final SequencedSet<Flow> paused = new LinkedHashSet<>();
+  private long turn;
+  private int waiting;
+  private int inProgress;
+  private int credit;
+  private long emptyMs;
+
+  CallQueue(CallClass callClass, Budget budget) {
+    this.callClass = callClass;
+    this.budget = budget;
+    renewCredit(0);
+  }
+
+  /** Whether a connection's next call is to be refused unread. */
+  boolean isOverShare(ClientConnection connection) {
+    return flowOf(connection).calls.size() >= CALLS_TO_REFUSE
+        && CallLoop.nowMs() - emptyMs > LASTING_MS;
+  }
+
+  void add(IncomingCall call) {
+    call.queuedMs = CallLoop.nowMs();
+    if (waiting++ == 0 && paused.isEmpty()) {
+      emptyMs = call.queuedMs;
+    }
+    Flow flow = flowOf(call.connection);
+    if (flow.calls.isEmpty()) {
+      flow.turn = Math.max(flow.turn, turn);
+      flows.add(flow);
+    }
+    flow.calls.add(call);
+    if (flow.calls.size() >= CALLS_TO_PAUSE) {
+      flow.pause();
+    }
+  }
+
+  void refuse(IncomingCall call, ReadyRefusals why) {
+    call.fail(why.pick());
+    flowOf(call.connection).pause();
+  }
+
+  /** Begins as many calls as there is credit for. */
+  void dispatch() {
+    while (credit > 0
+        && !flows.isEmpty()
+        && (callClass != CallClass.PAGE || inProgress < PAGES_AT_ONCE)) {
+      Flow flow = flows.remove();
+      IncomingCall call = flow.calls.remove();
+      waiting--;
+      turn = flow.turn++;
+      if (!flow.calls.isEmpty()) {
+        flows.add(flow);
+      }
+      if (call.isWanted()) {
+        credit--;
+        inProgress++;
+        call.begin();
+      }
+    }
+  }
+
+  /** A call that was begun has its answer. Returns whether that lets another begin. */
+  boolean answered() {
+    return inProgress-- == PAGES_AT_ONCE && !flows.isEmpty();
+  }
+
+  /** Reads one more connection if there is room for its calls, and says whether it did. */
+  boolean resumeOne() {
+    if (paused.isEmpty() || waiting >= SHORT || !budget.isMostlyFree()) {
+      return false;
+    }
+    paused.getFirst().resume();
+    return true;
+  }
+
+  /** Refuses the calls that have waited too long, and ends the pauses that have. */
+  void expire(long nowMs) {
+    for (Flow flow : flows) {
+      while (!flow.calls.isEmpty()
+          && nowMs - flow.calls.getFirst().queuedMs > callClass.longestWaitMs) {
+        waiting--;
+        refuse(flow.calls.remove(), callClass.tooMany);
+      }
+    }
+    flows.removeIf(flow -> flow.calls.isEmpty());
+    for (Flow flow : List.copyOf(paused)) {
+      if (nowMs - flow.pausedMs > flow.longestPauseMs) {
+        flow.resume();
+      }
+    }
+  }
+
+  boolean isIdle() {
+    return waiting == 0 && paused.isEmpty();
+  }
+
+  boolean needsCredit() {
+    return credit <= callClass.credit(0) / 2;
+  }
+
+  void renewCredit(long roundMs) {
+    credit = callClass.credit(roundMs);
+  }
+
+  private Flow flowOf(ClientConnection connection) {
+    Flow flow = connection.flows.get(callClass);
+    if (flow == null) {
+      flow = new Flow(connection);
+      connection.flows.put(callClass, flow);
+    }
+    return flow;
+  }
+
+  /** One connection's calls in this queue. */
+  final class Flow {
+    private final ClientConnection connection;
+    private final ArrayDeque<IncomingCall> calls = new ArrayDeque<>(2);
+
+    /** A new connection has not been quiet, or a flood of them would starve the rest. */
+    private long turn = CallQueue.this.turn + 1;
+
+    private long pausedMs = Long.MIN_VALUE / 2;
+    private int longestPauseMs;
+
+    private Flow(ClientConnection connection) {
+      this.connection = connection;
+    }
+
+    private void pause() {
+      if (connection.mayPauseFor(callClass) && paused.add(this)) {
+        long nowMs = CallLoop.nowMs();
+        longestPauseMs =
+            nowMs - pausedMs > 2L * LONGEST_PAUSE_MS
+                ? FIRST_PAUSE_MS
+                : Math.min(LONGEST_PAUSE_MS, 2 * longestPauseMs);
+        pausedMs = nowMs;
+        connection.channel.config().setAutoRead(false);
+        connection.loop.wake();
+      }
+    }
+
+    void resume() {
+      if (paused.remove(this)) {
+        connection.channel.config().setAutoRead(true);
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package squall.server.host.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.AttributeKey;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.server.call.Refusal;
+
+/** What one connection holds of the server's limits. Its event loop owns it. */
+public final class ClientConnection {
+  static final AttributeKey<ClientConnection> KEY =
+      AttributeKey.valueOf(ClientConnection.class, "state");
+  private static final int NO_RANK = Integer.MAX_VALUE;
+
+  final Channel channel;
+  final CallLoop loop;
+
+  /** Set if it was accepted only to be told that the server has no room for it. */
+  @Nullable Refusal noRoom;
+
+  /** Its bytes of each rank's budget. */
+  final long[] charged = new long[CallClass.PAGE.rank + 1];
+
+  final Map<CallClass, CallQueue.Flow> flows = new EnumMap<>(CallClass.class);
+
+  long unsentBytes;
+
+  /** When it last took a reply, or began to owe one. */
+  long tookReplyMs;
+
+  int unsentErrors;
+
+  /** Of the most important call that it has carried. The accepting thread reads it too. */
+  private volatile int bestRank = NO_RANK;
+
+  ClientConnection(Channel channel, CallLoop loop) {
+    this.channel = channel;
+    this.loop = loop;
+    channel.attr(KEY).set(this);
+  }
+
+  public static ClientConnection of(Channel channel) {
+    return Objects.requireNonNull(channel.attr(KEY).get());
+  }
+
+  static boolean carriesWorkersCalls(Channel channel) {
+    ClientConnection connection = channel.attr(KEY).get();
+    return connection != null && connection.bestRank == CallClass.WORKER.rank;
+  }
+
+  void carries(CallClass callClass) {
+    if (callClass.rank < bestRank) {
+      bestRank = callClass.rank;
+      flows.values().forEach(CallQueue.Flow::resume);
+    }
+  }
+
+  /** Whether leaving it unread would hold up nothing but calls of this class. */
+  boolean mayPauseFor(CallClass callClass) {
+    return callClass != CallClass.WORKER && callClass.rank <= bestRank;
+  }
+
+  /** A close from the other end of the pipeline would be graceful, and wait for the client. */
+  static void drop(Channel channel) {
+    ChannelHandlerContext bySocket = channel.pipeline().firstContext();
+    var _ = bySocket == null ? channel.close() : bySocket.close();
+  }
+}

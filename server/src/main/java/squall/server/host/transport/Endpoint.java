@@ -1,0 +1,127 @@
+package squall.server.host.transport;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import squall.api.LeasesGrpc;
+import squall.api.Methods;
+import squall.api.Role;
+import squall.server.call.Refusal;
+import squall.server.host.security.Access;
+
+/** One method of the API: its handler, who may call it, its class and its meters. */
+public final class Endpoint {
+  private static final Set<String> PAGED = Set.of("ListJobs", "GetJobs", "Failures", "ListActions");
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 5, 10, 25, 50, 100, 250, 1_000, 5_000, 30_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  final Access access;
+  private final ServerMethodDefinition<Message, Message> definition;
+  private final Message prototype;
+  private final CallClass callClass;
+  private final MeterRegistry registry;
+  private final Map<Status.Code, Counter> counters = new ConcurrentHashMap<>();
+  private volatile @Nullable Timer timer;
+
+  @SuppressWarnings("unchecked") // Every method takes and gives protobuf messages.
+  public Endpoint(ServerMethodDefinition<?, ?> definition, MeterRegistry registry) {
+    this.definition = (ServerMethodDefinition<Message, Message>) definition;
+    this.registry = registry;
+    access = Access.of(method());
+    var requests = (MethodDescriptor.PrototypeMarshaller<Message>) method().getRequestMarshaller();
+    prototype = requireNonNull(requests.getMessagePrototype());
+    if (LeasesGrpc.SERVICE_NAME.equals(method().getServiceName())) {
+      callClass = CallClass.WORKER;
+    } else if (Methods.isRead(method())) {
+      callClass = PAGED.contains(access.action()) ? CallClass.PAGE : CallClass.READ;
+    } else {
+      callClass = CallClass.CHANGE;
+    }
+  }
+
+  public MethodDescriptor<Message, Message> method() {
+    return definition.getMethodDescriptor();
+  }
+
+  /** An empty request. */
+  public Message prototype() {
+    return prototype;
+  }
+
+  public boolean isStream() {
+    return method().getType() != MethodDescriptor.MethodType.UNARY;
+  }
+
+  /** Whatever a worker asks, its jobs may be waiting for. */
+  CallClass classFor(Role role) {
+    return role == Role.ROLE_WORKER ? CallClass.WORKER : callClass;
+  }
+
+  /** Whether a call changes nothing, so that even its finished reply may be refused. */
+  boolean isRead() {
+    return callClass.isRead();
+  }
+
+  /** Throws a {@link Refusal} unless the bytes are a request within the limits. */
+  Message parse(byte[] bytes) {
+    Parts.check(prototype.getDescriptorForType(), bytes);
+    try {
+      return prototype.getParserForType().parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw Refusal.Kind.INVALID.because(
+          "The request is not a valid %s: %s"
+              .formatted(prototype.getDescriptorForType().getName(), e.getMessage()));
+    }
+  }
+
+  ServerCall.Listener<Message> start(ServerCall<Message, Message> call) {
+    return definition.getServerCallHandler().startCall(call, new Metadata());
+  }
+
+  void record(Status.Code code, long nanos) {
+    counters.computeIfAbsent(code, this::newCounter).increment();
+    if (!isStream()) {
+      timer().record(nanos, NANOSECONDS);
+    }
+  }
+
+  private Counter newCounter(Status.Code code) {
+    return Counter.builder("squall.calls")
+        .description("Calls that have ended, in any protocol.")
+        .tags("method", access.action(), "code", code.name())
+        .register(registry);
+  }
+
+  /** Registered at its first use. The registry gives racing threads the same one. */
+  private Timer timer() {
+    Timer known = timer;
+    if (known == null) {
+      known =
+          Timer.builder("squall.call.duration")
+              .description("From a call's first byte to its reply. Long polls count in full.")
+              .tag("method", access.action())
+              .serviceLevelObjectives(BUCKETS)
+              .register(registry);
+      timer = known;
+    }
+    return known;
+  }
+}

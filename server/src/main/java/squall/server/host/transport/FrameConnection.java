@@ -1,0 +1,270 @@
+package squall.server.host.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Message;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.api.Frames;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+import squall.server.host.security.Tokens;
+
+/** Serves one connection in {@link Frames}. Its event loop owns it. */
+final class FrameConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
+  private static final int MAX_TEXT_BYTES = 1 << 10;
+  private static final int CALL_OVERHEAD_BYTES = 2 << 10;
+  private static final int CALL_OFFSET = 4;
+  private static final int KIND_OFFSET = 8;
+
+  /** A vanished machine never closes its connection. One with no calls lasts at most twice this. */
+  private static final int IDLE_S = 45;
+
+  private static final CompletableFuture<?> ENCODED = CompletableFuture.completedFuture(true);
+
+  private final Channel channel;
+  private final ClientConnection connection;
+  private final Map<String, Endpoint> endpoints;
+  private final IntObjectMap<IncomingCall> calls = new IntObjectHashMap<>(2);
+  private final Reader reader = new Reader();
+  private final Future<?> idleChecks;
+  private @Nullable CompletableFuture<Tokens.Pass> pass;
+
+  /** What has been read while an unknown token is looked up. Nothing more is read meanwhile. */
+  private @Nullable ArrayDeque<Runnable> held;
+
+  private boolean usedSinceCheck;
+  private boolean flushDue;
+
+  FrameConnection(ClientConnection connection, Map<String, Endpoint> endpoints) {
+    this.channel = connection.channel;
+    this.connection = connection;
+    this.endpoints = endpoints;
+    idleChecks = channel.eventLoop().scheduleWithFixedDelay(this::check, IDLE_S, IDLE_S, SECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    while (held == null && bytes.isReadable()) {
+      // The token is read alone, so that what follows it can wait.
+      reader.read(pass == null ? bytes.readSlice(1) : bytes);
+    }
+    if (held != null && bytes.isReadable()) {
+      held.add(() -> channelRead(context, bytes));
+    } else {
+      bytes.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    idleChecks.cancel(false);
+    List.copyOf(calls.values()).forEach(IncomingCall::cancel);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("The connection from {} failed", channel.remoteAddress(), cause);
+    ClientConnection.drop(channel);
+  }
+
+  private void check() {
+    if (!usedSinceCheck && calls.isEmpty()) {
+      ClientConnection.drop(channel);
+    }
+    usedSinceCheck = false;
+  }
+
+  private void recognise(String token) {
+    var lookUp = connection.loop.guard.tokens.recognise("Bearer " + token, channel.eventLoop());
+    pass = lookUp;
+    if (!lookUp.isDone()) {
+      ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+      held = waiting;
+      channel.config().setAutoRead(false);
+      var _ =
+          lookUp.whenCompleteAsync(
+              (_, _) -> {
+                held = null;
+                channel.config().setAutoRead(true);
+                waiting.forEach(Runnable::run);
+              },
+              channel.eventLoop());
+    }
+    pong();
+  }
+
+  private void pong() {
+    if (channel.isWritable()) {
+      write(frame(0, Frames.PING, 0), () -> {});
+    }
+  }
+
+  private void open(int id, String method, CompletableFuture<Tokens.Pass> token) {
+    usedSinceCheck = true;
+    Endpoint endpoint = endpoints.get(method);
+    FrameExchange exchange = new FrameExchange(id);
+    if (endpoint == null) {
+      String why = "This server has no call " + method + ". It may be older than its client.";
+      exchange.end(Status.UNIMPLEMENTED.withDescription(why), new Metadata(), () -> {});
+      return;
+    }
+    IncomingCall call = IncomingCall.of(endpoint, connection, exchange);
+    IncomingCall replaced = calls.put(id, call);
+    if (replaced != null) {
+      replaced.cancel();
+    }
+    if (token.isCompletedExceptionally()) {
+      call.fail(Calls.cause(token.exceptionNow()));
+      // The client's next connection has its token looked up afresh.
+      var _ = channel.eventLoop().schedule(() -> ClientConnection.drop(channel), 1, SECONDS);
+    } else {
+      call.open(token.resultNow());
+    }
+  }
+
+  private ByteBuf frame(int id, byte kind, int length) {
+    return channel
+        .alloc()
+        .directBuffer(Frames.HEADER_BYTES + length)
+        .writeInt(length)
+        .writeInt(id)
+        .writeByte(kind);
+  }
+
+  private ByteBuf frame(int id, byte kind, Message message) {
+    int length = message.getSerializedSize();
+    ByteBuf frame = frame(id, kind, length);
+    try {
+      var out = CodedOutputStream.newInstance(frame.nioBuffer(Frames.HEADER_BYTES, length));
+      message.writeTo(out);
+      out.flush();
+    } catch (IOException e) {
+      frame.release();
+      throw new UncheckedIOException(e);
+    }
+    return frame.writerIndex(Frames.HEADER_BYTES + length);
+  }
+
+  /** Frames that are written in one turn of the loop share a TLS record and a packet. */
+  private void write(ByteBuf frame, Runnable sent) {
+    channel.write(frame).addListener(_ -> sent.run());
+    if (!flushDue) {
+      flushDue = true;
+      channel.eventLoop().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    channel.flush();
+  }
+
+  private final class Reader extends MessageReader {
+    /** The call whose message is arriving. */
+    private int receiving;
+
+    Reader() {
+      super(Frames.HEADER_BYTES, 0);
+    }
+
+    @Override
+    protected boolean accepts(ByteBuffer header, long length) {
+      receiving = header.getInt(CALL_OFFSET);
+      if (header.get(KIND_OFFSET) == Frames.MESSAGE) {
+        IncomingCall call = calls.get(receiving);
+        return call != null && call.reserve(length, length);
+      }
+      if (length > MAX_TEXT_BYTES) {
+        ClientConnection.drop(channel);
+      }
+      return channel.isActive();
+    }
+
+    @Override
+    protected void onMessage(ByteBuffer header, byte[] payload) {
+      int id = header.getInt(CALL_OFFSET);
+      byte kind = header.get(KIND_OFFSET);
+      IncomingCall call = calls.get(id);
+      if (pass == null) {
+        recognise(kind == Frames.TOKEN ? new String(payload, UTF_8) : "");
+      } else if (kind == Frames.PING) {
+        pong();
+      } else if (kind == Frames.OPEN) {
+        open(id, new String(payload, UTF_8), pass);
+      } else if (call != null) {
+        switch (kind) {
+          case Frames.MESSAGE -> call.receive(payload);
+          case Frames.HALF_CLOSE -> call.halfClose();
+          default -> {
+            calls.remove(id);
+            call.cancel();
+          }
+        }
+      }
+    }
+  }
+
+  private final class FrameExchange implements Exchange {
+    private final int id;
+
+    FrameExchange(int id) {
+      this.id = id;
+    }
+
+    @Override
+    public int overheadBytes() {
+      return CALL_OVERHEAD_BYTES;
+    }
+
+    @Override
+    public void send(Message message, Runnable sent) {
+      write(frame(id, Frames.MESSAGE, message), sent);
+    }
+
+    @Override
+    public CompletableFuture<?> reply(Message reply, Runnable sent) {
+      calls.remove(id);
+      write(frame(id, Frames.LAST_MESSAGE, reply), sent);
+      return ENCODED;
+    }
+
+    @Override
+    public void end(Status status, Metadata trailers, Runnable sent) {
+      calls.remove(id);
+      if (reader.receiving == id) {
+        reader.skipRest();
+      }
+      byte[] text = requireNonNullElse(status.getDescription(), "").getBytes(UTF_8);
+      int hintMs = Integer.parseInt(requireNonNullElse(trailers.get(Refusal.PUSHBACK_MS), "0"));
+      write(
+          frame(id, Frames.CLOSE, 1 + Integer.BYTES + text.length)
+              .writeByte(status.getCode().value())
+              .writeInt(hintMs)
+              .writeBytes(text),
+          sent);
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package squall.server.host.transport;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.protobuf.Message;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
+import squall.server.call.Caller;
+import squall.server.call.Calls;
+import squall.server.host.security.Tokens;
+
+/**
+ * One call between a protocol and a service. It is charged to its class's budget from its first
+ * byte until its last has left. Its connection's event loop owns it, but the service may use the
+ * methods of {@link ServerCall} from any thread.
+ */
+public abstract sealed class IncomingCall extends ServerCall<Message, Message>
+    permits SingleCall, StreamCall {
+  /** A client with this many errors unread is reading nothing. */
+  private static final int MAX_UNSENT_ERRORS = 16_384;
+
+  final Endpoint endpoint;
+  final ClientConnection connection;
+  final Exchange exchange;
+  final CallLoop loop;
+  CallClass callClass = CallClass.READ;
+  long queuedMs;
+  long charged;
+
+  /** The protocol has been given its last words, or the client has left. */
+  boolean ended;
+
+  private final long startNanos = System.nanoTime();
+  private Tokens.@Nullable Pass pass;
+  private @Nullable Listener<Message> service;
+  private volatile boolean cancelled;
+
+  IncomingCall(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+    this.endpoint = endpoint;
+    this.connection = connection;
+    this.exchange = exchange;
+    this.loop = connection.loop;
+  }
+
+  public static IncomingCall of(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+    return endpoint.isStream()
+        ? new StreamCall(endpoint, connection, exchange)
+        : new SingleCall(endpoint, connection, exchange);
+  }
+
+  /** Lets the call in or ends it, and says whether its request should be read. */
+  public final boolean open(Tokens.Pass recognised) {
+    guarded(
+        () -> {
+          loop.guard.check(connection, endpoint.access, recognised);
+          pass = recognised;
+          callClass = endpoint.classFor(recognised.token().getRole());
+          connection.carries(callClass);
+          loop.open.add(this);
+          loop.guard.openCalls.increment();
+          opened();
+        });
+    return !ended;
+  }
+
+  /** Takes more room for a message of this size in all, or ends the call and returns false. */
+  public final boolean reserve(long more, long messageBytes) {
+    if (ended) {
+      return false;
+    }
+    if (messageBytes > Limits.REQUEST_BYTES) {
+      refuseMessage(Budget.tooLarge().toStatus());
+      return false;
+    }
+    return reserveMessage(more, messageBytes);
+  }
+
+  /** A whole message, for which there is room. */
+  public abstract void receive(byte[] message);
+
+  /** The client will send no more. */
+  public abstract void halfClose();
+
+  /** The client has left. */
+  public final void cancel() {
+    if (end(Status.Code.CANCELLED)) {
+      tellCancelled();
+      release();
+    }
+  }
+
+  /** Ends the call with an error that did not come from its service. */
+  public final void fail(Throwable failure) {
+    StatusRuntimeException error = Calls.toStatus(failure);
+    boolean wasOpen = !ended;
+    finish(error.getStatus(), requireNonNullElseGet(error.getTrailers(), Metadata::new));
+    if (wasOpen) {
+      tellCancelled();
+    }
+  }
+
+  abstract void opened();
+
+  abstract boolean reserveMessage(long more, long messageBytes);
+
+  abstract void refuseMessage(StatusRuntimeException why);
+
+  /** Its turn has come. */
+  abstract void begin();
+
+  /** Called now and then. Ends a call whose message has made no progress since the last time. */
+  abstract void checkStuck();
+
+  /** Whether anyone still waits for the answer. */
+  final boolean isWanted() {
+    if (!connection.channel.isActive()) {
+      cancel();
+    }
+    return !ended;
+  }
+
+  final void checkToken() {
+    if (loop.guard.tokens.isRevoked(requireNonNull(pass))) {
+      fail(CallGuard.revoked());
+    }
+  }
+
+  final boolean tryCharge(long more, long messageBytes) {
+    long held = connection.charged[callClass.rank] - charged;
+    if (!loop.guard.budgetOf(callClass).tryCharge(more, messageBytes, held)) {
+      return false;
+    }
+    charged += more;
+    connection.charged[callClass.rank] += more;
+    return true;
+  }
+
+  final void refund(long bytes) {
+    charged -= bytes;
+    connection.charged[callClass.rank] -= bytes;
+    loop.guard.budgetOf(callClass).refund(bytes);
+  }
+
+  /** Frees what the call holds, once nothing of it is left in memory. */
+  void release() {
+    refund(charged);
+    if (loop.open.remove(this)) {
+      loop.guard.openCalls.decrement();
+    }
+  }
+
+  /** Starts the service's side. Whatever it does for a single call, it does as the caller. */
+  final Listener<Message> startService(@Nullable Message onlyRequest) {
+    Context caller = Context.ROOT.withValue(Caller.TOKEN, requireNonNull(pass).token());
+    Context before = caller.attach();
+    try {
+      Listener<Message> started = endpoint.start(this);
+      service = started;
+      if (onlyRequest != null) {
+        started.onMessage(onlyRequest);
+        started.onHalfClose();
+      }
+      return started;
+    } finally {
+      caller.detach(before);
+    }
+  }
+
+  /** Marks the call as ended, and says whether it was still open. */
+  final boolean end(Status.Code code) {
+    if (ended) {
+      return false;
+    }
+    ended = true;
+    endpoint.record(code, System.nanoTime() - startNanos);
+    return true;
+  }
+
+  /** Ends the call with a status alone. */
+  final void finish(Status status, Metadata trailers) {
+    if (end(status.getCode())) {
+      if (++connection.unsentErrors > MAX_UNSENT_ERRORS) {
+        ClientConnection.drop(connection.channel);
+      }
+      exchange.end(
+          status,
+          trailers,
+          () -> {
+            connection.unsentErrors--;
+            release();
+          });
+    }
+  }
+
+  /** Whatever goes wrong in the step fails this call and no other. */
+  final void guarded(Runnable step) {
+    try {
+      if (!ended) {
+        step.run();
+      }
+    } catch (RuntimeException | StackOverflowError e) {
+      fail(e);
+    }
+  }
+
+  /** Runs a task on the event loop, unless the server has stopped. */
+  final void later(Runnable task) {
+    if (!loop.thread.isShuttingDown()) {
+      loop.thread.execute(task);
+    }
+  }
+
+  private void tellCancelled() {
+    cancelled = true;
+    if (service != null) {
+      service.onCancel();
+    }
+  }
+
+  @Override
+  public final boolean isCancelled() {
+    return cancelled;
+  }
+
+  @Override
+  public final MethodDescriptor<Message, Message> getMethodDescriptor() {
+    return endpoint.method();
+  }
+
+  @Override
+  public final void sendHeaders(Metadata headers) {}
+}

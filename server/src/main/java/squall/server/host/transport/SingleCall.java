@@ -1,0 +1,172 @@
+package squall.server.host.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Message;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+
+/** A call with one request and one reply. It waits for its turn before its request is parsed. */
+final class SingleCall extends IncomingCall {
+  /** A smaller reply fits in the room that its call already has. */
+  private static final int SMALL_REPLY_BYTES = 2 << 10;
+
+  private byte @Nullable [] request;
+  private @Nullable Message reply;
+  private boolean received;
+  private boolean lateAtCheck;
+  private boolean parsing;
+  private boolean inProgress;
+
+  SingleCall(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+    super(endpoint, connection, exchange);
+  }
+
+  @Override
+  void opened() {
+    if (queue().isOverShare(connection)) {
+      queue().refuse(this, callClass.tooMany);
+    } else if (!tryCharge(exchange.overheadBytes() + SMALL_REPLY_BYTES, 0)) {
+      queue().refuse(this, Budget.FULL);
+    }
+  }
+
+  @Override
+  boolean reserveMessage(long more, long messageBytes) {
+    if (received) {
+      fail(Refusal.Kind.INVALID.because("This call takes only one request."));
+    } else if (!tryCharge(more, messageBytes)) {
+      queue().refuse(this, Budget.FULL);
+    }
+    return !ended;
+  }
+
+  @Override
+  void refuseMessage(StatusRuntimeException why) {
+    fail(why);
+  }
+
+  @Override
+  public void receive(byte[] message) {
+    if (!ended) {
+      received = true;
+      request = message;
+      queue().add(this);
+      loop.wake();
+    }
+  }
+
+  @Override
+  public void halfClose() {
+    if (!received) {
+      fail(Refusal.Kind.INVALID.because("The call ended before its request was whole."));
+    }
+  }
+
+  @Override
+  void begin() {
+    byte[] bytes = requireNonNull(request);
+    request = null;
+    inProgress = true;
+    parsing = true;
+    Calls.whenDone(
+        CompletableFuture.completedFuture(bytes).thenCompose(_ -> exchange.parse(endpoint, bytes)),
+        parsed -> afterParsing(() -> startService(parsed)),
+        failure -> afterParsing(() -> fail(failure)));
+  }
+
+  private void afterParsing(Runnable step) {
+    parsing = false;
+    if (ended) {
+      release();
+    }
+    guarded(step);
+    if (ended) {
+      answered();
+    }
+  }
+
+  @Override
+  void checkStuck() {
+    if (lateAtCheck && !received) {
+      fail(Refusal.Kind.UNAVAILABLE.because("The request did not arrive whole, in time."));
+    }
+    lateAtCheck = true;
+  }
+
+  /** A caller may leave while its request still waits to be parsed. */
+  @Override
+  void release() {
+    request = null;
+    if (!parsing) {
+      super.release();
+    }
+    // A page is made whether or not its caller waits, and a parked pull may never be answered.
+    if (callClass != CallClass.PAGE) {
+      answered();
+    }
+  }
+
+  @Override
+  public void request(int count) {}
+
+  @Override
+  public void sendMessage(Message message) {
+    reply = message;
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    Message answer = reply;
+    reply = null;
+    later(
+        () -> {
+          if (ended || answer == null || !status.isOk()) {
+            finish(status, trailers);
+            answered();
+          } else {
+            send(answer);
+          }
+        });
+  }
+
+  private void send(Message answer) {
+    long bytes = (long) answer.getSerializedSize() * exchange.expansion();
+    boolean large = bytes > SMALL_REPLY_BYTES;
+    if (large && endpoint.isRead() && !loop.unsent.hasRoomForRead(connection, bytes)) {
+      queue().refuse(this, UnsentReplies.FULL);
+      answered();
+      return;
+    }
+    if (large) {
+      loop.unsent.add(connection, bytes);
+    }
+    end(Status.Code.OK);
+    Runnable sent =
+        () -> {
+          if (large) {
+            loop.unsent.sent(connection, bytes);
+          }
+          release();
+        };
+    var _ = exchange.reply(answer, sent).whenComplete((_, _) -> answered());
+  }
+
+  private void answered() {
+    if (inProgress) {
+      inProgress = false;
+      if (queue().answered()) {
+        loop.wake();
+      }
+    }
+  }
+
+  private CallQueue queue() {
+    return loop.queueOf(callClass);
+  }
+}

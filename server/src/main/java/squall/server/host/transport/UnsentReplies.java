@@ -1,0 +1,72 @@
+package squall.server.host.transport;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the replies that one event loop's clients have yet to take. Reads get half of the room,
+ * and are refused past it. Other replies, such as leases, must be sent, so past the limit the
+ * connection that has been behind for longest is closed.
+ */
+final class UnsentReplies {
+  private static final Logger LOG = LoggerFactory.getLogger(UnsentReplies.class);
+
+  /** A client that has taken no reply for this long loses its connection to one that reads. */
+  private static final long STALLED_MS = 5_000;
+
+  static final ReadyRefusals FULL = new ReadyRefusals("This server's memory for replies is full.");
+
+  private final long limitBytes;
+
+  /** Longest behind first. */
+  private final SequencedSet<ClientConnection> behind = new LinkedHashSet<>();
+
+  private long totalBytes;
+
+  UnsentReplies(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Whether a read's reply may be sent. One of any size may, when nothing else is waiting. */
+  boolean hasRoomForRead(ClientConnection connection, long bytes) {
+    long stalledMs = CallLoop.nowMs() - STALLED_MS;
+    while (totalBytes + bytes > limitBytes / 2
+        && !behind.isEmpty()
+        && behind.getFirst().tookReplyMs < stalledMs) {
+      dropSlowest();
+    }
+    return behind.isEmpty() || connection.unsentBytes + bytes <= limitBytes / 2 - totalBytes;
+  }
+
+  void add(ClientConnection connection, long bytes) {
+    while (totalBytes + bytes > limitBytes && !behind.isEmpty()) {
+      dropSlowest();
+    }
+    if (behind.add(connection)) {
+      connection.tookReplyMs = CallLoop.nowMs();
+    }
+    connection.unsentBytes += bytes;
+    totalBytes += bytes;
+  }
+
+  void sent(ClientConnection connection, long bytes) {
+    long counted = Math.min(bytes, connection.unsentBytes);
+    connection.unsentBytes -= counted;
+    totalBytes -= counted;
+    if (connection.unsentBytes == 0) {
+      behind.remove(connection);
+    } else {
+      connection.tookReplyMs = CallLoop.nowMs();
+      behind.addLast(connection);
+    }
+  }
+
+  private void dropSlowest() {
+    ClientConnection slowest = behind.getFirst();
+    sent(slowest, slowest.unsentBytes);
+    LOG.warn("Dropping {}, which is slow to take its replies.", slowest.channel.remoteAddress());
+    ClientConnection.drop(slowest.channel);
+  }
+}
