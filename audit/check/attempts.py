@@ -1,11 +1,13 @@
 """Checks on the attempts that an ended job shows, and on the verdict that follows from them."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 from audit.check.history import History, Job, epoch_of
 from audit.record import Json
 
 _SHOWN = 20
+_LEAST_SKIPPED = 1000
 _DEFAULT_RETRY_ON_LIMIT = 10
 
 
@@ -19,7 +21,7 @@ def attempts(history: History) -> Iterator[str]:
     """Each attempt names its holder, and ended as that holder reported."""
     for job, view in _ended(history):
         shown = {epoch_of(attempt): attempt for attempt in view.get("attempts", [])}
-        if list(shown) != list(range(1, epoch_of(view) + 1))[-_SHOWN:]:
+        if not _are_all(list(shown), job, view):
             yield f"{job.id} ended at epoch {epoch_of(view)}, but shows the attempts {list(shown)}"
         for call, lease in job.grants:
             attempt = shown.get(epoch_of(lease))
@@ -28,6 +30,18 @@ def attempts(history: History) -> Iterator[str]:
         for attempt in shown.values():
             if not _as_reported(job, attempt):
                 yield f"{job.id} shows {attempt}, which is not what its holder reported"
+
+
+def _are_all(shown: list[int], job: Job, view: Json) -> bool:
+    """Epochs rise by one, or after a restart of most servers by far more."""
+    epochs = shown if len(shown) == _SHOWN else [0, *shown]
+    granted = {epoch_of(lease) for _, lease in job.grants}
+    return (
+        len(shown) <= _SHOWN
+        and epochs[-1] == epoch_of(view)
+        and all(b - a == 1 or b - a > _LEAST_SKIPPED for a, b in pairwise(epochs))
+        and all(epoch in shown for epoch in granted if epochs[0] < epoch <= epochs[-1])
+    )
 
 
 def _as_reported(job: Job, attempt: Json) -> bool:
@@ -52,7 +66,7 @@ def _as_reported(job: Job, attempt: Json) -> bool:
 def retries(history: History) -> Iterator[str]:
     """A job fails with its last retry, no sooner or later, and is flaky after a real failure."""
     for job, view in _ended(history):
-        if epoch_of(view) > _SHOWN:
+        if epoch_of(view) > _SHOWN and len(view.get("attempts", [])) == _SHOWN:
             continue
         failures = _real_failures(job.spec, view.get("attempts", []))
         allowed = job.spec.get("retries", 0)

@@ -105,6 +105,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="SquallCertificateExpiring", instance="a"}', value: 1 }
 
+  - name: replicas differ
+    interval: 1m
+    input_series:
+      - series: 'squall_caught_up{instance="a"}'
+        values: 1x90
+      - series: 'squall_partitions_diverged{instance="a"}'
+        values: 0x4 1x10
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="SquallReplicasDiffer", instance="a"}', value: 1 }
+
   - name: a disk fills
     interval: 1m
     input_series:

@@ -45,6 +45,13 @@ groups:
           summary: "{{ $labels.instance }} has not caught up."
           action: Run `squall cluster status`. It may be waiting for a lost server.
 
+      - alert: SquallReplicasDiffer
+        expr: squall_partitions_diverged > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds other data than a partition's leader."
+          action: Run `squall cluster status`, and rebuild the server that differs from all the others.
+
       - alert: SquallLeadersUnstable
         # The loss of a server elects some partitions' leaders twice. This is more than that.
         expr: sum(increase(squall_elections_total[15m])) > 4 * max(squall_partitions)

@@ -19,7 +19,10 @@ import java.util.stream.Stream;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Action;
+import squall.api.AdminGrpc;
 import squall.api.Checkpoint;
+import squall.api.ClusterStatus;
+import squall.api.ClusterStatusRequest;
 import squall.api.Counts;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
@@ -67,9 +70,17 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
         new LoopbackServer(
             null,
             ForkJoinPool.commonPool(),
-            Stream.concat(Stream.of(this), Arrays.stream(others))
+            Stream.concat(Stream.of(this, new Admin()), Arrays.stream(others))
                 .map(BindableService::bindService)
                 .toList());
+  }
+
+  private static final class Admin extends AdminGrpc.AdminImplBase {
+    @Override
+    public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> to) {
+      to.onNext(ClusterStatus.newBuilder().setClusterId("c0ffee").build());
+      to.onCompleted();
+    }
   }
 
   public String url() {

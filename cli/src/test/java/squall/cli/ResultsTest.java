@@ -153,7 +153,10 @@ class ResultsTest {
   @Test
   void exportHoldsRerunsFilesAndActions() {
     cluster.addSweep("s2", "s1", nasty.clone());
-    assertThat(desk.run("export", "s1").out().lines())
+    String export = desk.run("export", "s1").out();
+
+    assertThat(export.lines().findFirst().orElseThrow()).contains("\"cluster\":\"c0ffee\"");
+    assertThat(export.lines())
         .map(line -> line.substring(2, line.indexOf('"', 2)))
         .containsExactly(
             "export", "sweep", "files", "job", "job", "job", "action", "sweep", "job", "action",

@@ -4,10 +4,14 @@ import java.util.OptionalLong;
 
 /**
  * A batch's ID is a number that says where its jobs live: from the top, a serial number in its home
- * partition, whether it is a sweep, whether it is spread, and that home. It is never 0.
+ * partition, whether it is a sweep, whether it is spread, and that home. It is never 0. Serial
+ * numbers rise, and {@link Branches} says where they start.
  */
 public final class BatchIds {
   public static final int MAX_PARTITIONS = 1 << 10;
+
+  /** Serial numbers stay below this, so that an ID has at most 12 digits. */
+  static final long SERIALS = 1L << 50;
 
   private static final long SPREAD = 1 << 10;
   private static final long SWEEP = 1 << 11;

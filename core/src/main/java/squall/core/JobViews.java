@@ -66,6 +66,7 @@ final class JobViews {
         Lease.newBuilder()
             .setJobId(new JobId(batch.id, job.index).toString())
             .setEpoch(job.epoch)
+            .setAttempt(job.epoch - job.skippedEpochs)
             .setTtlMs(now.leaseMs)
             .setLosses(job.losses);
     attempts.of(job).forEach(own::addAttempts);

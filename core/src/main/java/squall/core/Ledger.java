@@ -35,6 +35,9 @@ final class Ledger {
   /** Jobs that have been granted and have not ended. */
   private int started;
 
+  /** The sum of the hashes of the jobs that were granted, renewed or halted since it was taken. */
+  private long moves;
+
   Ledger(
       Now now,
       Batches batches,
@@ -62,6 +65,12 @@ final class Ledger {
 
   int started() {
     return started;
+  }
+
+  long takeMoves() {
+    long taken = moves;
+    moves = 0;
+    return taken;
   }
 
   /** Puts back a job that was saved with the partition. */
@@ -114,7 +123,7 @@ final class Ledger {
       started++;
     }
     job.phase = Phase.PHASE_RUNNING;
-    job.epoch++;
+    Branches.raiseEpoch(job, now.branch);
     job.priority = pool.kind().priority();
     job.worker = Started.WORKERS.intern(worker);
     job.startedWallMs = now.wallMs;
@@ -134,6 +143,7 @@ final class Ledger {
 
   /** The clock may be a tick behind the world, so a lease gets one more. */
   void extendLease(Started job) {
+    moves += StateHashes.ofMove(job);
     timers.set(job, now.clockMs + now.leaseMs + Partition.TICK_MS);
   }
 
@@ -216,6 +226,7 @@ final class Ledger {
 
   /** Stops its timer, and if it is running, its lease. From here on its epoch is stale. */
   private void halt(Started job) {
+    moves += StateHashes.ofMove(job);
     timed -= job.phase == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
       job.heldBeforeMs = job.heldMs(now.clockMs);

@@ -1,6 +1,7 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
+import squall.core.proto.Branch;
 
 /** Which partition this is, and the moment that it has reached. All of it comes from the log. */
 final class Now {
@@ -21,6 +22,8 @@ final class Now {
 
   /** The lease clock, which moves only by ticks. */
   long clockMs;
+
+  Branch branch = Branch.getDefaultInstance();
 
   long wallMs;
   int leaseMs;

@@ -25,6 +25,9 @@ final class Outbox {
   private static final int NOTICES_IN_PARCEL = 256;
   private static final int PARCEL_BYTES = 128 << 10;
 
+  private static final long NUMBERS_IN_MS = 1 << 10;
+  private static final long LEAST_SKIPPED = 1 << 20;
+
   private final Store store;
   private final Now now;
   private final Queues queues;
@@ -75,6 +78,14 @@ final class Outbox {
   /** Notices that some addressee has yet to get. */
   int size() {
     return queues.totals().getOutbox();
+  }
+
+  /**
+   * Addressees may have heard notices of a lost history, and heed only higher numbers. A random
+   * number could be lower than those, so this one comes from the time.
+   */
+  void skipAhead() {
+    last = Math.max(last, now.wallMs * NUMBERS_IN_MS) + LEAST_SKIPPED;
   }
 
   long nextSequence() {

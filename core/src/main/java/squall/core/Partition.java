@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
@@ -15,6 +16,7 @@ import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
+import squall.core.proto.StateCheck;
 
 /**
  * One shard of the queue, as a pure function of its log: the same entries give the same jobs on
@@ -30,7 +32,12 @@ public final class Partition {
   private final Grants grants;
   private final Orders orders;
   private final Queries queries;
+  private final StateHashes hashes;
   private boolean overdue;
+  private @Nullable Comparison comparison;
+
+  /** Whether this replica's state after an entry was that of the leader named. */
+  public record Comparison(String leader, long index, boolean equal) {}
 
   private Partition(State state) {
     this.state = state;
@@ -46,6 +53,7 @@ public final class Partition {
     grants = new Grants(state.batches, state.queues, state.ledger, state.views);
     orders = new Orders(state, leases);
     queries = new Queries(state);
+    hashes = new StateHashes(state);
   }
 
   /** Carries on from the last save in the store, which may be empty. */
@@ -70,6 +78,9 @@ public final class Partition {
     now.leaseMs = commands.getLeaseMs();
     now.shipment = commands.getShipment();
     Replies.Builder replies = Replies.newBuilder();
+    if (commands.hasRollCall()) {
+      Branches.hear(commands.getRollCall(), state);
+    }
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());
       state.wholeQueues.rewriteSome();
@@ -85,6 +96,7 @@ public final class Partition {
     if (answering && commands.hasHintsSince()) {
       replies.setHints(state.queues.hints(commands.getHintsSince()));
     }
+    comparison = commands.hasCheck() ? hashes.check(commands.getCheck()) : null;
     now.entry = ByteString.EMPTY;
     return replies;
   }
@@ -149,6 +161,16 @@ public final class Partition {
   /** Whether the last tick left expired leases, or dependants that are due, for the next. */
   public boolean hasOverdue() {
     return overdue || orders.isBehind();
+  }
+
+  /** A check for its leader to propose, which lacks only a seed and the leader's name. */
+  public StateCheck.Builder nextCheck() {
+    return hashes.nextCheck();
+  }
+
+  /** What the last entry showed, if it had a check that this replica could compare. */
+  public @Nullable Comparison comparison() {
+    return comparison;
   }
 
   public boolean wantsSave() {

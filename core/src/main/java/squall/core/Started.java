@@ -27,6 +27,10 @@ final class Started implements Cloneable {
   int priority;
   boolean held;
 
+  // Of its last grant, and of all so far. See Branches.
+  int branch;
+  int skippedEpochs;
+
   /** On the lease clock: when its lease runs out, or its pause before a retry ends. */
   long deadlineMs;
 
@@ -76,6 +80,8 @@ final class Started implements Cloneable {
     worker = WORKERS.intern(stored.getWorker());
     phase = stored.getPhase();
     epoch = stored.getEpoch();
+    branch = stored.getBranch();
+    skippedEpochs = stored.getSkippedEpochs();
     priority = stored.getPriority();
     held = stored.getHeld();
     deadlineMs = stored.getDeadlineMs();
@@ -115,6 +121,8 @@ final class Started implements Cloneable {
         .setWorker(worker)
         .setPhase(phase)
         .setEpoch(epoch)
+        .setBranch(branch)
+        .setSkippedEpochs(skippedEpochs)
         .setPriority(priority)
         .setHeld(held)
         .setDeadlineMs(deadlineMs)

@@ -59,6 +59,7 @@ final class State {
     now.clockMs = image.getClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
+    now.branch = image.getBranch();
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
     decrees = new Decrees(now, image.getDecreesList());
     batches = new Batches(store, tallies, decrees);
@@ -114,6 +115,7 @@ final class State {
             .setLastBatch(lastBatch)
             .setActions(actions)
             .setChunks(started.chunks())
+            .setBranch(now.branch)
             .setTallied(tallies.areComplete())
             .setOutbox(outbox.encode());
     queues.save(image);

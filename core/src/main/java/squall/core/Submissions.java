@@ -115,8 +115,10 @@ final class Submissions {
             .setBlocked(!header.getSpec().getAfter().isEmpty())
             .setJournalStart(state.journal.end())
             .build();
+    int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
     // A parsed header shares the memory of its whole log entry, which it would keep alive.
-    BatchHeader own = Codecs.parse(BatchHeader.parser(), header.toByteArray());
+    byte[] bytes = header.toBuilder().setBranch(branch).build().toByteArray();
+    BatchHeader own = Codecs.parse(BatchHeader.parser(), bytes);
     Batch batch = state.batches.create(id, own, progress);
     state.ledger.admit(batch, jobs);
     return batch;

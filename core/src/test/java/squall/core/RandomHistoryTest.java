@@ -104,6 +104,7 @@ class RandomHistoryTest {
         }
       }
     }
+    assertThat(shard.check()).doesNotContain(false);
     Counts counts =
         shard.query(Query.newBuilder().setCount(ScanQuery.getDefaultInstance())).getCounts();
     assertThat(counts).isEqualTo(shard.countByScan(""));

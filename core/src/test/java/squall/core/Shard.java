@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
 import squall.api.Job;
@@ -72,10 +73,12 @@ final class Shard {
   final class Replica {
     final MemoryStore store = new MemoryStore();
     private Partition partition = Partition.open(number, partitions, store);
+    private Partition.@Nullable Comparison comparison;
 
     private Replies apply(ByteString entry, boolean answering) {
       Replies replies = partition.apply(index, entry, answering).build();
       store.log.put(index, entry);
+      comparison = partition.comparison();
       return replies;
     }
 
@@ -98,7 +101,7 @@ final class Shard {
     }
 
     private void fidget() {
-      switch (random.nextInt(6)) {
+      switch (fidgets ? random.nextInt(6) : -1) {
         case 0 -> save(index - random.nextInt(4));
         case 1 -> restart(index - random.nextInt(4));
         case 2 -> becomeSnapshot();
@@ -116,6 +119,9 @@ final class Shard {
 
   /** The format of the entries that follow. */
   byte format = Entry.FORMAT;
+
+  /** Whether two of the replicas save and restart at random. */
+  boolean fidgets = true;
 
   Shard() {
     this(0, 1);
@@ -140,6 +146,15 @@ final class Shard {
     restless.fidget();
     follower.fidget();
     return replies;
+  }
+
+  /** Whether each replica that could compare its hash with the steady one's found it equal. */
+  List<Boolean> check() {
+    apply(Commands.newBuilder().setCheck(steady.partition.nextCheck().setSeed(random.nextLong())));
+    return Stream.of(restless, follower)
+        .flatMap(replica -> Stream.ofNullable(replica.comparison))
+        .map(Partition.Comparison::equal)
+        .toList();
   }
 
   QueryReply query(Query.Builder query) {

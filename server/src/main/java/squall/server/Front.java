@@ -17,6 +17,7 @@ import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
 import squall.server.lease.Shepherd;
+import squall.server.partition.Comparisons;
 import squall.server.partition.PartitionMachine;
 import squall.server.route.Partitions;
 
@@ -53,9 +54,10 @@ public final class Front {
   }
 
   /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
-  public static Machine.Factory machines(int partitions, BooleanSupplier diskShort) {
+  public static Machine.Factory machines(
+      int partitions, BooleanSupplier diskShort, Comparisons comparisons) {
     return (partition, loop, state, log) ->
-        new PartitionMachine(partition, partitions, loop, state, log, diskShort);
+        new PartitionMachine(partition, partitions, loop, state, log, diskShort, comparisons);
   }
 
   public List<BindableService> services() {

@@ -14,6 +14,7 @@ import squall.api.Token;
 import squall.platform.sim.World;
 import squall.replication.Machine;
 import squall.server.call.Caller;
+import squall.server.host.Divergences;
 
 /**
  * Real fronts and real partitions on simulated time, with no replication between them. Server n
@@ -41,7 +42,8 @@ public final class TestCluster {
 
   public TestCluster(long seed, int serverCount, int partitionCount, FrontConfig config) {
     world = new World(seed);
-    Machine.Factory machines = Front.machines(partitionCount, () -> diskShort);
+    Machine.Factory machines =
+        Front.machines(partitionCount, () -> diskShort, new Divergences("only"));
     for (int number = 0; number < partitionCount; number++) {
       partitions.add(new FakePartition(number, world.newLoop("partition " + number), machines));
     }

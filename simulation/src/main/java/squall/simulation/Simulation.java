@@ -34,6 +34,7 @@ public final class Simulation {
   private static final int PATIENCE_MS = 300_000;
 
   private static final int POLL_MS = 100;
+  private static final int KEPT_ATTEMPTS = 20;
 
   private final Stage stage;
   private final Trace trace;
@@ -167,7 +168,7 @@ public final class Simulation {
     boolean failedByItself =
         job.getState() == JobState.JOB_STATE_FAILED
             && job.getResult().getOutcome() == Outcome.OUTCOME_FAILED;
-    boolean allKept = job.getAttemptsCount() == job.getEpoch();
+    boolean allKept = job.getAttemptsCount() < KEPT_ATTEMPTS || job.getEpoch() == KEPT_ATTEMPTS;
     boolean right = failedByItself ? failures == retries + 1 || !allKept : failures <= retries;
     trace.require(right, Check.RETRIES, "%s failed %d times.", job.getId(), failures);
   }

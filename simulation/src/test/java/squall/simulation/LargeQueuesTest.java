@@ -80,7 +80,7 @@ final class LargeQueuesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aQueueIsTakenInOneStepOnlyIfEveryServerSaysThatItCanFollow(boolean oneIsAway) {
+  void aQueueIsTakenInOneStepEvenWithAServerAway(boolean oneIsAway) {
     Lab lab = new Lab(1);
     fill(lab);
     if (oneIsAway) {
@@ -89,7 +89,7 @@ final class LargeQueuesTest {
 
     assertThat(act(lab, Verb.VERB_PRIORITIZE)).isEqualTo(JOBS);
 
-    assertThat(lab.stage.trace().tallies().count("acts at once")).isEqualTo(oneIsAway ? 0 : 1);
+    assertThat(lab.stage.trace().tallies().count("acts at once")).isEqualTo(1);
   }
 
   private static List<String> fill(Lab lab) {

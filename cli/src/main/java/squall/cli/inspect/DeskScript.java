@@ -71,6 +71,7 @@ final class DeskScript {
     variables.put("SQUALL_JOB_ID", job.getId());
     // No lease has epoch 0, so files named by job and epoch never replace a real attempt's.
     variables.put("SQUALL_EPOCH", "0");
+    variables.put("SQUALL_ATTEMPT", "1");
     variables.put("SQUALL_SLOTS", Integer.toString(Math.max(1, job.getSpec().getSlots())));
     if (job.hasIndex()) {
       variables.put("SQUALL_INDEX", Integer.toString(job.getIndex()));

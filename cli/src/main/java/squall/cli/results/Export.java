@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import squall.api.Action;
+import squall.api.AdminGrpc;
+import squall.api.ClusterStatusRequest;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobsGrpc;
@@ -83,8 +85,14 @@ final class Export {
   private void header(Selector selector) throws IOException {
     json.writeNumberField("format", FORMAT);
     json.writeStringField("squall", Main.version());
+    json.writeStringField("cluster", clusterId());
     json.writeNumberField("atMs", System.currentTimeMillis());
     ProtoJson.writeFields(json, selector);
+  }
+
+  private String clusterId() {
+    var request = ClusterStatusRequest.getDefaultInstance();
+    return client.call(AdminGrpc.getGetClusterMethod(), request).getClusterId();
   }
 
   private void totals() throws IOException {

@@ -59,7 +59,12 @@ class StoredByReleasesTest {
         String path = call.get("path").asText();
         HttpResponse<String> response = send(path, call.get("body"));
         assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(200);
-        assertHoldsAllOf(call.get("reply"), JSON.readTree(response.body()), path);
+        JsonNode reply = JSON.readTree(response.body());
+        if (path.equals("/v1/jobs") && !call.get("body").has("key")) {
+          assertThat(reply.get("ids")).as("new IDs").hasSameSizeAs(call.at("/reply/ids"));
+        } else {
+          assertHoldsAllOf(call.get("reply"), reply, path);
+        }
       }
     } finally {
       server.destroyForcibly().waitFor();

@@ -38,12 +38,18 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final boolean tls;
   private final ClusterStatuses statuses;
 
-  AdminService(Node node, Tokens tokens, Loop loop, boolean tls, IntSupplier workers) {
+  AdminService(
+      Node node,
+      Tokens tokens,
+      Loop loop,
+      boolean tls,
+      IntSupplier workers,
+      Divergences divergences) {
     this.node = node;
     this.tokens = tokens;
     this.loop = loop;
     this.tls = tls;
-    this.statuses = new ClusterStatuses(node, loop, workers);
+    this.statuses = new ClusterStatuses(node, loop, workers, divergences);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package squall.server.host;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,28 +7,33 @@ import java.util.function.IntSupplier;
 import squall.api.ClusterStatus;
 import squall.api.PartitionStatus;
 import squall.api.ServerStatus;
+import squall.core.Codecs;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.ClusterView;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.server.call.Calls;
+import squall.server.proto.OwnStatus;
 
-/** Describes the cluster as this server sees it, with the workers that each server reports. */
+/** Describes the cluster as this server sees it, with what each server reports of itself. */
 final class ClusterStatuses {
-  private static final String COUNT_WORKERS = "count-workers";
-  private static final long COUNT_TIMEOUT_MS = 300;
+  private static final String OWN_STATUS = "own-status";
+  private static final long ASK_TIMEOUT_MS = 300;
 
   private final Node node;
   private final Loop loop;
 
-  ClusterStatuses(Node node, Loop loop, IntSupplier workers) {
+  ClusterStatuses(Node node, Loop loop, IntSupplier workers, Divergences divergences) {
     this.node = node;
     this.loop = loop;
     node.serve(
-        COUNT_WORKERS,
+        OWN_STATUS,
         loop,
-        (_, answer) -> answer.accept(ByteString.copyFrom(Ints.toByteArray(workers.getAsInt()))));
+        (_, answer) -> {
+          OwnStatus.Builder own = OwnStatus.newBuilder().setWorkers(workers.getAsInt());
+          answer.accept(own.addAllProblems(divergences.problems()).build().toByteString());
+        });
   }
 
   CompletableFuture<ClusterStatus> read() {
@@ -51,31 +55,44 @@ final class ClusterStatuses {
               .addAllVoters(partition.voters())
               .addAllCatchingUp(partition.catchingUp()));
     }
-    List<CompletableFuture<ServerStatus>> servers =
-        view.servers().stream().map(this::status).toList();
-    return Calls.all(servers).thenApply(all -> status.addAllServers(all).build());
+    return Calls.all(view.servers().stream().map(each -> ask(each.server())).toList())
+        .thenApply(answers -> withServers(status, view.servers(), answers));
   }
 
-  private CompletableFuture<ServerStatus> status(ClusterView.ServerView view) {
+  private static ClusterStatus withServers(
+      ClusterStatus.Builder status, List<ClusterView.ServerView> servers, List<OwnStatus> answers) {
+    for (int i = 0; i < servers.size(); i++) {
+      OwnStatus own = answers.get(i);
+      status
+          .addServers(status(servers.get(i)).setWorkers(own.getWorkers()))
+          .addAllProblems(own.getProblemsList())
+          .setHealthy(status.getHealthy() && own.getProblemsCount() == 0);
+    }
+    return status.build();
+  }
+
+  private static ServerStatus.Builder status(ClusterView.ServerView view) {
     Server server = view.server();
-    ServerStatus.Builder status =
-        ServerStatus.newBuilder()
-            .setName(server.name())
-            .setUrl(server.url())
-            .setPeerAddress(server.peerAddress())
-            .setZone(server.zone())
-            .setState(view.state())
-            .setReplicas(view.replicas())
-            .setLeaders(view.leaders())
-            .setFreeDiskBytes(view.freeDiskBytes());
+    return ServerStatus.newBuilder()
+        .setName(server.name())
+        .setUrl(server.url())
+        .setPeerAddress(server.peerAddress())
+        .setZone(server.zone())
+        .setState(view.state())
+        .setReplicas(view.replicas())
+        .setLeaders(view.leaders())
+        .setFreeDiskBytes(view.freeDiskBytes());
+  }
+
+  /** Empty if it does not answer. */
+  private CompletableFuture<OwnStatus> ask(Server server) {
     return Calls.<Answer>ask(
             done ->
-                node.call(
-                    server.name(), COUNT_WORKERS, ByteString.EMPTY, COUNT_TIMEOUT_MS, loop, done))
+                node.call(server.name(), OWN_STATUS, ByteString.EMPTY, ASK_TIMEOUT_MS, loop, done))
         .thenApply(
             answer ->
-                answer instanceof Answer.Value(ByteString count)
-                    ? status.setWorkers(Ints.fromByteArray(count.toByteArray())).build()
-                    : status.build());
+                answer instanceof Answer.Value(ByteString own)
+                    ? Codecs.parse(OwnStatus.parser(), own)
+                    : OwnStatus.getDefaultInstance());
   }
 }

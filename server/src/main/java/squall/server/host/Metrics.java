@@ -22,10 +22,16 @@ import squall.server.host.security.TlsFiles;
 /** Names a server's figures. Each is read only when it is scraped, so none costs anything. */
 record Metrics(MeterRegistry registry) {
   /** Call it once all the loops exist. */
-  void addAll(RealPlatform platform, Node node, FleetsService fleets, @Nullable TlsFiles tls) {
+  void addAll(
+      RealPlatform platform,
+      Node node,
+      FleetsService fleets,
+      Divergences divergences,
+      @Nullable TlsFiles tls) {
     addProcess();
     addPlatform(platform);
     addNode(node);
+    addDivergences(divergences);
     addFleet(fleets::latestSample);
     addChurn(fleets::tally);
     if (tls != null) {
@@ -106,6 +112,14 @@ record Metrics(MeterRegistry registry) {
         "squall.snapshots.installed",
         "Replicas here that were rebuilt from another server.",
         () -> node.counters().snapshotsInstalled());
+  }
+
+  private void addDivergences(Divergences divergences) {
+    counter("squall.state.checks", "Hashes compared with a leader's.", divergences::checks);
+    gauge(
+        "squall.partitions.diverged",
+        "Partitions whose copy here has differed from a leader's.",
+        () -> divergences.problems().size());
   }
 
   /** Every server reports the whole cluster, so queries take the maximum and not the sum. */

@@ -58,9 +58,12 @@ public final class SquallServer {
             shareOfHeap(512 << 20),
             config.heavySaveBytesPerSecond(),
             /* smallQueuesAtOnce= */ false);
+    Divergences divergences = new Divergences(config.self().name());
     node =
         Node.start(
-            platform, config.node(), Front.machines(config.cluster().partitions(), () -> diskLow));
+            platform,
+            config.node(),
+            Front.machines(config.cluster().partitions(), () -> diskLow, divergences));
     node.setDiskReserve(config.diskReserveBytes());
     front = Front.start(platform.newLoop("front"), node, frontConfig).join();
     loop = platform.newLoop("host");
@@ -70,8 +73,9 @@ public final class SquallServer {
 
     List<ServerServiceDefinition> services = new ArrayList<>();
     front.services().forEach(service -> services.add(service.bindService()));
-    services.add(new AdminService(node, tokens, loop, tls != null, api::workers).bindService());
-    new Metrics(registry).addAll(platform, node, front.fleets(), tls);
+    services.add(
+        new AdminService(node, tokens, loop, tls != null, api::workers, divergences).bindService());
+    new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.start(services, () -> node.caughtUp() && !stopping);
   }
 

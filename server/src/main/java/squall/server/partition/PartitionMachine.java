@@ -29,11 +29,14 @@ public final class PartitionMachine implements Machine {
 
   private static final int DISK_CHECK_MS = 100;
 
+  private final int number;
   private final Partition partition;
   private final Loop loop;
   private final BooleanSupplier diskShort;
+  private final Comparisons comparisons;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
   private @Nullable Ticker ticker;
+  private @Nullable RollCaller rollCaller;
   private boolean watchingDisk;
 
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
@@ -44,7 +47,10 @@ public final class PartitionMachine implements Machine {
       Loop loop,
       Keyspace state,
       CommandLog log,
-      BooleanSupplier diskShort) {
+      BooleanSupplier diskShort,
+      Comparisons comparisons) {
+    this.number = number;
+    this.comparisons = comparisons;
     this.loop = loop;
     this.diskShort = diskShort;
     partition = Partition.open(number, partitions, new ReplicaStore(state, log));
@@ -54,6 +60,10 @@ public final class PartitionMachine implements Machine {
   @Override
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     Replies.Builder replies = partition.apply(index, command, wantsAnswer);
+    Partition.Comparison comparison = partition.comparison();
+    if (comparison != null) {
+      comparisons.compared(number, comparison);
+    }
     if (!held.isEmpty() && partition.hintsChangedAfter(index - 1)) {
       answerHeld();
     }
@@ -145,12 +155,17 @@ public final class PartitionMachine implements Machine {
 
   @Override
   public void lead(Leadership leadership) {
-    ticker = new Ticker(partition, leadership, loop);
+    rollCaller = new RollCaller(leadership, loop);
+    rollCaller.start();
+    ticker = new Ticker(partition, leadership, loop, comparisons.server());
     ticker.wake();
   }
 
   @Override
   public void beforeAppend() {
+    if (rollCaller != null) {
+      rollCaller.sendIfDue();
+    }
     if (ticker != null) {
       ticker.tickIfDue();
     }
@@ -158,6 +173,7 @@ public final class PartitionMachine implements Machine {
 
   @Override
   public void follow() {
+    rollCaller = null;
     if (ticker != null) {
       ticker.stop();
       ticker = null;

@@ -10,7 +10,8 @@ import squall.replication.Machine.Leadership;
 /**
  * Advances a partition's lease clock for one term of leadership. At most a second of ticks is in
  * flight, and time beyond that is dropped, so the clock all but stands still while the partition
- * cannot commit or its leader is paused. A partition with no leases has no ticks.
+ * cannot commit or its leader is paused. A partition with no leases has no ticks. Some ticks also
+ * have the replicas compare their state.
  */
 final class Ticker {
   private static final int MAX_UNANSWERED_MS = 1_000;
@@ -18,18 +19,23 @@ final class Ticker {
   /** The pause between slices of a mass expiry, in which other commands get through. */
   private static final int SLICE_PAUSE_MS = 5;
 
+  private static final int TICKS_IN_CHECK = 5;
+
   private final Partition partition;
   private final Leadership leadership;
   private final Loop loop;
+  private final String server;
+  private long ticks;
   private boolean running;
   private boolean stopped;
   private long countedUntilMs;
   private int unansweredMs;
 
-  Ticker(Partition partition, Leadership leadership, Loop loop) {
+  Ticker(Partition partition, Leadership leadership, Loop loop, String server) {
     this.partition = partition;
     this.leadership = leadership;
     this.loop = loop;
+    this.server = server;
   }
 
   /** Starts ticking if the partition now has something to time. */
@@ -66,8 +72,11 @@ final class Ticker {
     countedUntilMs = now;
     if (running && !stopped && elapsedMs > 0) {
       unansweredMs += elapsedMs;
-      Commands tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs).build();
-      leadership.propose(Entry.encode(tick, List.of()), _ -> answered(elapsedMs));
+      Commands.Builder tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs);
+      if (++ticks % TICKS_IN_CHECK == 0) {
+        tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
+      }
+      leadership.propose(Entry.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
     }
   }
 

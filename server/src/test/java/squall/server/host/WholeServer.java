@@ -47,6 +47,8 @@ final class WholeServer {
   private static final long PATIENCE_MS = 400_000;
   private static final Token CALLER = Token.newBuilder().setName("tester").build();
 
+  final Divergences divergences = new Divergences("a");
+
   private final World world;
   private final Host host;
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new TreeMap<>();
@@ -101,14 +103,14 @@ final class WholeServer {
     if (platform.disk().list().isEmpty()) {
       Node.found(platform.disk(), config, Map.of());
     }
-    Node node = Node.start(platform, config, Front.machines(PARTITIONS, () -> false));
+    Node node = Node.start(platform, config, Front.machines(PARTITIONS, () -> false, divergences));
     CompletableFuture<Front> front =
         Front.start(platform.newLoop("front"), node, TestCluster.DEFAULTS);
     await(() -> front.isDone() && node.caughtUp());
     world.runFor(3_000);
     Loop loop = platform.newLoop("host");
     List<BindableService> services = new ArrayList<>(front.join().services());
-    services.add(new AdminService(node, new Tokens(node, loop), loop, false, () -> 0));
+    services.add(new AdminService(node, new Tokens(node, loop), loop, false, () -> 0, divergences));
     for (BindableService service : services) {
       for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
         methods.put(

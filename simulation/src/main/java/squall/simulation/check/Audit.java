@@ -8,10 +8,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.core.EncodedLeases;
 import squall.core.Entry;
+import squall.core.Partition.Comparison;
 import squall.core.proto.Commands;
 import squall.core.proto.Replies;
 import squall.platform.sim.World;
 import squall.replication.Machine;
+import squall.server.partition.Comparisons;
 
 /** The checks that look inside the servers. They run each time that a replica applies an entry. */
 public final class Audit {
@@ -55,6 +57,28 @@ public final class Audit {
     }
     return (partition, loop, state, log) ->
         new WatchedMachine(this, server, partition, machines.open(partition, loop, state, log));
+  }
+
+  /** The replicas' own checks of each other, which must never find a difference. */
+  public Comparisons comparisons(String server) {
+    return new Comparisons() {
+      @Override
+      public String server() {
+        return server;
+      }
+
+      @Override
+      public void compared(int partition, Comparison comparison) {
+        trace.count("hashes compared", comparison.leader().equals(server) ? 0 : 1);
+        trace.require(
+            comparison.equal(),
+            Check.REPLICAS_EQUAL,
+            "Partition %d on %s has another hash: %s.",
+            partition,
+            server,
+            comparison);
+      }
+    };
   }
 
   /** Some time has passed in which every partition certainly had a majority. */

@@ -1,5 +1,8 @@
 package squall.simulation.check;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,6 +45,7 @@ final class LeaseRules {
   private final Truth truth;
   private final int leaseMs;
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
+  private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private long calmMs;
 
   LeaseRules(World world, Trace trace, Truth truth, int leaseMs) {
@@ -115,10 +119,12 @@ final class LeaseRules {
 
   private void granted(Lease granted, long shipment) {
     Held lease = new Held(truth.parse(granted.getJobId()), granted.getEpoch());
+    int before = requireNonNullElse(lastEpochs.put(lease.job, lease.epoch), 0);
     boolean clashes =
         live.put(lease, new Renewed(world.nowMs(), calmMs, shipment)) != null
-            || live.containsKey(new Held(lease.job, lease.epoch - 1));
+            || live.containsKey(new Held(lease.job, before));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
+    trace.require(lease.epoch > before, Check.ONE_RESULT, "%s follows epoch %d.", lease, before);
   }
 
   private boolean expired(Held lease, Renewed renewed) {

@@ -36,7 +36,9 @@ public final class ServerProcess {
     this.stage = stage;
     this.server = server;
     Setup setup = stage.setup();
-    Machine.Factory machines = Front.machines(setup.partitions(), this::isDiskShort);
+    Machine.Factory machines =
+        Front.machines(
+            setup.partitions(), this::isDiskShort, stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
     FrontConfig limits =

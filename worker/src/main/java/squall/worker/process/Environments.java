@@ -52,6 +52,7 @@ public final class Environments {
     Map<String, String> variables = shared(settings, lease.getSpec());
     variables.put("SQUALL_JOB_ID", lease.getJobId());
     variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));
+    variables.put("SQUALL_ATTEMPT", String.valueOf(lease.getAttempt()));
     variables.put("SQUALL_SLOTS", String.valueOf(Math.max(1, lease.getSpec().getSlots())));
     variables.put("SQUALL_JOB_DIR", folder.work().toString());
     variables.put("SQUALL_CHECKPOINT", folder.checkpoint().toString());

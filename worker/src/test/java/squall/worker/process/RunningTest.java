@@ -51,6 +51,7 @@ class RunningTest extends Bench {
             "MODE",
             "SQUALL_JOB_ID",
             "SQUALL_EPOCH",
+            "SQUALL_ATTEMPT",
             "SQUALL_INDEX",
             "SQUALL_PARAM_TEST_NAME",
             "SQUALL_SLOTS",

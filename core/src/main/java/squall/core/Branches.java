@@ -1,0 +1,82 @@
+package squall.core;
+
+import java.util.Map;
+import java.util.TreeMap;
+import squall.core.proto.Branch;
+import squall.core.proto.RollCall;
+
+/**
+ * Keeps IDs and epochs from being used twice. A partition may be carrying on from an old copy of
+ * its log, whose lost future gave out numbers of its own, unless most of its replicas have run
+ * without a break. So after such a break it starts a new branch, in which its numbers skip ahead at
+ * random.
+ */
+final class Branches {
+  /** Leaves half of the epochs for grants that skip nothing. */
+  private static final int SKIPPED_EPOCHS_BELOW = 1 << 30;
+
+  private static final int LEAST_EPOCHS_SKIPPED = 1_000;
+
+  /** A skip takes at most one part in this many of the numbers that are left. */
+  private static final int SKIP_DIVISOR = 16;
+
+  private Branches() {}
+
+  static void hear(RollCall call, State state) {
+    Branch before = state.now.branch;
+    if (call.hasSeed() && !hasRunUnbroken(before.getStartsMap(), call.getStartsMap())) {
+      begin(call.getSeed(), state);
+    }
+    Map<String, Long> starts = new TreeMap<>(call.getStartsMap());
+    starts.replaceAll((voter, start) -> start != 0 ? start : before.getStartsOrDefault(voter, 0));
+    state.now.branch = state.now.branch.toBuilder().clearStarts().putAllStarts(starts).build();
+  }
+
+  /**
+   * The branch in which a new batch's epochs start at 1. A lost history may have had a part of a
+   * sweep that is older than this branch, however late it arrives here.
+   */
+  static int ofNewBatch(long id, long submittedMs, Now now) {
+    return now.isHomeOf(id) || submittedMs > now.branch.getBeganMs() ? now.branch.getNumber() : 0;
+  }
+
+  /** Raises a job's epoch for a grant. Its first in a branch later than its own skips ahead. */
+  static void raiseEpoch(Started job, Branch branch) {
+    int number = branch.getNumber();
+    if (job.branch != number && (job.epoch > 0 || job.batch.header().getBranch() != number)) {
+      int most = Math.max(0, SKIPPED_EPOCHS_BELOW - job.epoch) / SKIP_DIVISOR;
+      int skipped =
+          most > LEAST_EPOCHS_SKIPPED
+              ? LEAST_EPOCHS_SKIPPED + Math.floorMod(branch.getSeed(), most - LEAST_EPOCHS_SKIPPED)
+              : 0;
+      job.epoch += skipped;
+      job.skippedEpochs += skipped;
+    }
+    job.branch = number;
+    job.epoch++;
+  }
+
+  /** Such a majority shares a replica with every one that has committed an entry since. */
+  private static boolean hasRunUnbroken(Map<String, Long> before, Map<String, Long> now) {
+    long unbroken =
+        now.entrySet().stream()
+            .filter(voter -> voter.getValue() != 0)
+            .filter(voter -> voter.getValue().equals(before.get(voter.getKey())))
+            .count();
+    return 2 * unbroken > before.size();
+  }
+
+  /**
+   * The first branch sets a cluster's IDs apart from all others', and leaves epochs alone. Later
+   * skips shrink as branches add up, so the serial numbers never run out.
+   */
+  private static void begin(long seed, State state) {
+    Now now = state.now;
+    boolean first = now.branch.getStartsCount() == 0;
+    int number = first ? 0 : now.branch.getNumber() + 1;
+    long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
+    state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
+    state.outbox.skipAhead();
+    now.branch = Branch.newBuilder().setNumber(number).setSeed(seed).setBeganMs(now.wallMs).build();
+  }
+}

@@ -1,0 +1,63 @@
+package squall.server.partition;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.core.Entry;
+import squall.core.proto.Commands;
+import squall.core.proto.RollCall;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Machine.Leadership;
+
+/**
+ * Writes the voters' start IDs to a partition's log, at the start of one term of leadership and
+ * whenever they change. One roll call is in flight at a time, so they arrive in order.
+ */
+final class RollCaller {
+  private final Leadership leadership;
+  private final Loop loop;
+  private @Nullable Map<String, Long> unsent;
+  private boolean inFlight;
+  private boolean first = true;
+
+  RollCaller(Leadership leadership, Loop loop) {
+    this.leadership = leadership;
+    this.loop = loop;
+  }
+
+  void start() {
+    leadership.watchStarts(
+        starts -> {
+          unsent = starts;
+          sendIfDue();
+        });
+  }
+
+  /** Also called ahead of others' commands, so that one which was refused still precedes them. */
+  void sendIfDue() {
+    Map<String, Long> starts = unsent;
+    if (starts == null || inFlight) {
+      return;
+    }
+    unsent = null;
+    inFlight = true;
+    Commands.Builder commands = Commands.newBuilder().setWallMs(loop.wallMs());
+    RollCall.Builder call = commands.getRollCallBuilder().putAllStarts(starts);
+    if (first) {
+      call.setSeed(loop.random().nextLong());
+    }
+    leadership.propose(
+        Entry.encode(commands.build(), List.of()), answer -> answered(starts, answer));
+  }
+
+  private void answered(Map<String, Long> starts, Answer answer) {
+    inFlight = false;
+    if (answer instanceof Answer.Value) {
+      first = false;
+      sendIfDue();
+    } else if (unsent == null) {
+      unsent = starts;
+    }
+  }
+}

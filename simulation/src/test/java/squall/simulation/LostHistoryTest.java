@@ -1,0 +1,178 @@
+package squall.simulation;
+
+import static io.grpc.Status.Code.FAILED_PRECONDITION;
+import static io.grpc.Status.Code.NOT_FOUND;
+import static io.grpc.Status.Code.OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Counts;
+import squall.api.Lease;
+import squall.api.Selector;
+import squall.api.SubmitSweepReply;
+import squall.api.SubmitSweepRequest;
+import squall.platform.sim.Host.Crash;
+import squall.platform.sim.SimDisk;
+import squall.replication.Answer;
+import squall.simulation.cluster.Setup;
+import squall.simulation.cluster.SimServer;
+
+/** After a loss that no promise covers, nothing of what was lost is taken for something new. */
+final class LostHistoryTest {
+  private static final int FOR_GOOD = Integer.MAX_VALUE;
+
+  /** What a history gave out: a lease of a job from before it began, and one of a new job. */
+  private record Given(Lease ofOldJob, Lease ofNewJob) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSurvivorThatWasBehindGivesOutNothingAgain(long seed) {
+    Lab lab = unwatched(seed, 1);
+    String old = submit(lab);
+    SimServer survivor = lab.anyBut(lab.leaderOf(0));
+    lab.sim.runFor(1_000);
+    survivor.crash(Crash.KILL, FOR_GOOD);
+    Given lost = carryOn(lab, old);
+
+    List<SimServer> others = lab.servers().stream().filter(s -> !s.equals(survivor)).toList();
+    others.forEach(server -> server.crash(Crash.KILL, FOR_GOOD));
+    survivor.startSoon();
+    lab.sim.runFor(15_000);
+    for (SimServer other : others) {
+      var _ =
+          lab.sim.<Answer>awaitAnswer(
+              done -> Lab.node(survivor).removeServer(other.name(), true, Runnable::run, done));
+    }
+
+    assertSharesNothing(lab, carryOn(lab, old), lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void twoRestoresOfTheSameDisksShareNothingWithTheOriginalOrEachOther(long seed) {
+    Lab lab = unwatched(seed, 1);
+    String old = submit(lab);
+    List<SimDisk.Backup> images = images(lab);
+    Given original = carryOn(lab, old);
+
+    restore(lab.servers(), images);
+    Given first = carryOn(lab, old);
+    restore(lab.servers(), images);
+
+    assertThat(first.ofOldJob.getEpoch()).isNotEqualTo(original.ofOldJob.getEpoch());
+    assertSharesNothing(lab, carryOn(lab, old), original, first);
+  }
+
+  /** The third server runs throughout, and is the only one that does. */
+  @Test
+  void aRestoredMajorityBesideAServerThatWasBehindGivesOutNothingAgain() {
+    Lab lab = unwatched(1, 1);
+    String old = submit(lab);
+    List<SimDisk.Backup> images = images(lab);
+    SimServer behind = lab.servers().getLast();
+    lab.stage.world().network().isolate(behind.host());
+    Given lost = carryOn(lab, old);
+
+    restore(lab.servers().subList(0, 2), images);
+    lab.sim.runFor(1_000);
+    lab.stage.world().network().heal();
+
+    assertSharesNothing(lab, carryOn(lab, old), lost);
+  }
+
+  @Test
+  void epochsCountFromOneThroughTheRestartOfEachServerInTurn() {
+    Lab lab = new Lab(1);
+    lab.submit(3, Lab.ENDLESS);
+    for (SimServer server : lab.servers()) {
+      server.crash(Crash.KILL, 3_000);
+      lab.sim.runFor(4_000);
+      lab.sim.awaitHealthy();
+      lab.sim.runFor(1_000);
+      assertThat(lab.lease(1).getFirst().getEpoch()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void anotherClustersIdIsNotFound() {
+    Lab one = unwatched(1, 1);
+    Lab other = unwatched(2, 1);
+    String id = submit(one);
+
+    assertThat(submit(other)).isNotEqualTo(id).matches("[a-z0-9-]{1,15}");
+    assertThat(other.sim.ask(Lab.getJob(id)).code()).isEqualTo(NOT_FOUND);
+  }
+
+  @Test
+  void aSweepIsWholeAfterARestore() {
+    Lab lab = unwatched(1, 4);
+    List<SimDisk.Backup> images = images(lab);
+    String lost = sweep(lab);
+    restore(lab.servers(), images);
+
+    Selector again = Selector.newBuilder().setId(sweep(lab)).build();
+
+    assertThat(again.getId()).isNotEqualTo(lost);
+    assertThat(lab.sim.<Counts>ask((front, to) -> front.jobs().count(again, to)).value().getTotal())
+        .isEqualTo(5_000);
+  }
+
+  private static void assertSharesNothing(Lab lab, Given now, Given... earlier) {
+    for (Given lost : earlier) {
+      assertThat(lab.code(Lab.complete(lost.ofNewJob, 0))).isEqualTo(NOT_FOUND);
+      assertThat(lab.code(Lab.save(lost.ofOldJob, 1, "lost"))).isEqualTo(FAILED_PRECONDITION);
+      assertThat(lab.code(Lab.complete(lost.ofOldJob, 0))).isEqualTo(FAILED_PRECONDITION);
+      assertThat(lab.sim.ask(Lab.renew(lost.ofOldJob)).value().getLostList()).hasSize(1);
+    }
+    assertThat(now.ofOldJob.getAttempt()).isEqualTo(1);
+    assertThat(now.ofNewJob.getEpoch()).isEqualTo(1);
+    assertThat(lab.code(Lab.complete(now.ofOldJob, 0))).isEqualTo(OK);
+    assertThat(lab.code(Lab.complete(now.ofNewJob, 0))).isEqualTo(OK);
+  }
+
+  /** The simulation's own checks would rightly report the loss. */
+  private static Lab unwatched(long seed, int partitions) {
+    Simulation sim = new Simulation(seed, Setup.standard(partitions), null);
+    sim.stage().audit().lookAway();
+    return new Lab(sim);
+  }
+
+  private static Given carryOn(Lab lab, String old) {
+    String fresh = submit(lab);
+    lab.sim.runFor(2_000);
+    List<Lease> leases = lab.lease(2);
+    assertThat(leases).extracting(Lease::getJobId).containsExactly(old, fresh);
+    return new Given(leases.getFirst(), leases.getLast());
+  }
+
+  private static String submit(Lab lab) {
+    return lab.sim.ask(lab.submission(1, Lab.ENDLESS).call()).value().getIds(0);
+  }
+
+  private static String sweep(Lab lab) {
+    var request =
+        SubmitSweepRequest.newBuilder()
+            .setKey("sweep")
+            .setIndexes("1-5000")
+            .setJob(Lab.ENDLESS.job(1, "{index}"));
+    return lab.sim
+        .<SubmitSweepReply>ask((front, to) -> front.jobs().submitSweep(request.build(), to))
+        .value()
+        .getId();
+  }
+
+  private static List<SimDisk.Backup> images(Lab lab) {
+    lab.sim.runFor(1_000);
+    return lab.servers().stream().map(server -> server.disk().backup()).toList();
+  }
+
+  private static void restore(List<SimServer> servers, List<SimDisk.Backup> images) {
+    for (int i = 0; i < servers.size(); i++) {
+      servers.get(i).crash(Crash.POWER_LOSS, 500);
+      servers.get(i).disk().restore(images.get(i));
+    }
+  }
+}
