@@ -131,7 +131,12 @@ public final class ConnectionOptions {
     return LocalClusterFile.read(localDir());
   }
 
-  private Path localDir() {
+  public @Nullable Path tokenFile() {
+    return tokenFile;
+  }
+
+  /** Where it would look for a local cluster. */
+  public Path localDir() {
     return clusterDir != null
         ? clusterDir
         : terminal.variable("SQUALL_CLUSTER").map(Path::of).orElseGet(terminal::localClusterDir);

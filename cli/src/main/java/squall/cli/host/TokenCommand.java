@@ -1,5 +1,9 @@
 package squall.cli.host;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,12 +74,25 @@ final class TokenCommand {
       // It pins the authority that the admin's own token has just vouched for.
       String whole =
           new AccessToken(made.getSecret(), connection().settings().token().pin()).reveal();
+      makeOutputFilePrivate();
       if (json.wanted()) {
         terminal.printJson(made.toBuilder().setSecret(whole).build());
       } else {
         terminal.println(whole);
       }
       return ExitCode.OK;
+    }
+
+    /** The shell makes the file of "> FILE" readable by all. One with text in it is a log. */
+    private static void makeOutputFilePrivate() {
+      Path output = Path.of("/dev/stdout");
+      try {
+        if (Files.isRegularFile(output) && Files.size(output) == 0) {
+          Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("rw-------"));
+        }
+      } catch (IOException _) {
+        // It is another user's file, whose mode is theirs to choose.
+      }
     }
   }
 

@@ -111,6 +111,11 @@ public final class WorkerCommand implements Callable<Integer> {
   private @Nullable String jobUser;
 
   @Option(
+      names = "--no-confine",
+      description = "Let jobs see tokens and each other, and keep all their user's privileges.")
+  private boolean noConfine;
+
+  @Option(
       names = "--grace",
       paramLabel = "TIME",
       description = "How long a job has between TERM and KILL. Default: 5s.")
@@ -144,6 +149,9 @@ public final class WorkerCommand implements Callable<Integer> {
     RunnerSettings running = runnerSettings(settings.name());
     WorkerProcess.Notices notices = notices();
     ConnectionSettings cluster = connection.workerSettings();
+    running =
+        running.hiding(
+            HiddenPaths.find(terminal, connection, cluster.servers(), running.workDir()));
     return new WorkerProcess(terminal, settings, running).run(cluster, notices, rehearsal);
   }
 
@@ -179,6 +187,8 @@ public final class WorkerCommand implements Callable<Integer> {
         inherited,
         variables("--secret", secrets),
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,
+        !noConfine,
+        List.of(),
         grace,
         finallyTime,
         (long) Quantities.mebibytes(cacheSize) << 20);

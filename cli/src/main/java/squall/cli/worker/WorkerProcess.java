@@ -25,7 +25,6 @@ import squall.worker.linux.Self;
 import squall.worker.network.NetworkLink;
 import squall.worker.notice.Cloud;
 import squall.worker.notice.NoticeWatcher;
-import squall.worker.process.JobUser;
 import squall.worker.process.ProcessRunner;
 import squall.worker.process.RunnerSettings;
 
@@ -59,6 +58,7 @@ final class WorkerProcess implements Observer {
     ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
     try {
       Self.blot(WorkerCommand.TOKEN_VARIABLE);
+      Self.blotOption("--token");
       settings.secrets().forEach(Self::blot);
       Worker worker =
           rehearsal == null
@@ -66,7 +66,7 @@ final class WorkerProcess implements Observer {
               : rehearsing(rehearsal, link, runner);
       scheduler.execute(worker::start);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> onSignal(worker)));
-      greet();
+      greet(runner);
       if (notices != null) {
         NoticeWatcher.start(
             notices.cloud(), notices.base(), left -> onNotice(worker, left), this::onNote);
@@ -99,12 +99,14 @@ final class WorkerProcess implements Observer {
     terminal.note(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + note);
   }
 
-  private void greet() {
+  private void greet(ProcessRunner runner) {
     onNote(
         "Worker %s offers %d slots and %d MiB."
             .formatted(settings.name(), settings.slots(), settings.memoryMib()));
-    if (Self.userId() == 0 && running.user() instanceof JobUser.Same) {
-      onNote("Jobs will run as root. Use --job-user to keep them from this machine's secrets.");
+    onNote(runner.describeConfinement());
+    if (running.user().isRoot()) {
+      onNote(
+          "Jobs will run as root, and can change any file here. Use --job-user to prevent that.");
     }
   }
 

@@ -96,7 +96,7 @@ class WorkerProcessTest extends OnACluster {
     yard.worker("w", "--slots", "2");
     String sweep =
         yard.submit(
-            "cat input.txt $SQUALL_SETUP_DIR/image; env; cat /proc/$PPID/environ",
+            "cat input.txt $SQUALL_SETUP_DIR/image; env; cat /proc/$PPID/environ || :",
             "--array",
             "1-4",
             "--file",

@@ -48,6 +48,20 @@ public record Child(int pid, Descriptor exit) {
     }
   }
 
+  /** Waits a while for its end, and collects it. Not for the event loop. */
+  public Optional<Remains> await(long limitMs) throws InterruptedException {
+    try {
+      Optional<Remains> remains = reap(pid);
+      for (long ms = 0; ms < limitMs && remains.isEmpty(); ms++) {
+        Thread.sleep(1);
+        remains = reap(pid);
+      }
+      return remains;
+    } finally {
+      exit.close();
+    }
+  }
+
   static int openPidFd(int pid) throws IOException {
     int number = Libc.SYSCALL.call(SYS_PIDFD_OPEN, pid, 0);
     if (number < 0) {

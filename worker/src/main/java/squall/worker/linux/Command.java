@@ -8,9 +8,24 @@ import java.util.List;
 import java.util.Map;
 
 /** A program to start, with all that it inherits. */
-public record Command(List<String> arguments, Map<String, String> environment, Path folder) {
+public record Command(
+    List<String> arguments,
+    Map<String, String> environment,
+    Path folder,
+    List<Restriction> restrictions) {
   public static final String DEFAULT_PATH =
       "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+  public Command(List<String> arguments, Map<String, String> environment, Path folder) {
+    this(arguments, environment, folder, List.of());
+  }
+
+  /** The same, with one more restriction, which is applied last. */
+  public Command with(Restriction restriction) {
+    List<Restriction> all = new ArrayList<>(restrictions);
+    all.add(restriction);
+    return new Command(arguments, environment, folder, all);
+  }
 
   /** A script of the worker's own, with the system's tools on its path. */
   public static Command chore(String script, String... parameters) {

@@ -16,8 +16,7 @@ public final class Descriptor implements AutoCloseable {
 
   public static final int CHUNK_BYTES = 64 << 10;
 
-  private static final int O_NOFOLLOW =
-      "aarch64".equals(System.getProperty("os.arch")) ? 0x8000 : 0x20000;
+  private static final int O_NOFOLLOW = Libc.IS_ARM ? 0x8000 : 0x20000;
   private static final int RLIMIT_NOFILE = 7;
   private static final int F_SETFL = 4;
   private static final int F_SETSIG = 10;

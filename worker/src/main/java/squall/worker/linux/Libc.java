@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("restricted")
 enum Libc {
+  CLONE,
   CLOSE,
   EVENTFD,
   FCNTL,
   FLOCK,
+  GETEGID,
   GETENV,
   GETEUID,
   GETRLIMIT,
@@ -34,21 +36,14 @@ enum Libc {
   INOTIFY_RM_WATCH,
   KILL,
   MEMSET,
+  MMAP,
+  MPROTECT,
   OPEN,
   PIPE2,
   POLL,
-  POSIX_SPAWN,
-  POSIX_SPAWNATTR_INIT,
-  POSIX_SPAWNATTR_SETFLAGS,
-  POSIX_SPAWNATTR_SETSIGDEFAULT,
-  POSIX_SPAWN_FILE_ACTIONS_ADDCHDIR_NP,
-  POSIX_SPAWN_FILE_ACTIONS_ADDCLOSEFROM_NP,
-  POSIX_SPAWN_FILE_ACTIONS_ADDDUP2,
-  POSIX_SPAWN_FILE_ACTIONS_DESTROY,
-  POSIX_SPAWN_FILE_ACTIONS_INIT,
   PRCTL,
+  PTHREAD_SIGMASK,
   READ,
-  SETRLIMIT,
   STATVFS,
   STRERROR,
   STRLEN,
@@ -57,8 +52,10 @@ enum Libc {
   WAIT4,
   WRITE;
 
+  static final boolean IS_ARM = "aarch64".equals(System.getProperty("os.arch"));
   static final int EINTR = 4;
   static final int EAGAIN = 11;
+  static final int EINVAL = 22;
   static final int O_NONBLOCK = 0x800;
   static final int O_CLOEXEC = 0x80000;
 
@@ -121,6 +118,9 @@ enum Libc {
   }
 
   static void requireAll() throws IOException {
+    if (!IS_ARM && !"amd64".equals(System.getProperty("os.arch"))) {
+      throw new IOException("A worker needs an x86-64 or AArch64 processor.");
+    }
     for (Libc function : values()) {
       if (function.address == null) {
         throw new IOException(

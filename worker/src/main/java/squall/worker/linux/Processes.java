@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.File;
 import java.io.FileInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
@@ -76,13 +76,14 @@ public final class Processes {
     return (caught & (1L << (signal.number() - 1))) != 0;
   }
 
-  /** Asks the kernel to kill this process before the worker when memory runs out. */
-  public static void sacrificeFirst(int pid) {
-    try (OutputStream score = new FileOutputStream("/proc/" + pid + "/oom_score_adj")) {
-      score.write("500".getBytes(ISO_8859_1));
-    } catch (IOException _) {
-      // It has ended already, or has made itself private. It runs no worse for that.
-    }
+  static int ownOomScore() {
+    String score = read("/proc/self/oom_score_adj").strip();
+    return score.isEmpty() ? 0 : Integer.parseInt(score);
+  }
+
+  /** More than the number of any descriptor that the worker has open. */
+  static long ownDescriptorRoom() throws IOException {
+    return number(Files.readString(Path.of("/proc/self/status"), ISO_8859_1), "FDSize:");
   }
 
   static void requireChildLists() throws IOException {
@@ -111,7 +112,7 @@ public final class Processes {
     return at < 0 ? "0" : new StringTokenizer(text.substring(at + 1 + name.length())).nextToken();
   }
 
-  private static String read(String path) {
+  static String read(String path) {
     try (InputStream file = new FileInputStream(path)) {
       return new String(file.readAllBytes(), ISO_8859_1);
     } catch (IOException _) {

@@ -2,6 +2,7 @@ package squall.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,17 +22,23 @@ public final class Spawner {
   public static final long UNMARKED = -1;
 
   private static final int RLIMIT_LOCKS = 10;
+  private static final long UNLIMITED = -1;
+  private static final int SIGNALS = 64;
+  private static final int SIG_SETMASK = 2;
   private static final int ENOEXEC = 8;
+  private static final int EBADF = 9;
 
-  /** POSIX_SPAWN_SETSIGDEF, POSIX_SPAWN_SETSIGMASK and POSIX_SPAWN_SETSID. */
-  private static final int FLAGS = 0x04 | 0x08 | 0x80;
+  /** From Linux 5.9, unless a container forbids it. The range asked for here is empty. */
+  private static final boolean CLOSES_RANGES =
+      Libc.SYSCALL.call(SystemCall.CLOSE_RANGE.number(), Integer.MAX_VALUE, Integer.MAX_VALUE) == 0;
 
-  /** More than any of glibc's opaque structures here needs. */
-  private static final int STRUCT_BYTES = 512;
+  /** When memory runs out, the kernel kills a process with this score before the worker. */
+  private static final String OOM_SCORE = String.valueOf(Math.max(500, Processes.ownOomScore()));
 
-  private Spawner() {}
+  private static final String OOM_FILE = "/proc/self/oom_score_adj";
+  private static final boolean SETS_OOM_SCORE = new File(OOM_FILE).canWrite();
 
-  /** The command itself is at fault. Any other failure to start one is the machine's. */
+  /** The command itself is at fault. Any other failure to start it is the machine's. */
   public static final class CannotRun extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -40,75 +47,86 @@ public final class Spawner {
     }
   }
 
+  private Spawner() {}
+
   /** Starts a command that reads {@code input} and writes to {@code output}. */
   public static Child spawn(Command command, long mark, Descriptor input, Descriptor output)
       throws IOException {
     String program = command.program().toString();
+    try (ChildSteps steps = new ChildSteps()) {
+      // The mark comes first: the watchdog cannot act while the child still holds its pipe.
+      if (mark != UNMARKED) {
+        steps.add(SystemCall.PRLIMIT64, 0, RLIMIT_LOCKS, steps.words(mark, UNLIMITED));
+      }
+      steps.add(SystemCall.SETSID);
+      keepOnly(steps, input, output);
+      if (mark != UNMARKED && SETS_OOM_SCORE) {
+        steps.addWrite(OOM_FILE, OOM_SCORE);
+      }
+      for (Restriction restriction : command.restrictions()) {
+        restriction.addTo(steps);
+      }
+      steps.add(SystemCall.CHDIR, steps.text(command.folder().toString()));
+      resetSignals(steps);
+      exec(steps, program, command);
+      return watch(steps.run());
+    } catch (ChildSteps.Failure e) {
+      if (Libc.isMachineError(e.errno)) {
+        throw e;
+      }
+      throw switch (e.call) {
+        case EXECVE -> new CannotRun(Libc.describe(e.errno));
+        case CHDIR -> new CannotRun(command.folder() + ": " + Libc.describe(e.errno));
+        default -> e;
+      };
+    }
+  }
+
+  static void requireMarks() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long actions = arena.allocate(STRUCT_BYTES, 8).address();
-      Libc.POSIX_SPAWN_FILE_ACTIONS_INIT.call(actions);
-      try {
-        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDDUP2.call(actions, input.number(), 0);
-        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDDUP2.call(actions, output.number(), 1);
-        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDDUP2.call(actions, output.number(), 2);
-        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDCLOSEFROM_NP.call(actions, 3);
-        Libc.POSIX_SPAWN_FILE_ACTIONS_ADDCHDIR_NP.call(
-            actions, text(arena, command.folder().toString()));
-        return watch(spawnMarked(arena, program, command, actions, mark));
-      } finally {
-        Libc.POSIX_SPAWN_FILE_ACTIONS_DESTROY.call(actions);
+      MemorySegment limit = arena.allocate(JAVA_LONG, 2);
+      Libc.GETRLIMIT.checked(RLIMIT_LOCKS, limit.address());
+      if (limit.getAtIndex(JAVA_LONG, 1) != UNLIMITED) {
+        throw new IOException("A worker's limit on file locks (ulimit -Hx) must be unlimited.");
       }
     }
   }
 
-  /** A child takes its limits from the whole process, so only one may be started at a time. */
-  private static synchronized int spawnMarked(
-      Arena arena, String program, Command command, long actions, long mark) throws IOException {
-    MemorySegment limit = arena.allocate(JAVA_LONG, 2);
-    Libc.GETRLIMIT.checked(RLIMIT_LOCKS, limit.address());
-    long usual = limit.get(JAVA_LONG, 0);
-    setLimit(limit, mark == UNMARKED ? usual : mark);
-    try {
-      return spawnProgramOrScript(arena, program, command, actions);
-    } finally {
-      setLimit(limit, usual);
+  private static void keepOnly(ChildSteps steps, Descriptor input, Descriptor output)
+      throws IOException {
+    steps.add(SystemCall.DUP3, input.number(), 0);
+    steps.add(SystemCall.DUP3, output.number(), 1);
+    steps.add(SystemCall.DUP3, output.number(), 2);
+    if (CLOSES_RANGES) {
+      steps.add(SystemCall.CLOSE_RANGE, ChildSteps.FIRST_FREE, Integer.MAX_VALUE);
+      return;
+    }
+    for (long number = Processes.ownDescriptorRoom(); number >= ChildSteps.FIRST_FREE; number--) {
+      steps.addTolerating(EBADF, SystemCall.CLOSE, number);
     }
   }
 
-  private static int spawnProgramOrScript(
-      Arena arena, String program, Command command, long actions) throws IOException {
+  private static void resetSignals(ChildSteps steps) {
+    // Zeros are both the default action and the empty set.
+    long zeros = steps.words(0, 0, 0, 0);
+    for (int signal = 1; signal <= SIGNALS; signal++) {
+      // KILL and STOP are refused.
+      steps.addTolerating(Libc.EINVAL, SystemCall.RT_SIGACTION, signal, zeros, 0, Long.BYTES);
+    }
+    steps.add(SystemCall.RT_SIGPROCMASK, SIG_SETMASK, zeros, 0, Long.BYTES);
+  }
+
+  private static void exec(ChildSteps steps, String program, Command command) throws IOException {
     List<String> variables = new ArrayList<>();
     command.environment().forEach((name, value) -> variables.add(name + "=" + value));
-    long environment = texts(arena, variables);
-    long attributes = attributes(arena);
-    MemorySegment pid = arena.allocate(JAVA_LONG);
+    long environment = steps.texts(variables);
     List<String> arguments = new ArrayList<>(command.arguments());
-    int error =
-        Libc.POSIX_SPAWN.call(
-            pid.address(),
-            text(arena, program),
-            actions,
-            attributes,
-            texts(arena, arguments),
-            environment);
-    if (error == ENOEXEC) {
-      // Like a shell, take a file with no "#!" line for a shell script.
-      arguments.set(0, program);
-      arguments.addFirst("sh");
-      error =
-          Libc.POSIX_SPAWN.call(
-              pid.address(),
-              text(arena, "/bin/sh"),
-              actions,
-              attributes,
-              texts(arena, arguments),
-              environment);
-    }
-    if (error != 0) {
-      String why = Libc.describe(error);
-      throw Libc.isMachineError(error) ? new IOException(why) : new CannotRun(why);
-    }
-    return (int) pid.get(JAVA_LONG, 0);
+    steps.addTolerating(
+        ENOEXEC, SystemCall.EXECVE, steps.text(program), steps.texts(arguments), environment);
+    // Like a shell, take a file with no "#!" line for a shell script.
+    arguments.set(0, program);
+    arguments.addFirst("sh");
+    steps.add(SystemCall.EXECVE, steps.text("/bin/sh"), steps.texts(arguments), environment);
   }
 
   private static Child watch(int pid) throws IOException {
@@ -119,36 +137,5 @@ public final class Spawner {
       Libc.WAIT4.call(pid);
       throw e;
     }
-  }
-
-  private static void setLimit(MemorySegment limit, long soft) throws IOException {
-    limit.set(JAVA_LONG, 0, soft);
-    if (Libc.SETRLIMIT.call(RLIMIT_LOCKS, limit.address()) != 0) {
-      throw new IOException("the worker's limit on file locks (ulimit -Hx) must be unlimited");
-    }
-  }
-
-  private static long attributes(Arena arena) {
-    long attributes = arena.allocate(STRUCT_BYTES, 8).address();
-    Libc.POSIX_SPAWNATTR_INIT.call(attributes);
-    Libc.POSIX_SPAWNATTR_SETFLAGS.call(attributes, FLAGS);
-    long everySignal = arena.allocate(STRUCT_BYTES, 8).fill((byte) -1).address();
-    Libc.POSIX_SPAWNATTR_SETSIGDEFAULT.call(attributes, everySignal);
-    return attributes;
-  }
-
-  private static long texts(Arena arena, List<String> texts) throws IOException {
-    MemorySegment pointers = arena.allocate(JAVA_LONG, texts.size() + 1L);
-    for (int i = 0; i < texts.size(); i++) {
-      pointers.setAtIndex(JAVA_LONG, i, text(arena, texts.get(i)));
-    }
-    return pointers.address();
-  }
-
-  private static long text(Arena arena, String text) throws IOException {
-    if (text.indexOf('\0') >= 0) {
-      throw new CannotRun("an argument or variable holds a NUL character");
-    }
-    return arena.allocateFrom(text).address();
   }
 }

@@ -40,6 +40,6 @@ record JobFolder(Path root) {
       output.copyTo(Files.newOutputStream(output(), StandardOpenOption.CREATE_NEW));
       user.give(output());
     }
-    user.give(root);
+    user.giveAlone(root);
   }
 }

@@ -7,6 +7,7 @@ import squall.worker.linux.FolderEvents;
 record Machine(
     RunnerSettings settings,
     Workspace workspace,
+    Confinement confinement,
     Supervisor supervisor,
     FolderEvents events,
     Health health,

@@ -178,6 +178,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** The part of an attempt that has a folder. */
   private final class Launch implements ProcessTree.Listener {
     private final JobFolder folder;
+    private final List<Path> visible;
     private final Map<String, String> variables;
     private @Nullable CheckpointFile checkpoint;
     private boolean checkpointTooLarge;
@@ -187,6 +188,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     Launch(JobFolder folder, @Nullable Path setupFolder) {
       this.folder = folder;
+      visible = setupFolder == null ? List.of(folder.root()) : List.of(folder.root(), setupFolder);
       variables = Environments.forJob(settings, lease, folder);
       if (setupFolder != null) {
         variables.put("SQUALL_SETUP_DIR", setupFolder.toString());
@@ -222,7 +224,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
         throw new CannotRun("the machine " + settings.worker() + " has no folder " + spec.getCwd());
       }
-      return settings.user().impersonate(new Command(arguments, variables, cwd));
+      return machine.confinement().apply(new Command(arguments, variables, cwd), visible);
     }
 
     private void onSave(ByteString save) {

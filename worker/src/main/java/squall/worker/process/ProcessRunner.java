@@ -38,6 +38,7 @@ public final class ProcessRunner implements Runner {
         new Marks(new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
     Workspace workspace =
         new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
+    Confinement confinement = new Confinement(settings, workspace);
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
     Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
     Health health = new Health(settings, loop);
@@ -45,11 +46,12 @@ public final class ProcessRunner implements Runner {
         new Machine(
             settings,
             workspace,
+            confinement,
             supervisor,
             new FolderEvents(loop),
             health,
             new ShippedFiles(loop, files),
-            new SetupCache(settings, supervisor, workspace, health));
+            new SetupCache(settings, supervisor, workspace, confinement, health));
     loop.start();
   }
 
@@ -60,9 +62,15 @@ public final class ProcessRunner implements Runner {
     return run;
   }
 
+  /** Says how far jobs are confined, for the worker's log. */
+  public String describeConfinement() {
+    return machine.confinement().describe();
+  }
+
   /** Kills every process that is left, and removes the worker's folder. */
   public void close() throws InterruptedException {
     machine.loop().stop();
+    machine.supervisor().close();
     machine.workspace().close();
     machine.events().close();
   }

@@ -106,7 +106,6 @@ final class ProcessTree {
   }
 
   void enforce(Bounds bounds) {
-    Processes.sacrificeFirst(root.pid());
     loop.watch(pipe, this::readOutput);
     loop.watch(root.exit(), this::onRootExit);
     sampleIn(FIRST_SAMPLE_MS, bounds.memoryMib());

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param workDir where the worker makes its own folder
  * @param environment the variables that every job inherits
  * @param secrets the variables that a job gets only if it asks
+ * @param hidden files and folders that hold tokens, which a confined job finds empty
  * @param grace the time between TERM and KILL
  * @param finallyTime the time limit of a job's finally script
  * @param cacheBytes the size above which unused setup folders are removed
@@ -20,9 +22,25 @@ public record RunnerSettings(
     Map<String, String> environment,
     Map<String, String> secrets,
     JobUser user,
+    boolean confine,
+    List<Path> hidden,
     Duration grace,
     Duration finallyTime,
     long cacheBytes) {
+
+  public RunnerSettings hiding(List<Path> paths) {
+    return new RunnerSettings(
+        worker,
+        workDir,
+        environment,
+        secrets,
+        user,
+        confine,
+        paths,
+        grace,
+        finallyTime,
+        cacheBytes);
+  }
 
   @Override
   public String toString() {

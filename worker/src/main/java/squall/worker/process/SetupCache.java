@@ -32,10 +32,17 @@ final class SetupCache {
   private final RunnerSettings settings;
   private final Supervisor supervisor;
   private final Workspace workspace;
+  private final Confinement confinement;
   private final Health health;
   private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
 
-  SetupCache(RunnerSettings settings, Supervisor supervisor, Workspace workspace, Health health) {
+  SetupCache(
+      RunnerSettings settings,
+      Supervisor supervisor,
+      Workspace workspace,
+      Confinement confinement,
+      Health health) {
+    this.confinement = confinement;
     this.health = health;
     this.settings = settings;
     this.supervisor = supervisor;
@@ -149,8 +156,10 @@ final class SetupCache {
       try {
         workspace.restore();
         ShippedFiles.layOut(files, folder, settings.user());
+        settings.user().giveAlone(folder);
         script =
-            supervisor.start(settings.user().impersonate(command), BOUNDS, output, this::onEnd);
+            supervisor.start(
+                confinement.apply(command, List.of(folder)), BOUNDS, output, this::onEnd);
       } catch (IOException | IllegalArgumentException e) {
         output.note("the setup script could not be started: " + e);
         supervisor.loop.execute(this::fail);

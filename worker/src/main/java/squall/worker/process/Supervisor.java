@@ -5,8 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
@@ -19,6 +20,9 @@ final class Supervisor {
   /** An orphan that has ended looks alive to its job until we reap it. */
   private static final long REAP_MS = 1_000;
 
+  private static final int REMOVERS = 4;
+  private static final long REMOVE_AGAIN_MS = 5_000;
+
   final EventLoop loop;
   final Duration grace;
   final Orphans orphans;
@@ -29,8 +33,14 @@ final class Supervisor {
   private final Marks marks;
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
-  private final Executor removers =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("squall-remover").daemon().factory());
+  private final ThreadPoolExecutor removers =
+      new ThreadPoolExecutor(
+          REMOVERS,
+          REMOVERS,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("squall-remover").daemon().factory());
   private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
@@ -39,6 +49,8 @@ final class Supervisor {
     this.grace = grace;
     orphans = new Orphans(loop, this::charge);
     nothing = Descriptor.open(Path.of("/dev/null"));
+    // Later the machine may have no room for a thread.
+    removers.prestartAllCoreThreads();
   }
 
   /** Starts a command, whose output and errors share one pipe. */
@@ -75,14 +87,27 @@ final class Supervisor {
   void remove(Path folder, Runnable then) {
     removers.execute(
         () -> {
-          try {
-            FileTrees.delete(folder);
-          } catch (IOException _) {
-            // What is left, such as a mount point, is tried again when the worker ends.
-          } finally {
-            loop.execute(then);
+          if (!removes(folder)) {
+            // We may be short of descriptors. A mount point is tried again when the worker ends.
+            loop.execute(
+                () ->
+                    loop.schedule(REMOVE_AGAIN_MS, () -> removers.execute(() -> removes(folder))));
           }
+          loop.execute(then);
         });
+  }
+
+  void close() {
+    removers.shutdown();
+  }
+
+  private static boolean removes(Path folder) {
+    try {
+      FileTrees.delete(folder);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private void charge(long mark, Child.Remains remains) {

@@ -1,12 +1,21 @@
 package squall.worker.process;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
+
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.Set;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
@@ -21,10 +30,18 @@ import squall.worker.linux.Spawner;
  * worker ends, the pipe closes; the shell then kills every process with one of the worker's marks
  * and removes the folder, with {@link FileTrees}, as rm would go into mounts. If it was killed too,
  * the next worker to start finds the folder unlocked and does the same.
+ *
+ * <p>The folders of one user's workers lie in one shared folder, so that hiding it from a job also
+ * hides those of workers that start later.
  */
 final class Workspace {
   private static final String NAME = "squall-worker-";
   private static final long CLEAR_UP_MS = 10_000;
+  private static final int MOST_TRIES = 10;
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
+  private static final Set<PosixFilePermission> PASSABLE =
+      PosixFilePermissions.fromString("rwx--x--x");
 
   /** Killed processes that nobody has reaped stay listed, so it stops when the list is steady. */
   private static final String WATCHDOG =
@@ -39,54 +56,116 @@ final class Workspace {
         killed=$marked
       done
       rmdir -- "$1" || LC_ALL=C.UTF-8 "$3" -XX:+UseSerialGC -XX:-UsePerfData -cp "$4" "$5" "$1"
+      rmdir -- "${1%/*}"
       """;
 
   private final Path folder;
   private final boolean sharedWithJobUser;
-  private Descriptor lock;
   private final Watchdog watchdog;
+  private Descriptor lock;
+  private Object identity;
   private long made;
 
-  /** Clears up after dead workers in {@code parent}, and makes a folder there. */
-  Workspace(Path parent, Marks marks, boolean sharedWithJobUser)
+  /** Clears up after dead workers in {@code workDir}, and makes a folder there. */
+  Workspace(Path workDir, Marks marks, boolean sharedWithJobUser)
       throws IOException, InterruptedException {
-    Path real = Files.createDirectories(parent).toRealPath();
-    clearUpAfterDeadWorkers(real);
     this.sharedWithJobUser = sharedWithJobUser;
-    folder = real.resolve(NAME + marks.prefix());
+    makeMissing(workDir.toAbsolutePath());
+    folder = sharedFolderIn(workDir.toRealPath()).resolve(NAME + marks.prefix());
     lock = make();
+    identity = identity();
     watchdog = Watchdog.start(folder);
+    clearUpAfterDeadWorkers();
+  }
+
+  static Path sharedFolderIn(Path workDir) {
+    return workDir.resolve("squall-jobs-" + Integer.toUnsignedString(Self.userId()));
+  }
+
+  Path sharedFolder() {
+    return folder.resolveSibling("");
   }
 
   /** Makes the folder again if it has gone, as when a cleaner has emptied /tmp. */
   void restore() throws IOException {
-    if (!Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS)) {
+    if (!Files.isDirectory(folder, NOFOLLOW_LINKS) || !identity.equals(identity())) {
+      Descriptor fresh = make();
       lock.close();
-      lock = make();
+      lock = fresh;
+      identity = identity();
     }
+  }
+
+  private Object identity() throws IOException {
+    return Files.readAttributes(folder, BasicFileAttributes.class, NOFOLLOW_LINKS).fileKey();
   }
 
   /** Makes the folder, and returns its lock. */
   private Descriptor make() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        makeSharedFolder();
+        return makeLocked();
+      } catch (NoSuchFileException e) {
+        // The last worker to leave removes the shared folder, and one may just have.
+        if (tries == MOST_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void makeSharedFolder() throws IOException {
+    Path workDir = sharedFolder().resolveSibling("");
+    makeMissing(workDir);
+    try {
+      Files.createDirectory(sharedFolder(), PosixFilePermissions.asFileAttribute(PRIVATE));
+    } catch (FileAlreadyExistsException _) {
+      if (Files.getPosixFilePermissions(workDir).contains(OTHERS_WRITE)
+          && !isOurs(sharedFolder())) {
+        throw new IOException(
+            sharedFolder() + " is another user's. Remove it, or choose another --work-dir.");
+      }
+    }
+    if (sharedWithJobUser) {
+      Files.setPosixFilePermissions(sharedFolder(), PASSABLE);
+    }
+  }
+
+  private Descriptor makeLocked() throws IOException {
     // It gets its name only once locked, or a worker starting beside us would take it for dead.
     Path unnamed = folder.resolveSibling("." + folder.getFileName());
-    Files.createDirectories(unnamed.getParent());
     Files.deleteIfExists(unnamed);
-    Files.createDirectory(
-        unnamed,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Files.createDirectory(unnamed, PosixFilePermissions.asFileAttribute(PRIVATE));
     if (sharedWithJobUser) {
-      Files.setPosixFilePermissions(unnamed, PosixFilePermissions.fromString("rwx--x--x"));
+      Files.setPosixFilePermissions(unnamed, PASSABLE);
     }
     Descriptor made = Descriptor.open(unnamed);
     try {
       made.tryLock();
-      Files.move(unnamed, folder);
+      Files.move(unnamed, folder, StandardCopyOption.ATOMIC_MOVE);
       return made;
     } catch (IOException e) {
       made.close();
       throw e;
     }
+  }
+
+  /** Whatever the umask, the jobs' user may pass through the folders that this makes. */
+  private void makeMissing(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      makeMissing(path.resolveSibling(""));
+      Files.createDirectories(path);
+      if (sharedWithJobUser) {
+        Set<PosixFilePermission> wider = EnumSet.copyOf(PASSABLE);
+        wider.addAll(Files.getPosixFilePermissions(path));
+        Files.setPosixFilePermissions(path, wider);
+      }
+    }
+  }
+
+  private static boolean isOurs(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS).equals(Self.userId());
   }
 
   /** A path inside the folder that has not been used. */
@@ -100,17 +179,16 @@ final class Workspace {
     lock.close();
   }
 
-  private static void clearUpAfterDeadWorkers(Path parent)
-      throws IOException, InterruptedException {
-    try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, Workspace::isWorkspace)) {
-      for (Path folder : folders) {
-        try (Descriptor lock = Descriptor.open(folder)) {
-          Object owner = Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS);
-          if (Integer.valueOf(Self.userId()).equals(owner) && lock.tryLock()) {
-            Watchdog.start(folder).unleash();
+  private void clearUpAfterDeadWorkers() throws IOException, InterruptedException {
+    try (DirectoryStream<Path> folders =
+        Files.newDirectoryStream(sharedFolder(), Workspace::isWorkspace)) {
+      for (Path other : folders) {
+        try (Descriptor itsLock = Descriptor.open(other)) {
+          if (!other.equals(folder) && itsLock.tryLock()) {
+            Watchdog.start(other).unleash();
           }
         } catch (IOException _) {
-          // It is another user's, or its own watchdog has just removed it.
+          // Its own watchdog has just removed it.
         }
       }
     }
@@ -153,10 +231,7 @@ final class Workspace {
         return;
       }
       leash.close();
-      for (long ms = 0; ms < CLEAR_UP_MS && Child.reap(shell.pid()).isEmpty(); ms += 5) {
-        Thread.sleep(5);
-      }
-      shell.exit().close();
+      var _ = shell.await(CLEAR_UP_MS);
     }
   }
 }

@@ -61,6 +61,8 @@ abstract class Bench {
             Environments.inherited(own, List.of("DIR")),
             Map.of("LICENCE", SECRET),
             user,
+            /* confine= */ true,
+            List.of(),
             Duration.ofSeconds(1),
             Duration.ofSeconds(2),
             1 << 20);

@@ -71,6 +71,14 @@ class RunningTest extends Bench {
   }
 
   @Test
+  void theKernelKillsAJobBeforeTheWorkerFromItsFirstInstruction() throws Exception {
+    for (int i = 0; i < 200; i++) {
+      String score = run(script("cat /proc/self/oom_score_adj; :")).output().strip();
+      assertThat(Integer.parseInt(score)).isGreaterThanOrEqualTo(500);
+    }
+  }
+
+  @Test
   void itsFolderIsFreshAndIsRemovedWhateverItHolds() throws Exception {
     Ending ending =
         run(script("ls -A; pwd; mkdir -p a/b; touch a/b/c $DIR/keep; ln -s $DIR d; chmod 0 a/b a"));
@@ -203,7 +211,8 @@ class RunningTest extends Bench {
                 "id -un; echo $USER $SQUALL_EPOCH > /dev/stdout; printf 1 > f; mv f"
                     + " $SQUALL_CHECKPOINT; cat /proc/$PPID/environ"));
 
-    assertThat(job.end().output()).startsWith("nobody\nnobody 3\n").contains("Permission denied");
+    assertThat(job.end().output())
+        .matches("nobody\nnobody 3\ncat: .*(Permission denied|No such file or directory)\n");
     assertThat(job.saves).containsExactly("1");
   }
 }

@@ -1,0 +1,78 @@
+package squall.cli.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import squall.cli.ConnectionOptions;
+import squall.cli.Main;
+import squall.cli.Terminal;
+import squall.client.ServerUrl;
+
+/** Finds the files and folders on this machine that hold tokens, which jobs must not see. */
+final class HiddenPaths {
+  /** Where the unit in deploy/systemd keeps the worker's token. */
+  private static final Path UNIT_ENVIRONMENT = Path.of("/etc/squall/worker.env");
+
+  private final Set<Path> paths = new LinkedHashSet<>();
+
+  private HiddenPaths() {}
+
+  static List<Path> find(
+      Terminal terminal, ConnectionOptions connection, List<ServerUrl> servers, Path workDir)
+      throws IOException {
+    HiddenPaths found = new HiddenPaths();
+    found.paths.add(UNIT_ENVIRONMENT);
+    found.paths.add(terminal.localClusterDir().toAbsolutePath());
+    found.addIfClusterFolder(connection.localDir());
+    found.addIfClusterFolder(workDir.toAbsolutePath().resolveSibling(""));
+    Path tokenFile = connection.tokenFile();
+    // It may be a pipe, which has nothing left to give.
+    if (tokenFile != null && Files.isRegularFile(tokenFile)) {
+      found.paths.add(tokenFile.toAbsolutePath());
+      found.addIfClusterFolder(tokenFile.toRealPath().resolveSibling(""));
+    }
+    if (servers.stream().anyMatch(HiddenPaths::isLoopback)) {
+      for (Path config : configsOfRunningServers()) {
+        found.addIfClusterFolder(config.resolveSibling("").resolveSibling(""));
+      }
+    }
+    return List.copyOf(found.paths);
+  }
+
+  private void addIfClusterFolder(Path folder) {
+    if (Files.exists(folder.resolve("cluster.toml"))
+        && Files.exists(folder.resolve("worker.token"))) {
+      paths.add(folder.toAbsolutePath());
+    }
+  }
+
+  private static boolean isLoopback(ServerUrl server) {
+    return server.host().matches("localhost|127\\..*|\\[?::1]?");
+  }
+
+  /** A worker that is given only a local cluster's address and token can find its folder so. */
+  private static List<Path> configsOfRunningServers() {
+    List<Path> configs = new ArrayList<>();
+    String before = String.join("\0", Main.class.getName(), "server", "--config", "");
+    String[] pids = new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)));
+    for (String pid : pids == null ? new String[0] : pids) {
+      try {
+        String line = new String(Files.readAllBytes(Path.of("/proc", pid, "cmdline")), UTF_8);
+        int at = line.indexOf(before);
+        if (at >= 0) {
+          configs.add(Path.of(line.substring(at + before.length()).split("\0", 2)[0]));
+        }
+      } catch (IOException _) {
+        // It has ended.
+      }
+    }
+    return configs;
+  }
+}

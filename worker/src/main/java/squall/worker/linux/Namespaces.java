@@ -1,0 +1,163 @@
+package squall.worker.linux;
+
+import static squall.worker.linux.ChildSteps.AT_FDCWD;
+import static squall.worker.linux.ChildSteps.FIRST_FREE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Gives a process a mount namespace in which some paths are empty, and a user namespace in which it
+ * keeps its IDs but can neither undo those mounts nor look into any process outside. Process IDs
+ * and the network stay the machine's. See journal/confinement.md.
+ */
+public final class Namespaces extends Restriction {
+  private static final int CLONE_NEWNS = 0x20000;
+  private static final int CLONE_NEWUSER = 0x10000000;
+  private static final int MS_RDONLY = 1;
+  private static final int MS_NOSUID_NODEV_NOEXEC = 2 | 4 | 8;
+  private static final int MS_REMOUNT = 0x20;
+  private static final int MS_BIND = 0x1000;
+  private static final int MS_REC = 0x4000;
+  private static final int MS_SLAVE = 0x80000;
+  private static final int O_PATH = 0x200000;
+  private static final int EEXIST = 17;
+  private static final int ENOSPC = 28;
+
+  /** What can be had beside the mount namespace. */
+  public enum Extra {
+    /** Only root can do without. */
+    USER_NAMESPACE,
+
+    /** A /proc that lists only the job's own processes. It takes root, and Linux 5.8. */
+    OWN_PROCESS_LIST
+  }
+
+  private final Set<Extra> extras;
+  private final List<Path> hidden;
+  private final List<Path> own;
+  private final boolean staysRoot;
+
+  /**
+   * Describes one process's view.
+   *
+   * @param hidden real paths that exist, none inside another
+   * @param own folders inside those that stay in view
+   */
+  public Namespaces(Set<Extra> extras, List<Path> hidden, List<Path> own, boolean staysRoot) {
+    this.extras = extras;
+    this.hidden = hidden;
+    this.own = own;
+    this.staysRoot = staysRoot;
+  }
+
+  /** Whether a process failed to start for a reason that may pass. ENOSPC is a set limit. */
+  public static boolean isShortage(IOException e) {
+    return e instanceof ChildSteps.Failure failure
+        && Libc.isMachineError(failure.errno)
+        && failure.errno != ENOSPC;
+  }
+
+  @Override
+  void addTo(ChildSteps steps) throws IOException {
+    if (Self.userId() != 0) {
+      // The right to mount comes with the user namespace, and is lost again at exec.
+      steps.add(SystemCall.UNSHARE, CLONE_NEWUSER | CLONE_NEWNS);
+      steps.addWrite("/proc/self/setgroups", "deny");
+      steps.addWrite("/proc/self/uid_map", sameId(Self.userId()));
+      steps.addWrite("/proc/self/gid_map", sameId(Libc.GETEGID.call()));
+      mountAll(steps);
+      return;
+    }
+    steps.add(SystemCall.UNSHARE, CLONE_NEWNS);
+    mountAll(steps);
+    if (extras.contains(Extra.USER_NAMESPACE)) {
+      steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(userNamespaceWithAllIds(steps)));
+      steps.add(SystemCall.SETNS, FIRST_FREE, CLONE_NEWUSER);
+      steps.add(SystemCall.CLOSE, FIRST_FREE);
+      if (staysRoot) {
+        // In this copy it may add mounts, while the kernel locks those that it came with.
+        steps.add(SystemCall.UNSHARE, CLONE_NEWNS);
+      }
+    }
+  }
+
+  private void mountAll(ChildSteps steps) throws IOException {
+    // The machine's later mounts still arrive, and ours never leave.
+    steps.add(SystemCall.MOUNT, 0, steps.text("/"), 0, MS_REC | MS_SLAVE);
+    for (Path folder : own) {
+      steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(folder.toString()), O_PATH);
+    }
+    for (Path path : hidden) {
+      if (Files.isDirectory(path)) {
+        hideFolder(steps, path);
+      } else {
+        steps.add(
+            SystemCall.MOUNT, steps.text("/dev/null"), steps.text(path.toString()), 0, MS_BIND);
+      }
+    }
+    for (int i = 0; i < own.size(); i++) {
+      long opened = steps.text("/proc/self/fd/" + (FIRST_FREE + i));
+      steps.add(SystemCall.MOUNT, opened, steps.text(own.get(i).toString()), 0, MS_BIND | MS_REC);
+      steps.add(SystemCall.CLOSE, FIRST_FREE + i);
+    }
+    if (extras.contains(Extra.OWN_PROCESS_LIST)) {
+      mountNew(steps, "proc", steps.text("/proc"), "hidepid=ptraceable");
+    }
+  }
+
+  /** Covers it with an empty one, which is read-only so that nothing written there is lost. */
+  private void hideFolder(ChildSteps steps, Path folder) throws IOException {
+    long target = steps.text(folder.toString());
+    mountNew(steps, "tmpfs", target, "mode=755");
+    for (Path inside : own) {
+      for (int depth = folder.getNameCount() + 1;
+          inside.startsWith(folder) && depth <= inside.getNameCount();
+          depth++) {
+        long path = steps.text("/" + inside.subpath(0, depth));
+        steps.addTolerating(EEXIST, SystemCall.MKDIRAT, AT_FDCWD, path);
+        steps.add(SystemCall.FCHMODAT, AT_FDCWD, path, 0755);
+      }
+    }
+    steps.add(
+        SystemCall.MOUNT, 0, target, 0, MS_REMOUNT | MS_BIND | MS_RDONLY | MS_NOSUID_NODEV_NOEXEC);
+  }
+
+  private static void mountNew(ChildSteps steps, String type, long target, String options)
+      throws IOException {
+    long name = steps.text(type);
+    steps.add(SystemCall.MOUNT, name, target, name, MS_NOSUID_NODEV_NOEXEC, steps.text(options));
+  }
+
+  /**
+   * Only a process outside a user namespace can give it more than one ID. So another child makes it
+   * and ends, and is not reaped until the job has joined.
+   */
+  private static String userNamespaceWithAllIds(ChildSteps job) throws IOException {
+    try (ChildSteps maker = new ChildSteps()) {
+      maker.add(SystemCall.UNSHARE, CLONE_NEWUSER);
+      int pid = maker.run();
+      job.releaseLater(() -> Libc.WAIT4.call(pid));
+      Files.writeString(Path.of("/proc/" + pid + "/uid_map"), AllIds.USERS);
+      Files.writeString(Path.of("/proc/" + pid + "/gid_map"), AllIds.GROUPS);
+      return "/proc/" + pid + "/ns/user";
+    }
+  }
+
+  private static String sameId(int id) {
+    return Integer.toUnsignedString(id) + " " + Integer.toUnsignedString(id) + " 1";
+  }
+
+  /** Maps of every ID that the worker has to itself. In a container those may be few. */
+  private static final class AllIds {
+    static final String USERS = read("uid_map");
+    static final String GROUPS = read("gid_map");
+
+    private static String read(String map) {
+      return Processes.read("/proc/self/" + map).replaceAll("(\\d+) +\\d+ +(\\d+)", "$1 $1 $2");
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package squall.worker.process;
+
+import static squall.worker.linux.Namespaces.Extra.OWN_PROCESS_LIST;
+import static squall.worker.linux.Namespaces.Extra.USER_NAMESPACE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import squall.worker.linux.Child;
+import squall.worker.linux.Command;
+import squall.worker.linux.Descriptor;
+import squall.worker.linux.Namespaces;
+import squall.worker.linux.Namespaces.Extra;
+import squall.worker.linux.Self;
+import squall.worker.linux.Spawner;
+import squall.worker.linux.Spawner.CannotRun;
+
+/**
+ * Keeps jobs and their scripts from tokens, from the worker and from each other, as far as this
+ * machine allows. It finds out how far by trial, as the worker starts.
+ */
+final class Confinement {
+  private static final long TRIAL_MS = 60_000;
+
+  /** Each list has the best first. */
+  private static final List<Set<Extra>> FOR_ROOT =
+      List.of(Set.of(USER_NAMESPACE, OWN_PROCESS_LIST), Set.of(USER_NAMESPACE), Set.of());
+
+  private static final List<Set<Extra>> FOR_OTHERS = List.of(Set.of(USER_NAMESPACE));
+
+  private final JobUser user;
+  private final List<Path> hidden;
+
+  /** Null if jobs are not confined. */
+  private @Nullable Set<Extra> extras;
+
+  /** Why the last choice that failed did. */
+  private String refusal = "";
+
+  /** Fails if no job could run here, or if a job of another user could read a token. */
+  Confinement(RunnerSettings settings, Workspace workspace)
+      throws IOException, InterruptedException {
+    user = settings.user();
+    hidden = new ArrayList<>(settings.hidden());
+    hidden.add(workspace.sharedFolder());
+    hidden.add(Workspace.sharedFolderIn(Path.of("/tmp")));
+    Path program = Files.createFile(workspace.newPath("trial"));
+    try {
+      Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
+      if (!Files.isExecutable(program)) {
+        throw new IOException(
+            "Jobs could not run their files in %s, which is mounted noexec. Choose another --work-dir."
+                .formatted(settings.workDir()));
+      }
+      Command trial =
+          new Command(List.of(program.toString()), Map.of(), program.resolveSibling(""));
+      if (!settings.confine() || !choose(trial)) {
+        succeeds(user.impersonate(trial));
+        requireTokensUnreadable();
+      }
+    } catch (CannotRun e) {
+      throw new IOException(
+          "Jobs could not start in %s (%s). Let their user enter it and every folder above it, or choose another --work-dir."
+              .formatted(settings.workDir(), e.getMessage()),
+          e);
+    } finally {
+      Files.deleteIfExists(program);
+    }
+  }
+
+  /** The command as jobs run it: of all the worker's folders, it sees only {@code own}. */
+  Command apply(Command command, List<Path> own) throws IOException {
+    if (extras == null) {
+      return user.impersonate(command);
+    }
+    List<Path> paths = hiddenNow();
+    Path folder = command.folder().normalize();
+    for (Path path : paths) {
+      if (folder.startsWith(path) && own.stream().noneMatch(folder::startsWith)) {
+        throw new CannotRun(
+            "%s is hidden from jobs. Run it elsewhere, or start the worker with --no-confine"
+                .formatted(path));
+      }
+    }
+    return user.impersonate(command.with(new Namespaces(extras, paths, own, user.isRoot())));
+  }
+
+  /** What the operator should know. */
+  String describe() {
+    String exposed = user instanceof JobUser.Same ? "tokens and other jobs'" : "other jobs'";
+    if (extras == null) {
+      return "Jobs are not confined, and can read %s secrets.%s"
+          .formatted(exposed, refusal.isEmpty() ? "" : refused("namespaces"));
+    }
+    if (!extras.contains(USER_NAMESPACE)) {
+      return "Jobs are only partly confined, and can reach %s secrets through /proc.%s"
+          .formatted(exposed, refused("user namespaces"));
+    }
+    List<String> paths = hiddenNow().stream().map(Path::toString).toList();
+    return "Jobs are confined, and cannot see into %s.%s"
+        .formatted(
+            String.join(", ", paths),
+            extras.contains(OWN_PROCESS_LIST) ? "" : " They do see other processes' arguments.");
+  }
+
+  private String refused(String what) {
+    return " This system refuses the worker %s (%s). See Confinement in docs/security.md."
+        .formatted(what, refusal);
+  }
+
+  private boolean choose(Command trial) throws IOException, InterruptedException {
+    for (Set<Extra> choice : Self.userId() == 0 ? FOR_ROOT : FOR_OTHERS) {
+      extras = choice;
+      try {
+        if (succeeds(apply(trial, List.of(trial.folder())))) {
+          return true;
+        }
+        refusal = "a trial was killed";
+      } catch (CannotRun e) {
+        throw e;
+      } catch (IOException e) {
+        // A passing shortage must not leave the worker unconfined for good.
+        if (Namespaces.isShortage(e)) {
+          throw e;
+        }
+        refusal = String.valueOf(e.getMessage());
+      }
+    }
+    extras = null;
+    return false;
+  }
+
+  private void requireTokensUnreadable() throws IOException, InterruptedException {
+    if (user instanceof JobUser.Other other && !user.isRoot()) {
+      for (Path file : hidden) {
+        if (Files.isRegularFile(file)
+            && succeeds(user.impersonate(Command.chore("[ -r \"$1\" ]", file.toString())))) {
+          throw new IOException(
+              "Jobs run as %s, who can read the token in %s. Run 'chmod 600' on it."
+                  .formatted(other.name(), file));
+        }
+      }
+    }
+  }
+
+  /** Looked up for each process, since a token's file may be replaced, or a cluster made, later. */
+  private List<Path> hiddenNow() {
+    List<Path> paths = new ArrayList<>();
+    for (Path path : hidden) {
+      try {
+        if (path.toFile().exists()) {
+          Path real = path.toRealPath();
+          if (paths.stream().noneMatch(real::startsWith)) {
+            paths.removeIf(other -> other.startsWith(real));
+            paths.add(real);
+          }
+        }
+      } catch (IOException _) {
+        // It has just gone.
+      }
+    }
+    return paths;
+  }
+
+  private static boolean succeeds(Command command) throws IOException, InterruptedException {
+    try (Descriptor nothing = Descriptor.open(Path.of("/dev/null"))) {
+      Child child = Spawner.spawn(command, Spawner.UNMARKED, nothing, nothing);
+      return child.await(TRIAL_MS).filter(remains -> remains.exitCode() == 0).isPresent();
+    }
+  }
+}
