@@ -7,8 +7,8 @@ import squall.core.proto.RollCall;
 
 /**
  * Keeps IDs and epochs from being used twice. A partition may be carrying on from an old copy of
- * its log, whose lost future gave out numbers of its own, unless most of its replicas have run
- * without a break. So after such a break it starts a new branch, in which its numbers skip ahead at
+ * its log, whose lost future gave out numbers of its own, unless most of its replicas can show that
+ * they have forgotten nothing. Otherwise it starts a new branch, in which its numbers skip ahead at
  * random.
  */
 final class Branches {
@@ -24,12 +24,12 @@ final class Branches {
 
   static void hear(RollCall call, State state) {
     Branch before = state.now.branch;
-    if (call.hasSeed() && !hasRunUnbroken(before.getStartsMap(), call.getStartsMap())) {
+    if (call.hasSeed() && !hasRunUnbroken(before.getVotersMap(), call.getVotersMap())) {
       begin(call.getSeed(), state);
     }
-    Map<String, Long> starts = new TreeMap<>(call.getStartsMap());
-    starts.replaceAll((voter, start) -> start != 0 ? start : before.getStartsOrDefault(voter, 0));
-    state.now.branch = state.now.branch.toBuilder().clearStarts().putAllStarts(starts).build();
+    Map<String, Long> ids = new TreeMap<>(call.getVotersMap());
+    ids.replaceAll((voter, id) -> id != 0 ? id : before.getVotersOrDefault(voter, 0));
+    state.now.branch = state.now.branch.toBuilder().clearVoters().putAllVoters(ids).build();
   }
 
   /**
@@ -72,7 +72,7 @@ final class Branches {
    */
   private static void begin(long seed, State state) {
     Now now = state.now;
-    boolean first = now.branch.getStartsCount() == 0;
+    boolean first = now.branch.getVotersCount() == 0;
     int number = first ? 0 : now.branch.getNumber() + 1;
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);

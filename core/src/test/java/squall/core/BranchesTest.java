@@ -139,6 +139,6 @@ class BranchesTest {
   }
 
   private static RollCall.Builder rollCall(long a, long b, long c) {
-    return RollCall.newBuilder().putAllStarts(Map.of("a", a, "b", b, "c", c));
+    return RollCall.newBuilder().putAllVoters(Map.of("a", a, "b", b, "c", c));
   }
 }

@@ -78,10 +78,11 @@ public interface Machine {
     long term();
 
     /**
-     * Tells the listener, now and on each change, each voter's start ID: a random number that is
-     * new whenever its replica starts. It is 0 for a voter that has not followed in this term.
+     * Tells the listener, now and on each change, each voter's continuity ID: a random number that
+     * is new whenever its replica may have forgotten something, as after a reboot or on an old
+     * disk. It is 0 for a voter that has not followed in this term.
      */
-    void watchStarts(Consumer<Map<String, Long>> listener);
+    void watchContinuity(Consumer<Map<String, Long>> listener);
 
     /**
      * Appends a command ahead of those that wait, in this term or never. The callback runs on the

@@ -103,7 +103,7 @@ public final class FakePartition {
     }
 
     @Override
-    public void watchStarts(Consumer<Map<String, Long>> listener) {
+    public void watchContinuity(Consumer<Map<String, Long>> listener) {
       listener.accept(Map.of("only", 1L));
     }
 

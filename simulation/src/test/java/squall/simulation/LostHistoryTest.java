@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Counts;
 import squall.api.Lease;
@@ -51,16 +52,16 @@ final class LostHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void twoRestoresOfTheSameDisksShareNothingWithTheOriginalOrEachOther(long seed) {
-    Lab lab = unwatched(seed, 1);
+  @EnumSource(Crash.class)
+  void twoRestoresOfTheSameDisksShareNothingWithTheOriginalOrEachOther(Crash how) {
+    Lab lab = unwatched(1, 1);
     String old = submit(lab);
     List<SimDisk.Backup> images = images(lab);
     Given original = carryOn(lab, old);
 
-    restore(lab.servers(), images);
+    restore(lab.servers(), images, how);
     Given first = carryOn(lab, old);
-    restore(lab.servers(), images);
+    restore(lab.servers(), images, how);
 
     assertThat(first.ofOldJob.getEpoch()).isNotEqualTo(original.ofOldJob.getEpoch());
     assertSharesNothing(lab, carryOn(lab, old), original, first);
@@ -76,7 +77,7 @@ final class LostHistoryTest {
     lab.stage.world().network().isolate(behind.host());
     Given lost = carryOn(lab, old);
 
-    restore(lab.servers().subList(0, 2), images);
+    restore(lab.servers().subList(0, 2), images, Crash.POWER_LOSS);
     lab.sim.runFor(1_000);
     lab.stage.world().network().heal();
 
@@ -84,16 +85,29 @@ final class LostHistoryTest {
   }
 
   @Test
-  void epochsCountFromOneThroughTheRestartOfEachServerInTurn() {
+  void epochsCountFromOneThroughTheRebootOfEachServerInTurn() {
     Lab lab = new Lab(1);
     lab.submit(3, Lab.ENDLESS);
     for (SimServer server : lab.servers()) {
-      server.crash(Crash.KILL, 3_000);
+      server.crash(Crash.POWER_LOSS, 3_000);
       lab.sim.runFor(4_000);
       lab.sim.awaitHealthy();
       lab.sim.runFor(1_000);
       assertThat(lab.lease(1).getFirst().getEpoch()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void epochsCountFromOneThroughARestartOfEveryProcess() {
+    Lab lab = new Lab(1);
+    lab.submit(Lab.ENDLESS);
+    lab.sim.runFor(1_000);
+
+    lab.servers().forEach(server -> server.crash(Crash.KILL, 3_000));
+    lab.sim.runFor(4_000);
+    lab.sim.awaitHealthy();
+
+    assertThat(lab.lease(1).getFirst().getEpoch()).isEqualTo(1);
   }
 
   @Test
@@ -111,7 +125,7 @@ final class LostHistoryTest {
     Lab lab = unwatched(1, 4);
     List<SimDisk.Backup> images = images(lab);
     String lost = sweep(lab);
-    restore(lab.servers(), images);
+    restore(lab.servers(), images, Crash.KILL);
 
     Selector again = Selector.newBuilder().setId(sweep(lab)).build();
 
@@ -169,9 +183,9 @@ final class LostHistoryTest {
     return lab.servers().stream().map(server -> server.disk().backup()).toList();
   }
 
-  private static void restore(List<SimServer> servers, List<SimDisk.Backup> images) {
+  private static void restore(List<SimServer> servers, List<SimDisk.Backup> images, Crash how) {
     for (int i = 0; i < servers.size(); i++) {
-      servers.get(i).crash(Crash.POWER_LOSS, 500);
+      servers.get(i).crash(how, 500);
       servers.get(i).disk().restore(images.get(i));
     }
   }

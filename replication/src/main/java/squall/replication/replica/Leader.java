@@ -31,7 +31,7 @@ final class Leader implements Applier.Audience {
   private final Steering steering;
   private final Handover handover;
   private final Quorum quorum;
-  private final Starts starts;
+  private final Continuities continuities;
   private boolean ready;
   private boolean due;
   private boolean closed;
@@ -51,7 +51,7 @@ final class Leader implements Applier.Audience {
     steering = new Steering(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);
     quorum = new Quorum(seat, consensus, feeds);
-    starts = new Starts(seat);
+    continuities = new Continuities(seat);
     applier.setAudience(this);
     seat.site.elections.increment();
     seat.site.groupsLed.incrementAndGet();
@@ -92,7 +92,7 @@ final class Leader implements Applier.Audience {
     if (feed != null && message.getTerm() > term) {
       consensus.observeTerm(message.getTerm());
     } else if (feed != null && message.getTerm() == term) {
-      starts.heard(from, message.getStart());
+      continuities.heard(from, message.getContinuity());
       feed.receive(message);
       countAcknowledgements();
       wake();
@@ -114,7 +114,7 @@ final class Leader implements Applier.Audience {
       boolean follows = report.getTerm() == term && report.getLeader().equals(seat.site.self);
       quorum.heard(from, follows);
       if (follows) {
-        starts.heard(from, report.getStart());
+        continuities.heard(from, report.getContinuity());
       }
     }
   }
@@ -132,7 +132,7 @@ final class Leader implements Applier.Audience {
     quorum.tick();
     feeds.tick();
     reads.tick();
-    starts.followMembership();
+    continuities.followMembership();
     proposals.dropExpired();
     if (handover.shouldResign()) {
       LOG.warn("Giving up {}, which cannot commit while this server leads it.", seat);
@@ -220,8 +220,8 @@ final class Leader implements Applier.Audience {
     }
 
     @Override
-    public void watchStarts(Consumer<Map<String, Long>> listener) {
-      starts.watch(listener);
+    public void watchContinuity(Consumer<Map<String, Long>> listener) {
+      continuities.watch(listener);
     }
 
     @Override

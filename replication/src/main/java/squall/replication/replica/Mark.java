@@ -23,12 +23,13 @@ import squall.replication.wire.Tickets;
  */
 final class Mark {
   private static final int COPY_BYTES = 1280;
-  private static final int MAX_TICKET_BYTES = COPY_BYTES - 4 * Integer.BYTES - Long.BYTES;
+  private static final int MAX_TICKET_BYTES = COPY_BYTES - 4 * Integer.BYTES - 2 * Long.BYTES;
   static final int BYTES = 1 + 2 * COPY_BYTES;
 
   private final ByteBuffer memory;
   private int term;
   private Rank rank;
+  private long continuity;
   private Tickets tickets;
   private byte[] ticketBytes;
 
@@ -38,6 +39,7 @@ final class Mark {
     seek(memory.get(0) & 1);
     term = memory.getInt();
     rank = new Rank(memory.getInt(), memory.getInt(), memory.getLong());
+    continuity = memory.getLong();
     ticketBytes = new byte[Math.clamp(memory.getInt(), 0, MAX_TICKET_BYTES)];
     memory.get(ticketBytes);
     tickets = parse(ticketBytes);
@@ -55,6 +57,24 @@ final class Mark {
 
   Tickets tickets() {
     return tickets;
+  }
+
+  /** See {@link squall.replication.Machine.Leadership#watchContinuity}. */
+  long continuity() {
+    return continuity;
+  }
+
+  /** Draws a continuity ID, unless the last one still holds. */
+  void beginContinuity(RandomGenerator random) {
+    if (continuity == 0) {
+      continuity = random.nextLong();
+      write();
+    }
+  }
+
+  void endContinuity() {
+    continuity = 0;
+    write();
   }
 
   void follow(GroupLog log) {
@@ -96,6 +116,7 @@ final class Mark {
   void erase() {
     term = 0;
     rank = Rank.NONE;
+    continuity = 0;
     dropTickets();
     write();
   }
@@ -112,7 +133,7 @@ final class Mark {
     int spare = ~memory.get(0) & 1;
     seek(spare);
     memory.putInt(term).putInt(rank.era()).putInt(rank.term()).putLong(rank.index());
-    memory.putInt(ticketBytes.length).put(ticketBytes);
+    memory.putLong(continuity).putInt(ticketBytes.length).put(ticketBytes);
     VarHandle.storeStoreFence();
     memory.put(0, (byte) spare);
     VarHandle.storeStoreFence();

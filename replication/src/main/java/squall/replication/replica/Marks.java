@@ -30,6 +30,7 @@ public final class Marks {
     }
     if (storage.identity().getBoot() != memory.getLong(0)) {
       marks.forEach(Mark::dropTickets);
+      marks.forEach(Mark::endContinuity);
       storage.noteBoot(memory.getLong(0));
     }
   }

@@ -79,13 +79,16 @@ public final class Replica {
   }
 
   public void start() {
-    seat.drawStart();
     log.onSynced(this::synced);
     log.onDurable(this::keepMark);
     diskIsOld = seat.mark.isAheadOf(log);
+    if (diskIsOld) {
+      seat.mark.endContinuity();
+    }
     if (diskIsOld || !seat.mark.holdsTickets()) {
       seat.mark.dropTickets();
     }
+    seat.drawStart();
     if (!log.blank()) {
       applier = new Applier(seat, origin);
       applier.wake();
@@ -404,6 +407,7 @@ public final class Replica {
         Report.newBuilder()
             .setGroup(seat.group)
             .setStart(seat.start())
+            .setContinuity(seat.mark.continuity())
             .setEra(log.era())
             .setTerm(log.term())
             .setCommit(log.commit())

@@ -41,6 +41,7 @@ final class Seat {
 
   void drawStart() {
     start = loop.random().nextLong();
+    mark.beginContinuity(loop.random());
   }
 
   Placement placement() {
@@ -84,6 +85,11 @@ final class Seat {
   }
 
   private Envelope seal(Envelope.Builder message) {
-    return message.setGroup(group).setEra(log.era()).setStart(start).build();
+    return message
+        .setGroup(group)
+        .setEra(log.era())
+        .setStart(start)
+        .setContinuity(mark.continuity())
+        .build();
   }
 }

@@ -11,8 +11,8 @@ import squall.replication.Answer;
 import squall.replication.Machine.Leadership;
 
 /**
- * Writes the voters' start IDs to a partition's log, at the start of one term of leadership and
- * whenever they change. One roll call is in flight at a time, so they arrive in order.
+ * Writes the voters' continuity IDs to a partition's log, at the start of one term of leadership
+ * and whenever they change. One roll call is in flight at a time, so they arrive in order.
  */
 final class RollCaller {
   private final Leadership leadership;
@@ -27,37 +27,36 @@ final class RollCaller {
   }
 
   void start() {
-    leadership.watchStarts(
-        starts -> {
-          unsent = starts;
+    leadership.watchContinuity(
+        ids -> {
+          unsent = ids;
           sendIfDue();
         });
   }
 
   /** Also called ahead of others' commands, so that one which was refused still precedes them. */
   void sendIfDue() {
-    Map<String, Long> starts = unsent;
-    if (starts == null || inFlight) {
+    Map<String, Long> ids = unsent;
+    if (ids == null || inFlight) {
       return;
     }
     unsent = null;
     inFlight = true;
     Commands.Builder commands = Commands.newBuilder().setWallMs(loop.wallMs());
-    RollCall.Builder call = commands.getRollCallBuilder().putAllStarts(starts);
+    RollCall.Builder call = commands.getRollCallBuilder().putAllVoters(ids);
     if (first) {
       call.setSeed(loop.random().nextLong());
     }
-    leadership.propose(
-        Entry.encode(commands.build(), List.of()), answer -> answered(starts, answer));
+    leadership.propose(Entry.encode(commands.build(), List.of()), answer -> answered(ids, answer));
   }
 
-  private void answered(Map<String, Long> starts, Answer answer) {
+  private void answered(Map<String, Long> ids, Answer answer) {
     inFlight = false;
     if (answer instanceof Answer.Value) {
       first = false;
       sendIfDue();
     } else if (unsent == null) {
-      unsent = starts;
+      unsent = ids;
     }
   }
 }

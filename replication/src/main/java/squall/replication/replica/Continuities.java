@@ -7,27 +7,27 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The start IDs under which servers have followed one leader in its term. */
-final class Starts {
+/** The continuity IDs under which servers have followed one leader in its term. */
+final class Continuities {
   private final Seat seat;
   private final Map<String, Long> heard = new HashMap<>();
   private List<String> voters = List.of();
   private @Nullable Consumer<Map<String, Long>> listener;
 
-  Starts(Seat seat) {
+  Continuities(Seat seat) {
     this.seat = seat;
-    heard.put(seat.site.self, seat.start());
+    heard.put(seat.site.self, seat.mark.continuity());
   }
 
-  /** See {@link squall.replication.Machine.Leadership#watchStarts}. */
+  /** See {@link squall.replication.Machine.Leadership#watchContinuity}. */
   void watch(Consumer<Map<String, Long>> listener) {
     this.listener = listener;
     tell();
   }
 
-  void heard(String server, long start) {
-    if (heard.getOrDefault(server, 0L) != start) {
-      heard.put(server, start);
+  void heard(String server, long id) {
+    if (heard.getOrDefault(server, 0L) != id) {
+      heard.put(server, id);
       tell();
     }
   }
@@ -41,9 +41,9 @@ final class Starts {
   private void tell() {
     voters = seat.log.membership().getVotersList();
     if (listener != null) {
-      Map<String, Long> starts = new TreeMap<>();
-      voters.forEach(voter -> starts.put(voter, heard.getOrDefault(voter, 0L)));
-      listener.accept(starts);
+      Map<String, Long> ids = new TreeMap<>();
+      voters.forEach(voter -> ids.put(voter, heard.getOrDefault(voter, 0L)));
+      listener.accept(ids);
     }
   }
 }
