@@ -408,7 +408,7 @@ final class Batch {
   }
 
   private static long footprint(RoaringBitmap jobs) {
-    return jobs.isEmpty() ? 0 : Footprints.INDEX_SET + 2 * jobs.getLongSizeInBytes();
+    return jobs.isEmpty() ? 0 : Footprints.INDEX_SET + jobs.getLongSizeInBytes();
   }
 
   private int cancelledCount() {

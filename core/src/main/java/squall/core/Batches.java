@@ -26,7 +26,7 @@ import squall.core.proto.BatchProgress;
  */
 final class Batches {
   private static final int RECENT = 256;
-  private static final int RECENT_BYTES = 4 << 20;
+
   private static final int DIRTY_BATCH_BYTES = 512;
   private static final byte[] OPEN = {0};
   private static final byte[] ENDED = {1};
@@ -44,13 +44,16 @@ final class Batches {
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Batch> dirty = new ArrayList<>();
   private final SettingsCache settings;
+  private final long cacheBytes;
   private long activeBytes;
   private long recentBytes;
   private long pinnedSinceSaveBytes;
 
-  Batches(Store store, Tallies tallies, Decrees decrees) {
+  /** Recent batches may take {@code cacheBytes}, and their settings as much again. */
+  Batches(Store store, Tallies tallies, Decrees decrees, long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     this.store = store;
-    settings = new SettingsCache(store);
+    settings = new SettingsCache(store, cacheBytes);
     this.tallies = tallies;
     this.decrees = decrees;
   }
@@ -278,7 +281,7 @@ final class Batches {
     batch.tallied = batch.storedCounts();
     batch.countedBytes = batch.footprint();
     recentBytes += batch.countedBytes;
-    while (!recent.isEmpty() && (recent.size() >= RECENT || recentBytes > RECENT_BYTES)) {
+    while (!recent.isEmpty() && (recent.size() >= RECENT || recentBytes > cacheBytes)) {
       removeRecent(recent.firstLongKey());
     }
     recent.put(id, batch);

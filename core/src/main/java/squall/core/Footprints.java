@@ -7,14 +7,14 @@ import squall.core.proto.LaneKey;
 import squall.core.proto.Shape;
 
 /** Estimates of the heap that a partition's objects take, in bytes. They err on the high side. */
-final class Footprints {
+public final class Footprints {
   /** A started job, the copy that a save makes of it, and a few short attempts. */
-  static final int STARTED_JOB = 400;
+  static final int STARTED_JOB = 320;
 
   /** A batch that has no set of indexes of its own, as when it is one running job. */
-  static final int BARE_BATCH = 150;
+  static final int BARE_BATCH = 130;
 
-  /** A set of indexes, besides twice its encoded size. */
+  /** A set of indexes, besides its encoded size. */
   static final int INDEX_SET = 250;
 
   /** A sweep's histograms. */
@@ -38,6 +38,19 @@ final class Footprints {
       texts += axis.getValuesCount();
     }
     return HEADER + 2L * header.getSerializedSize() + MAP_ENTRY * entries + TEXT * texts;
+  }
+
+  /** Of the lane and the queue in which such jobs wait. */
+  public static long ofLaneFor(JobSpec spec) {
+    return of(
+            LaneKey.newBuilder()
+                .setQueue(spec.getQueue())
+                .setShape(
+                    Shape.newBuilder()
+                        .putAllRequire(spec.getRequireMap())
+                        .addAllSecrets(spec.getSecretsList()))
+                .build())
+        + QUEUE;
   }
 
   /** Of a lane with this key. */

@@ -38,6 +38,8 @@ final class Ledger {
   /** The sum of the hashes of the jobs that were granted, renewed or halted since it was taken. */
   private long moves;
 
+  private int running;
+
   Ledger(
       Now now,
       Batches batches,
@@ -71,6 +73,10 @@ final class Ledger {
     long taken = moves;
     moves = 0;
     return taken;
+  }
+
+  int running() {
+    return running;
   }
 
   /** Puts back a job that was saved with the partition. */
@@ -279,6 +285,7 @@ final class Ledger {
   }
 
   private QueueState countRunning(Batch batch, int jobs) {
+    running += jobs;
     batch.running += jobs;
     QueueState queue = queues.change(batch.queue());
     queue.running += jobs;

@@ -9,6 +9,7 @@ import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
+import squall.core.proto.MemoryUse;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -171,6 +172,17 @@ public final class Partition {
   /** What the last entry showed, if it had a check that this replica could compare. */
   public @Nullable Comparison comparison() {
     return comparison;
+  }
+
+  public MemoryUse memory() {
+    int started = state.ledger.started();
+    long bytes = (long) Footprints.STARTED_JOB * started + state.batches.activeBytes();
+    return MemoryUse.newBuilder()
+        .setStartedBytes(bytes)
+        .setRequeuedBytes(
+            started == 0 ? bytes : bytes * (started - state.ledger.running()) / started)
+        .setLanesBytes(state.queues.bytes())
+        .build();
   }
 
   public boolean wantsSave() {

@@ -28,6 +28,7 @@ final class Queues {
   private final Totals.Builder totals;
   private long lastLane;
   private long changedAt;
+  private long laneBytes;
 
   Queues(Store store, Now now, Image image) {
     this.store = store;
@@ -55,6 +56,11 @@ final class Queues {
 
   int watches() {
     return totals.getWatches();
+  }
+
+  /** About the heap that the lanes and queues take. */
+  long bytes() {
+    return laneBytes + (long) Footprints.QUEUE * queues.size();
   }
 
   boolean isBraked() {
@@ -131,7 +137,7 @@ final class Queues {
     if (lane.waiting == 0) {
       lane.discard();
       lanes.remove(lane.id);
-      lanesByKey.remove(lane.key);
+      laneBytes -= lanesByKey.remove(lane.key) == null ? 0 : Footprints.of(lane.key);
     }
   }
 
@@ -168,6 +174,7 @@ final class Queues {
     Lane lane = new Lane(store, stored);
     lanes.put(lane.id, lane);
     lanesByKey.put(lane.key, lane);
+    laneBytes += Footprints.of(lane.key);
     return lane;
   }
 }

@@ -11,12 +11,12 @@ import squall.core.proto.BatchProgress;
  * running job does not depend on the size of its settings.
  */
 final class SettingsCache {
-  private static final long MAX_BYTES = 4 << 20;
 
   /** However large they are, so that a sweep and its rerun do not push each other out. */
   private static final int MIN_ENTRIES = 2;
 
   private final Store store;
+  private final long maxBytes;
   private final Long2ObjectLinkedOpenHashMap<Settings> cached =
       new Long2ObjectLinkedOpenHashMap<>();
   private long bytes;
@@ -25,7 +25,8 @@ final class SettingsCache {
   private long lastBatch;
   private @Nullable Settings last;
 
-  SettingsCache(Store store) {
+  SettingsCache(Store store, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.store = store;
   }
 
@@ -39,7 +40,7 @@ final class SettingsCache {
     Settings settings = new Settings(header);
     Settings before = cached.putAndMoveToLast(batch, settings);
     bytes += Footprints.of(header) - (before == null ? 0 : Footprints.of(before.header));
-    while (bytes > MAX_BYTES && cached.size() > MIN_ENTRIES) {
+    while (bytes > maxBytes && cached.size() > MIN_ENTRIES) {
       bytes -= Footprints.of(cached.removeFirst().header);
     }
     return use(batch, settings);

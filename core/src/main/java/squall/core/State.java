@@ -17,6 +17,10 @@ final class State {
   /** A deleted job's disk is freed only after a save, which an idle partition would never make. */
   private static final int DELETED_JOB_BYTES = 4_096;
 
+  // For each cache of batches: in one partition, and in all together.
+  private static final int CACHE_BYTES = 4 << 20;
+  private static final int ALL_CACHES_BYTES = 96 << 20;
+
   final Store store;
   final Now now;
   final Tallies tallies;
@@ -62,7 +66,8 @@ final class State {
     now.branch = image.getBranch();
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
     decrees = new Decrees(now, image.getDecreesList());
-    batches = new Batches(store, tallies, decrees);
+    batches =
+        new Batches(store, tallies, decrees, Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions));
     queues = new Queues(store, now, image);
     timers = new Timers(batches, now);
     records = new Records(store);

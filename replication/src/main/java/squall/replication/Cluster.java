@@ -22,6 +22,9 @@ public interface Cluster {
   /** A guess, good for choosing where to send work. */
   boolean leadsHere(int partition);
 
+  /** The partitions of which this server has a replica. */
+  List<Integer> heldHere();
+
   /**
    * Appends a command at the partition's leader, at most once, and answers when it is applied there
    * and synced on a majority. While there is no leader it waits for one. If the leader changes with

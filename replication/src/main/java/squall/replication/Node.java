@@ -135,10 +135,7 @@ public final class Node implements Cluster {
   public Counters counters() {
     SharedLog log = storage.log();
     return new Counters(
-        (int)
-            groups.reports().stream()
-                .filter(r -> r.getHoldsData() && r.getGroup() < partitions())
-                .count(),
+        heldHere().size(),
         (int) IntStream.range(0, partitions()).filter(groups::leads).count(),
         health.leaderless(),
         log.bytes(),
@@ -193,6 +190,14 @@ public final class Node implements Cluster {
   @Override
   public boolean leadsHere(int partition) {
     return groups.leads(partition);
+  }
+
+  @Override
+  public List<Integer> heldHere() {
+    return groups.reports().stream()
+        .filter(report -> report.getHoldsData() && report.getGroup() < partitions())
+        .map(report -> report.getGroup())
+        .toList();
   }
 
   @Override

@@ -10,6 +10,7 @@ import squall.replication.Machine;
 import squall.server.chores.Courier;
 import squall.server.chores.PermitBroker;
 import squall.server.fleet.FleetsService;
+import squall.server.fleet.Heaps;
 import squall.server.fleet.Machines;
 import squall.server.fleet.QueueSettings;
 import squall.server.fleet.SurveyedMachines;
@@ -42,6 +43,7 @@ public final class Front {
     new PermitBroker(parts, courier).start();
     sessions = new Sessions(parts);
     new Shepherd(parts, sessions).start();
+    new Heaps(parts).start();
     Machines machines = new SurveyedMachines(parts, sessions);
     jobs = new JobsService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);

@@ -6,6 +6,7 @@ package squall.server;
  * @param leaseMs how long a lease lasts from its grant or renewal
  * @param backlogLimit unfinished jobs above which submissions are refused; 0 for no limit
  * @param bufferBytes memory for calls that wait for a partition, all kinds together
+ * @param heapBytes the whole heap, of which partitions may fill a share
  * @param heavySaveBytesPerSecond the allowance for checkpoints that are large or frequent
  * @param smallQueuesAtOnce acts on a queue skip the first slice, so that a simulation's small
  *     queues are treated as large ones are
@@ -14,12 +15,13 @@ public record FrontConfig(
     int leaseMs,
     long backlogLimit,
     long bufferBytes,
+    long heapBytes,
     long heavySaveBytesPerSecond,
     boolean smallQueuesAtOnce) {
   /** With three replicas each disk writes three times this, which a slow one can still do. */
   public static final long HEAVY_SAVE_BYTES_PER_SECOND = 16 << 20;
 
   public FrontConfig(int leaseMs, long backlogLimit, long bufferBytes) {
-    this(leaseMs, backlogLimit, bufferBytes, HEAVY_SAVE_BYTES_PER_SECOND, false);
+    this(leaseMs, backlogLimit, bufferBytes, Long.MAX_VALUE, HEAVY_SAVE_BYTES_PER_SECOND, false);
   }
 }

@@ -4,6 +4,7 @@ import squall.platform.Loop;
 import squall.replication.Cluster;
 import squall.server.board.Board;
 import squall.server.board.HintPoller;
+import squall.server.board.MemoryBudget;
 import squall.server.route.Partitions;
 
 /** What every service of a front is built on. All that changes in it belongs to {@code loop}. */
@@ -13,12 +14,19 @@ public record FrontParts(
     Cluster cluster,
     Partitions partitions,
     Board board,
-    HintPoller hints) {
+    HintPoller hints,
+    MemoryBudget memory) {
 
   public static FrontParts start(Loop loop, Cluster cluster, FrontConfig config) {
     Board board = new Board(cluster.partitions(), loop);
     Partitions partitions = new Partitions(cluster, loop, config, board);
     return new FrontParts(
-        loop, config, cluster, partitions, board, new HintPoller(board, partitions, loop));
+        loop,
+        config,
+        cluster,
+        partitions,
+        board,
+        new HintPoller(board, partitions, loop),
+        new MemoryBudget(board, cluster.partitions(), loop.random()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
@@ -45,6 +46,11 @@ final class FakeCluster implements Cluster {
   @Override
   public boolean leadsHere(int partition) {
     return partition % all.servers.size() == number;
+  }
+
+  @Override
+  public List<Integer> heldHere() {
+    return IntStream.range(0, partitions()).boxed().toList();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import squall.api.Token;
 import squall.platform.sim.World;
 import squall.replication.Machine;
@@ -41,6 +42,12 @@ public final class TestCluster {
   }
 
   public TestCluster(long seed, int serverCount, int partitionCount, FrontConfig config) {
+    this(seed, serverCount, partitionCount, _ -> config);
+  }
+
+  /** With each server's own settings. */
+  public TestCluster(
+      long seed, int serverCount, int partitionCount, IntFunction<FrontConfig> configs) {
     world = new World(seed);
     Machine.Factory machines =
         Front.machines(partitionCount, () -> diskShort, new Divergences("only"));
@@ -52,7 +59,12 @@ public final class TestCluster {
     }
     fronts =
         servers.stream()
-            .map(server -> Front.start(world.newLoop(server.self()), server, config))
+            .map(
+                server ->
+                    Front.start(
+                        world.newLoop(server.self()),
+                        server,
+                        configs.apply(servers.indexOf(server))))
             .toList()
             .stream()
             .map(this::await)

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import squall.core.proto.Hints;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
+import squall.core.proto.MemoryUse;
 import squall.core.proto.QueueHint;
 import squall.core.proto.Shape;
 import squall.core.proto.Totals;
@@ -73,6 +74,7 @@ public final class Board implements HintListener {
     PartitionView view = partitions.get(partition);
     view.heardMs = loop.nowMs();
     view.diskShort = hints.getDiskShort();
+    view.memory = hints.getMemory();
     setStalled(view, false);
     // A full picture is taken even if it seems old: after a loss of data, versions start again.
     boolean rewound = hints.getFull() && hints.getSince() > hints.getVersion();
@@ -158,6 +160,17 @@ public final class Board implements HintListener {
 
   public boolean hasHeardAll() {
     return partitions.stream().allMatch(partition -> partition.heardMs != 0);
+  }
+
+  /** While grants are paused, no lane has jobs to give. */
+  void pauseGrants(boolean paused) {
+    partitions.forEach(view -> view.paused = paused);
+    changed.addAll(queues.values());
+    rerank();
+  }
+
+  MemoryUse memory(int partition) {
+    return partitions.get(partition).memory;
   }
 
   long heardMs(int partition) {

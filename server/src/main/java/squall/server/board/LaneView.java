@@ -29,7 +29,10 @@ public final class LaneView {
   /** How many more jobs are worth asking it for. */
   public long available() {
     QueueHint part = line.queue.part(partition.number);
-    if (partition.stalled || partition.totals.getBraked() || part.getPolicy().getHeld()) {
+    if (partition.stalled
+        || partition.paused
+        || partition.totals.getBraked()
+        || part.getPolicy().getHeld()) {
       return 0;
     }
     long startable = hint.getStartable();

@@ -2,6 +2,7 @@ package squall.server.board;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import squall.core.proto.MemoryUse;
 import squall.core.proto.Totals;
 
 /** What was last heard from one partition. */
@@ -13,6 +14,8 @@ final class PartitionView {
   Totals totals = Totals.getDefaultInstance();
   boolean diskShort;
   boolean stalled;
+  boolean paused;
+  MemoryUse memory = MemoryUse.getDefaultInstance();
 
   PartitionView(int number) {
     this.number = number;

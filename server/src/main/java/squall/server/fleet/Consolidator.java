@@ -52,7 +52,11 @@ final class Consolidator {
 
   private void round() {
     Board board = parts.board();
-    boolean nothingWaits = board.work().isEmpty() && !board.anyStalled() && !board.braked();
+    boolean nothingWaits =
+        board.work().isEmpty()
+            && !board.anyStalled()
+            && !board.braked()
+            && parts.memory().startedShortage() == null;
     CompletableFuture<?> done =
         isOn() && nothingWaits && parts.cluster().leadsHere(Board.POLICY_HOME)
             ? occupancies.ask(Done.getDefaultInstance()).thenCompose(this::pack)

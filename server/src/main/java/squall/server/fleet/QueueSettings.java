@@ -80,7 +80,7 @@ public final class QueueSettings {
     Order.Builder order =
         Order.newBuilder().setSetPolicy(SetPolicy.newBuilder().setSettings(request));
     return () ->
-        announce(order.setAudit(audit), token)
+        announceSettings(name, order.setAudit(audit), token)
             .thenCompose(_ -> currentBoard())
             .thenApply(
                 board -> {
@@ -94,6 +94,14 @@ public final class QueueSettings {
   CompletableFuture<?> brake(boolean on, Token token) {
     Action.Builder audit = Action.newBuilder().setWhat("brake").setDetail(on ? "on" : "off");
     return announce(Order.newBuilder().setSetBraked(on).setAudit(audit), token);
+  }
+
+  /** A queue with settings takes memory in every partition, even with no jobs. */
+  private CompletableFuture<?> announceSettings(String queue, Order.Builder order, Token token) {
+    if (parts.board().queue(queue) == null) {
+      parts.memory().checkRoomForLane();
+    }
+    return announce(order, token);
   }
 
   private CompletableFuture<?> announce(Order.Builder order, Token token) {

@@ -14,6 +14,7 @@ import squall.replication.ClusterView;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.server.call.Calls;
+import squall.server.fleet.Heaps;
 import squall.server.proto.OwnStatus;
 
 /** Describes the cluster as this server sees it, with what each server reports of itself. */
@@ -56,7 +57,23 @@ final class ClusterStatuses {
               .addAllCatchingUp(partition.catchingUp()));
     }
     return Calls.all(view.servers().stream().map(each -> ask(each.server())).toList())
-        .thenApply(answers -> withServers(status, view.servers(), answers));
+        .thenCombine(
+            shortages(),
+            (answers, shortages) ->
+                withServers(status.addAllProblems(shortages), view.servers(), answers));
+  }
+
+  /** Of memory, as this server's front sees them. */
+  private CompletableFuture<List<String>> shortages() {
+    return Calls.<Answer>ask(
+            done ->
+                node.call(
+                    node.self(), Heaps.SHORTAGES, ByteString.EMPTY, ASK_TIMEOUT_MS, loop, done))
+        .thenApply(
+            answer ->
+                answer instanceof Answer.Value(ByteString text)
+                    ? text.toStringUtf8().lines().toList()
+                    : List.of());
   }
 
   private static ClusterStatus withServers(

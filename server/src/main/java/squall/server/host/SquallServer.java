@@ -56,6 +56,7 @@ public final class SquallServer {
             Math.toIntExact(config.cluster().lease().toMillis()),
             config.cluster().backlogLimit(),
             shareOfHeap(512 << 20),
+            Runtime.getRuntime().maxMemory(),
             config.heavySaveBytesPerSecond(),
             /* smallQueuesAtOnce= */ false);
     Divergences divergences = new Divergences(config.self().name());

@@ -76,6 +76,10 @@ final class Acquisition implements Pull.Taker {
 
   @Override
   public void settled() {
+    String shortage = parts.memory().startedShortage();
+    if (leases.getLeasesCount() == 0 && waitIsOver && shortage != null) {
+      reply.completeExceptionally(parts.memory().refusal(shortage));
+    }
     if (leases.getLeasesCount() == 0 && waitIsOver && parts.board().anyStalled()) {
       reply.completeExceptionally(
           Refusal.Kind.UNAVAILABLE.because(

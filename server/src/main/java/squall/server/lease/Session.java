@@ -19,6 +19,7 @@ import squall.api.WorkerStatus;
 import squall.core.EncodedLeases;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
+import squall.server.jobs.input.Checks;
 
 /**
  * One worker's stream at this server. It holds the worker's pull and what it last said of itself,
@@ -88,7 +89,20 @@ public final class Session implements Pull.Taker {
               .filter(key -> !key.isEmpty())
               .collect(toUnmodifiableSet()));
     }
-    status = now;
+    sessions.statusBytes -= status.getSerializedSize();
+    status =
+        sessions.statusBytes + now.getSerializedSize() > sessions.inboxLimitBytes
+            ? brief(now)
+            : now;
+    sessions.statusBytes += status.getSerializedSize();
+  }
+
+  /** For when a whole fleet fails many setups: the outputs that others keep stand for its own. */
+  private static WorkerStatus brief(WorkerStatus whole) {
+    WorkerStatus.Builder brief =
+        whole.toBuilder().setQuarantine(Checks.abridge(whole.getQuarantine()));
+    brief.getFailedSetupsBuilderList().forEach(SetupFailure.Builder::clearOutput);
+    return brief.build();
   }
 
   private void hear(Offer now) {

@@ -46,6 +46,9 @@ public final class Sessions {
 
   final long inboxLimitBytes;
 
+  /** Of the statuses that sessions keep. They may take as much as the inbox. */
+  long statusBytes;
+
   private final Partitions partitions;
   private final int leaseMs;
   private final Map<Long, Session> open = new LinkedHashMap<>();
@@ -91,6 +94,7 @@ public final class Sessions {
 
   void remove(Session session) {
     open.remove(session.id);
+    statusBytes -= session.status().getSerializedSize();
     count = open.size();
     slots -= session.hello().getSlots();
   }

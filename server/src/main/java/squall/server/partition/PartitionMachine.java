@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.core.Codecs;
 import squall.core.Partition;
+import squall.core.proto.Hints;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.Replies;
@@ -73,8 +74,8 @@ public final class PartitionMachine implements Machine {
     if (!wantsAnswer) {
       return ByteString.EMPTY;
     }
-    if (replies.hasHints() && diskShort.getAsBoolean()) {
-      replies.getHintsBuilder().setDiskShort(true);
+    if (replies.hasHints()) {
+      addLocal(replies.getHintsBuilder());
     }
     return replies.build().toByteString();
   }
@@ -124,10 +125,15 @@ public final class PartitionMachine implements Machine {
       replyFailed(e);
       reply = QueryReply.newBuilder().setFailed(true);
     }
-    if (reply.hasHints() && diskShort.getAsBoolean()) {
-      reply.getHintsBuilder().setDiskShort(true);
+    if (reply.hasHints()) {
+      addLocal(reply.getHintsBuilder());
     }
     answer.accept(reply.build().toByteString());
+  }
+
+  /** Adds what is true of this replica alone. */
+  private void addLocal(Hints.Builder hints) {
+    hints.setDiskShort(diskShort.getAsBoolean()).setMemory(partition.memory());
   }
 
   /**

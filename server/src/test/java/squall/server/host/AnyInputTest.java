@@ -36,7 +36,7 @@ import squall.server.host.http.AsJson;
  */
 final class AnyInputTest {
   private static final int FIRST_SEED = Integer.getInteger("inputs.first", 1);
-  private static final int SEEDS = Integer.getInteger("inputs.seeds", 12);
+  private static final int SEEDS = Integer.getInteger("inputs.seeds", 20);
   private static final int ROUNDS = 8;
 
   /** The calls that store what they are given are made several times in each round. */

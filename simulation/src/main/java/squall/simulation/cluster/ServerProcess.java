@@ -46,6 +46,7 @@ public final class ServerProcess {
             setup.leaseMs(),
             setup.backlogLimit(),
             setup.bufferBytes(),
+            /* heapBytes= */ Long.MAX_VALUE,
             FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
             setup.smallQueuesAtOnce());
     front = Front.start(platform.newLoop("front"), node, limits);

@@ -64,7 +64,11 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   }
 
   private CompletableFuture<Long> onQueue(Deed deed) {
-    Rights.checkQueue(deed.token(), deed.target().scope().getQueue());
+    String queue = deed.target().scope().getQueue();
+    Rights.checkQueue(deed.token(), queue);
+    if (deed.act().getVerb() == Verb.VERB_HOLD && parts.board().queue(queue) == null) {
+      parts.memory().checkRoomForLane();
+    }
     return Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run());
   }
 
@@ -76,6 +80,9 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             .thenCompose(
                 spec -> {
                   Rights.checkQueue(deed.token(), spec.getQueue());
+                  if (deed.act().getVerb() == Verb.VERB_PRIORITIZE) {
+                    parts.memory().checkRoomForLane();
+                  }
                   return checkEnded(deed)
                       .thenCompose(_ -> checkNamed(deed))
                       .thenCompose(_ -> send(keyed(deed), spec));

@@ -89,6 +89,10 @@ public record Obstacles(FrontParts parts, Machines machines) {
               "It waits for %s to %s. `squall status %1$s` shows how that is going."
                   .formatted(jobs.spec.getAfter(), event)));
     }
+    String shortage = parts.memory().startedShortage();
+    if (shortage != null) {
+      found.add(because("server_memory", shortage));
+    }
     if (parts.board().braked()) {
       found.add(
           because(

@@ -12,12 +12,15 @@ import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
+import squall.server.board.MemoryBudget;
+import squall.server.board.QueueView;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
 
 /**
- * Decides, before the log, whether there is room for a submission: on disk, on the way to its
- * partition, and in the backlog. The heaviest queues are refused first. The front's loop owns it.
+ * Decides, before the log, whether there is room for a submission: on disk, in memory, on the way
+ * to its partition, and in the backlog. The heaviest queues are refused first. The front's loop
+ * owns it.
  */
 final class Admission {
   /**
@@ -31,6 +34,8 @@ final class Admission {
   /** A larger one would not fit in a log entry beside the other commands, and would fail them. */
   private static final int ORDER_BYTES = 2 * Limits.REQUEST_BYTES;
 
+  private static final int MANY_LINES = 100;
+
   private static final long CALM = Long.MAX_VALUE;
   private static final int BUSY_WAIT_MS = 1_000;
   private static final int DISK_WAIT_MS = 5_000;
@@ -41,6 +46,9 @@ final class Admission {
 
   /** By partition: since when every submission has found it under pressure. */
   private final long[] pressedSinceMs;
+
+  /** What the lanes of the submissions in flight may take. */
+  private long comingBytes;
 
   Admission(FrontParts parts) {
     this.parts = parts;
@@ -56,9 +64,13 @@ final class Admission {
         "Bytes in a submission, with its indexes", order.getSerializedSize(), ORDER_BYTES);
     Load load = Load.of(order.getSubmit());
     checkPressure(partition, rates.offer(load));
-    return parts.config().backlogLimit() == 0
-        ? parts.partitions().order(partition, order)
-        : backlog.submit(partition, order, load);
+    checkMemory(load);
+    CompletableFuture<OrderReply> reply =
+        parts.config().backlogLimit() == 0
+            ? parts.partitions().order(partition, order)
+            : backlog.submit(partition, order, load);
+    comingBytes += load.laneBytes();
+    return reply.whenComplete((_, _) -> comingBytes -= load.laneBytes());
   }
 
   /** Throws unless a partition has room for staged rows, which count as heavy. */
@@ -105,6 +117,24 @@ final class Admission {
     return parts.board().diskShort(partition)
         ? "A server's disk is down to its reserve. Delete finished work, or add space."
         : null;
+  }
+
+  private void checkMemory(Load load) {
+    MemoryBudget memory = parts.memory();
+    String shortage = memory.startedShortage();
+    if (shortage == null) {
+      double part =
+          load.queues().stream().anyMatch(this::hasManyLines) ? MemoryBudget.FOR_MANY_LANES : 1;
+      shortage = memory.lanesShortage(comingBytes, part);
+    }
+    if (shortage != null) {
+      throw memory.refusal(shortage);
+    }
+  }
+
+  private boolean hasManyLines(String name) {
+    QueueView queue = parts.board().queue(name);
+    return queue != null && queue.lines().size() >= MANY_LINES;
   }
 
   private void checkPressure(int partition, double lightness) {

@@ -1,23 +1,51 @@
 package squall.server.jobs.submit;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import squall.api.JobSpec;
+import squall.core.Footprints;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Submit;
 
-/** What a submission adds to the cluster. */
-record Load(long jobs, Set<String> queues) {
+/**
+ * What a submission adds to the cluster.
+ *
+ * @param laneBytes the memory that its lanes take, if none exists yet. One batch counts for
+ *     nothing, since the bound on open calls covers it
+ */
+record Load(long jobs, Set<String> queues, long laneBytes) {
   /** A queue this many times smaller than the whole is as light as any. */
   private static final double LIGHTEST = 1_000;
 
   static Load of(Submit submit) {
     long jobs = 0;
+    long laneBytes = 0;
+    Set<List<?>> lanes = new HashSet<>();
     Set<String> queues = new LinkedHashSet<>();
     for (NewBatch batch : submit.getBatchesList()) {
       jobs += batch.getCount() + batch.getHeader().getSweep().getTotal();
-      queues.add(batch.getHeader().getSpec().getQueue());
+      JobSpec spec = batch.getHeader().getSpec();
+      queues.add(spec.getQueue());
+      laneBytes +=
+          submit.getBatchesCount() > 1 && lanes.add(lane(spec)) ? Footprints.ofLaneFor(spec) : 0;
     }
-    return new Load(jobs, queues);
+    return new Load(jobs, queues, laneBytes);
+  }
+
+  /** Equal for jobs of one submission that share a lane. It is cheaper than the lane's own key. */
+  private static List<?> lane(JobSpec spec) {
+    return List.of(
+        spec.getQueue(),
+        spec.getPriority(),
+        spec.getSlots(),
+        spec.getMemoryMib(),
+        spec.getRequireMap(),
+        spec.getSecretsList(),
+        spec.getSetupScript(),
+        spec.getSetupScript().isEmpty() ? Map.of() : spec.getEnvMap());
   }
 
   /** From 0 for a part that is as large as the whole, by ratio up to 1 for a tiny one. */

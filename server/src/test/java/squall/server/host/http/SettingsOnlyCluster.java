@@ -69,6 +69,11 @@ final class SettingsOnlyCluster implements Cluster {
   }
 
   @Override
+  public List<Integer> heldHere() {
+    return List.of();
+  }
+
+  @Override
   public List<Member> members() {
     return List.of();
   }

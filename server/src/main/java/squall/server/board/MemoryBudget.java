@@ -1,0 +1,137 @@
+package squall.server.board;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.MemoryUse;
+import squall.server.call.Refusal;
+import squall.server.proto.Heap;
+
+/**
+ * Keeps the partitions within the heap of every server that holds them, as leader or follower. Each
+ * partition says with its hints about how much it takes, and each server how much it has. Started
+ * jobs and waiting jobs have separate shares, since only grants can shorten a lane. The front's
+ * loop owns it.
+ */
+public final class MemoryBudget {
+  /**
+   * A queue that has many lanes may fill only this part of their share, which leaves others room.
+   */
+  public static final double FOR_MANY_LANES = 0.8;
+
+  private static final int WAIT_MS = 3_000;
+
+  private static final double STARTED_SHARE = 0.4;
+  private static final double LANES_SHARE = 0.15;
+
+  /** Grants go on at this part of the share, so that they do not stop and start with each job. */
+  private static final double RESUME_AT = 0.98;
+
+  /** A job that was requeued takes no more when it is granted again, so this much is let pass. */
+  private static final double REQUEUED_PART = 0.2;
+
+  /** A partition's lanes and queues must also fit in one message of hints. */
+  private static final long PARTITION_LANES_BYTES = 64 << 20;
+
+  private final Board board;
+  private final int partitions;
+  private final RandomGenerator random;
+  private final Map<String, Heap> heaps = new TreeMap<>();
+  private @Nullable String shortage;
+
+  public MemoryBudget(Board board, int partitions, RandomGenerator random) {
+    this.random = random;
+    this.board = board;
+    this.partitions = partitions;
+    board.onHints(_ -> review());
+  }
+
+  /** Takes the heaps of the servers, by name. */
+  public void setHeaps(Map<String, Heap> byServer) {
+    heaps.clear();
+    heaps.putAll(byServer);
+    review();
+  }
+
+  /** Why no job is granted and no submission taken, or null if they are. */
+  public @Nullable String startedShortage() {
+    return shortage;
+  }
+
+  /**
+   * Why no more lanes or queues may be made, or null if they may.
+   *
+   * @param comingBytes what is on its way, and in no hint yet
+   * @param part how much of their share they may fill
+   */
+  public @Nullable String lanesShortage(long comingBytes, double part) {
+    long onBoard = comingBytes;
+    long largest = 0;
+    for (int partition = 0; partition < partitions; partition++) {
+      onBoard += board.memory(partition).getLanesBytes();
+      largest = Math.max(largest, board.memory(partition).getLanesBytes());
+    }
+    for (var server : heaps.entrySet()) {
+      long bytes = onBoard + comingBytes;
+      for (int partition : server.getValue().getPartitionsList()) {
+        bytes += board.memory(partition).getLanesBytes();
+      }
+      if (bytes > part * LANES_SHARE * server.getValue().getBytes()
+          || largest > part * PARTITION_LANES_BYTES) {
+        return ("Server %s is short of memory for jobs that wait in so many queues, or with so many"
+                + " priorities, needs and setups. Submissions wait until some have run or are"
+                + " cancelled.")
+            .formatted(server.getKey());
+      }
+    }
+    return null;
+  }
+
+  public Refusal refusal(String cause) {
+    return Refusal.overloaded(cause, WAIT_MS, random);
+  }
+
+  /** For a call other than a submission that may make a lane or a queue. */
+  public void checkRoomForLane() {
+    String cause = lanesShortage(0, 1);
+    if (cause != null) {
+      throw refusal(cause);
+    }
+  }
+
+  private void review() {
+    String found = null;
+    for (var server : heaps.entrySet()) {
+      if (found == null && isShort(server.getValue())) {
+        found = shortage != null ? shortage : describe(server.getKey(), server.getValue());
+      }
+    }
+    if ((found == null) != (shortage == null)) {
+      shortage = found;
+
+      board.pauseGrants(found != null);
+    }
+  }
+
+  /** With no job running nothing would ever free memory, so that is never a shortage. */
+  private boolean isShort(Heap heap) {
+    double share = STARTED_SHARE * heap.getBytes();
+    long started = 0;
+    long requeued = 0;
+    for (int i = 0; i < heap.getPartitionsCount(); i++) {
+      MemoryUse use = board.memory(heap.getPartitions(i));
+      started += use.getStartedBytes();
+      requeued += use.getRequeuedBytes();
+    }
+    double counted = started - Math.min((double) requeued, REQUEUED_PART * share);
+    return started > requeued && counted > share * (shortage == null ? 1 : RESUME_AT);
+  }
+
+  private static String describe(String server, Heap heap) {
+    return ("Server %s is short of memory: running jobs fill their share of its heap of %d MiB."
+            + " Grants and submissions wait until some end. To run more at once, give it a larger"
+            + " heap or add servers.")
+        .formatted(server, heap.getBytes() >> 20);
+  }
+}

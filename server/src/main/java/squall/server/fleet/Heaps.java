@@ -1,0 +1,65 @@
+package squall.server.fleet;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import squall.api.Done;
+import squall.replication.Cluster;
+import squall.server.FrontParts;
+import squall.server.board.MemoryBudget;
+import squall.server.proto.Heap;
+
+/** Tells this server's memory budget what heap each server has. The front's loop owns it. */
+public final class Heaps {
+  /** A service that answers with a line for each shortage of memory in the cluster. */
+  public static final String SHORTAGES = "memory-shortages";
+
+  private static final int ROUND_MS = 2_000;
+
+  private final FrontParts parts;
+  private final Survey<Done, Heap> survey;
+
+  /** A silent server's last answer stands, since all must fit in it when it returns. */
+  private final Map<String, Heap> heaps = new HashMap<>();
+
+  public Heaps(FrontParts parts) {
+    this.parts = parts;
+    survey = new Survey<>(parts, "heap", Done.parser(), Heap.parser(), _ -> completedFuture(own()));
+    parts.cluster().serve(SHORTAGES, parts.loop(), (_, answer) -> answer.accept(shortages()));
+  }
+
+  /** Asks every server, now and from now on. */
+  public void start() {
+    heaps.put(parts.cluster().self(), own());
+    parts.memory().setHeaps(heaps);
+    var _ = survey.ask(Done.getDefaultInstance()).thenAccept(results -> heard(results.answers()));
+    parts.loop().schedule(ROUND_MS, this::start);
+  }
+
+  private void heard(Map<String, Heap> answers) {
+    heaps.putAll(answers);
+    heaps.keySet().retainAll(parts.cluster().members().stream().map(Cluster.Member::name).toList());
+    parts.memory().setHeaps(heaps);
+  }
+
+  private Heap own() {
+    return Heap.newBuilder()
+        .setBytes(parts.config().heapBytes())
+        .addAllPartitions(parts.cluster().heldHere())
+        .build();
+  }
+
+  private ByteString shortages() {
+    return ByteString.copyFromUtf8(
+        Stream.of(
+                parts.memory().startedShortage(),
+                parts.memory().lanesShortage(0, MemoryBudget.FOR_MANY_LANES))
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("\n")));
+  }
+}

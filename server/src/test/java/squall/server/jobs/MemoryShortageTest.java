@@ -1,0 +1,121 @@
+package squall.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.job;
+import static squall.server.jobs.Desk.queue;
+
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Lease;
+import squall.api.LeaseRef;
+import squall.api.LeaseRequest;
+import squall.api.RenewRequest;
+import squall.api.SetQueueRequest;
+import squall.api.SubmitRequest;
+import squall.api.Verb;
+import squall.server.FrontConfig;
+import squall.server.TestCluster;
+import squall.server.call.Refusal;
+
+/** When a server's memory runs short, new work waits, and the work in hand goes on. */
+final class MemoryShortageTest {
+  private static final int HEAP_BYTES = 4 << 20;
+
+  /** Only the last server is small. It leads no partition, so it stands for a follower. */
+  private final Desk desk =
+      new Desk(new TestCluster(1, 3, 2, server -> server < 2 ? TestCluster.DEFAULTS : small()));
+
+  @Test
+  void grantsAndSubmissionsWaitUntilJobsEnd() {
+    String sweep = desk.submit(array("1-20000"));
+    List<Lease> leases = leaseUntilRefused();
+
+    desk.cluster.advance(100); // The other servers hear of it.
+    assertThat(leases).hasSizeBetween(4_000, 6_000);
+    assertRefused(429, () -> desk.submit(job("more"))).contains("Server s2 is short of memory");
+    assertThat(desk.sweep(sweep).getNotesList()).anyMatch(note -> note.contains("short of memory"));
+    RenewRequest.Builder renewal = RenewRequest.newBuilder();
+    leases.forEach(
+        lease ->
+            renewal.addLeases(
+                LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch())));
+    assertThat(
+            desk.cluster.call(desk.cluster.front(0).leases()::renew, renewal.build()).getLostList())
+        .isEmpty();
+
+    desk.end(leases.subList(0, 1_000), _ -> "");
+
+    assertThat(desk.lease(100)).hasSize(100);
+    assertThat(desk.submit(job("more"))).isNotEmpty();
+  }
+
+  @Test
+  void jobsThatFilledTheMemoryRunAgainAfterTheirMachinesVanish() {
+    desk.submit(array("1-20000"));
+    int before = leaseUntilRefused().size();
+
+    desk.cluster.advance(40_000);
+
+    assertThat(leaseUntilRefused()).hasSizeBetween(before - 200, before + 200);
+  }
+
+  @Test
+  void aFloodOfLanesIsRefusedWhileOthersSubmitAndRun() {
+    for (int round = 0; round < 2; round++) {
+      desk.submit(priorities(round * 110, 110));
+      desk.cluster.advance(100);
+    }
+
+    assertRefused(429, () -> desk.submit(priorities(220, 1))).contains("so many priorities");
+    assertThat(desk.submit(job("test").setQueue("bystander"))).isNotEmpty();
+    assertThat(desk.lease(5)).hasSize(5);
+    desk.act(Verb.VERB_CANCEL, queue("flood"));
+    desk.cluster.advance(100);
+    assertThat(desk.submit(priorities(220, 1))).hasSize(1);
+  }
+
+  @Test
+  void queuesWithSettingsAreBounded() {
+    assertRefused(429, () -> IntStream.range(0, 1_000).forEach(this::setWeight))
+        .contains("so many queues");
+  }
+
+  private static FrontConfig small() {
+    return new FrontConfig(
+        30_000, 0, 256 << 20, HEAP_BYTES, FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND, false);
+  }
+
+  private static SubmitRequest.Builder priorities(int first, int count) {
+    SubmitRequest.Builder request = SubmitRequest.newBuilder();
+    IntStream.range(first, first + count)
+        .forEach(priority -> request.addJobs(job("test").setQueue("flood").setPriority(priority)));
+    return request;
+  }
+
+  private void setWeight(int queue) {
+    SetQueueRequest request =
+        SetQueueRequest.newBuilder().setName("q" + queue).setWeight(2).build();
+    desk.cluster.call(desk.cluster.front(0).fleets()::setQueue, request);
+  }
+
+  private List<Lease> leaseUntilRefused() {
+    List<Lease> leases = new ArrayList<>();
+    LeaseRequest request = LeaseRequest.newBuilder().setWorker("w").setSlots(100).build();
+    try {
+      for (int calls = 0; calls < 200; calls++) {
+        leases.addAll(
+            desk.cluster.call(desk.cluster.front(0).leases()::acquire, request).getLeasesList());
+      }
+    } catch (StatusRuntimeException refusal) {
+      assertThat(refusal.getTrailers())
+          .matches(trailers -> trailers != null && trailers.containsKey(Refusal.PUSHBACK_MS));
+      return leases;
+    }
+    throw new AssertionError("No call was refused");
+  }
+}
