@@ -61,7 +61,8 @@ class LostServerTest(CommandCase):
         for server in self.cluster.servers:
             server.stop()
         for server in self.cluster.servers[1:]:
-            server.start()
+            # As after a reboot, it finds nothing that the last process left in memory.
+            server.start({"RUNTIME_DIRECTORY": str(self.scratch)})
         advice = f"cluster remove {name} --lost"
         self.assertTrue(
             eventually(lambda: advice in self.cluster.squall("cluster", "status").stdout, 60)

@@ -51,6 +51,15 @@ public abstract class PlatformContract {
   }
 
   @Test
+  void bootMemoryOutlivesAProcessAndBelongsToOneServer() throws IOException {
+    start(0).bootMemory("test", 16).putLong(8, 42);
+    stop(0);
+
+    assertThat(start(0).bootMemory("test", 16).getLong(8)).isEqualTo(42);
+    assertThat(start(1).bootMemory("test", 16).getLong(8)).isZero();
+  }
+
+  @Test
   void aLoopThatIsNeverIdleStillRunsItsTimers() throws IOException {
     Loop loop = start(0).newLoop("test");
     List<String> ran = new CopyOnWriteArrayList<>();
