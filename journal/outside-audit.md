@@ -91,3 +91,4 @@ No check covers that promise, since a call with no answer may take effect at any
   running servers are no majority of the fewest voters that may be left. Nothing changes for three replicas.
   A second model checked this against the servers' logs. Two servers died at 364.7 s and were voted out from 395.0 s, and all 307 answers came after 397.8 s.
   The six stalls before the vote still count as outages, and had no answer. The check allows 29 s, as silence begins at the last message before a fault.
+  That change was itself the mistake: the alarms were true, and the check is [strict again](configured-majority.md).

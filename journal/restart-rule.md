@@ -22,9 +22,8 @@ the real code in `CounterexamplesTest`.
 | A promotion committed without the one voter that was asked | Ask learners too |
 | A learner held the best log, and could not be elected | Non-voters get only committed entries |
 
-The rule in full is in [the manual](../docs/replication.md#the-restart-rule). Its price is that a restart waits for any absent
-member. So a group votes out a member after 30 s of silence. Its leader decides that alone, since the directory may be waiting
-for the same server.
+The rule in full is in [the manual](../docs/replication.md#the-restart-rule). Its price was that a restart waited for any absent
+member, so at first a group voted out a member after 30 s of silence. That broke a promise, and [marks took its place](configured-majority.md).
 
 ## What the model left out
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
 import squall.replication.Wires.Sent;
@@ -261,6 +262,90 @@ class CounterexamplesTest {
     assertThat(wires.await(sent -> sent.message().hasAck()).message().getAck().getIndex()).isZero();
   }
 
+  @Test
+  void aPollIsNotEndedByCommitsFromBeforeItsStart() {
+    useVoters(5);
+    Box absent = cluster.others(a).getLast();
+    cluster.world.network().isolate(absent.host);
+    wires.block(sent -> sent.message().hasAck());
+
+    b.restartEmpty();
+
+    assertSilentAndWaitingFor(b, absent);
+  }
+
+  @Test
+  void anAnswerCountsOnlyOnceItsSenderCannotResumeElsewhere() {
+    b.losePower();
+    c.losePower();
+    wires.block(sent -> sent.from(c) && sent.message().hasPoll());
+    b.start();
+    c.start();
+    wires.seen.clear();
+
+    cluster.world.runFor(3000);
+
+    assertThat(wires.seen).noneMatch(sent -> sent.from(b) && sent.isRaft());
+    wires.open();
+    cluster.settle();
+  }
+
+  @Test
+  void aDiskThatHasRunElsewhereVouchesForNoOldMark() {
+    Runnable rollBack = moveAway(b);
+    c.kill();
+    BootMemory formerOfC = c.host.moveTo(new BootMemory());
+    wires.block(sent -> sent.to(c) && sent.message().hasAppend());
+    b.start();
+    c.start();
+    cluster.within(5000, b.node()::caughtUp);
+    cluster.write(a, 1);
+
+    a.losePower();
+    c.kill();
+    c.host.moveTo(formerOfC);
+    c.start();
+    rollBack.run();
+
+    assertSilentAndWaitingFor(b, a, a::start);
+  }
+
+  @Test
+  void twoOldMarksAndAReplicaThatMissedOneMoveAreNoMajority() {
+    useVoters(5);
+    Box d = cluster.others(a).get(2);
+    Box e = cluster.others(a).get(3);
+    Runnable rollBackB = moveAway(b);
+    Runnable rollBackC = moveAway(c);
+    cluster.world.runFor(200);
+    b.start();
+    cluster.within(5000, b.node()::caughtUp);
+    cluster.world.network().isolate(e.host);
+    c.start();
+    cluster.within(5000, c.node()::caughtUp);
+
+    a.losePower();
+    d.losePower();
+    rollBackB.run();
+    rollBackC.run();
+    cluster.world.network().heal();
+
+    assertSilentAndWaitingFor(c, a, () -> List.of(a, d).forEach(Box::start));
+  }
+
+  /** Leaves it down. What it returns starts it on the first machine again, as it was on leaving. */
+  private static Runnable moveAway(Box box) {
+    box.kill();
+    SimDisk.Backup asItLeft = box.host.disk().backup();
+    BootMemory former = box.host.moveTo(new BootMemory());
+    return () -> {
+      box.kill();
+      box.host.moveTo(former);
+      box.host.disk().restore(asItLeft);
+      box.start();
+    };
+  }
+
   private int currentTerm() {
     cluster.propose(a, 0, 100, _ -> {});
     int term = wires.await(sent -> sent.message().hasAck()).message().getTerm();
@@ -302,6 +387,10 @@ class CounterexamplesTest {
   }
 
   private void assertSilentAndWaitingFor(Box restarted, Box absent) {
+    assertSilentAndWaitingFor(restarted, absent, () -> {});
+  }
+
+  private void assertSilentAndWaitingFor(Box restarted, Box absent, Runnable bringBack) {
     wires.seen.clear();
     cluster.world.runFor(3000);
     assertThat(wires.seen).noneMatch(sent -> sent.from(restarted) && sent.isRaft());
@@ -312,6 +401,7 @@ class CounterexamplesTest {
                     "Restarted replicas of partition 0.* wait for server " + absent + ",.*"));
     wires.open();
     cluster.world.network().heal();
+    bringBack.run();
     cluster.settle();
   }
 }

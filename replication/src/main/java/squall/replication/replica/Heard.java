@@ -33,6 +33,21 @@ record Heard(String server, long start, int term, PollAnswer answer) {
                     > membership.getVotersCount());
   }
 
+  /** Whether its log has the last membership that another knows to be committed. */
+  boolean knowsMembersOf(Heard other) {
+    return rank().era() == other.rank().era()
+        && (other.settled() <= settled()
+            || answer.getMembershipsList().contains(other.answer.getMemberships(0)));
+  }
+
+  /** Whether no mark that it left on another machine can be resumed with the help of these. */
+  boolean hasAnnouncedItselfTo(Collection<Heard> members) {
+    return answer.getJoined()
+        || members.stream()
+            .allMatch(
+                m -> m.server.equals(server) || answer.getWithdrawnByList().contains(m.start));
+  }
+
   /** Whether it takes part already, or else holds the ticket that another now issues to it. */
   boolean isAcceptedBy(Heard other) {
     long held = answer.getTickets().getHeldOrDefault(other.server, 0);

@@ -317,7 +317,7 @@ public final class Replica {
   private PollAnswer describe() {
     PollAnswer.Builder answer = PollAnswer.newBuilder().setStill(phase == Phase.POLLING);
     answer.setJoined(joined).setTickets(seat.mark.tickets());
-    answer.setAnnounced(joined || (poll != null && poll.announced()));
+    answer.addAllWithdrawnBy(poll == null ? List.of() : poll.withdrawnBy());
     answer.setLeads(leader() != null).setCommit(log.commit());
     if (!log.blank()) {
       answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());

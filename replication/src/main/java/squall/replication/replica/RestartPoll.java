@@ -6,6 +6,7 @@ import static squall.replication.Tuning.PULSE_MS;
 import static squall.replication.replica.Heard.BY_LOG;
 
 import com.google.common.collect.Sets;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,12 +34,14 @@ import squall.replication.wire.PollAnswer;
  *   <li><b>Its disk reaches its {@link Mark}, and a majority accept each other's tickets.</b> Then
  *       it has forgotten nothing. Had it taken part on another machine since, it would have ended a
  *       poll there in one of the other two ways, and those withdraw its tickets at some member of
- *       every majority. Members that have not joined may be stale in the same way, so their tickets
- *       are checked too.
+ *       every majority of the membership of that time. So its disk must have the last committed
+ *       membership. Members that have not joined may be stale in the same way, so their tickets are
+ *       checked too.
  *   <li><b>Every member has answered two successive rounds under unchanged start IDs.</b> Whoever
  *       holds one of its promises has then shown a term and a log at least as high. It takes the
- *       term as voted in, and the log as its floor. Each of them must also have {@linkplain
- *       #announced announced} itself, so that its withdrawal of this one's ticket lasts.
+ *       term as voted in, and the log as its floor. Members that have not joined must have had
+ *       their own tickets withdrawn by those same starts. Otherwise one could go back to an earlier
+ *       mark, in which this replica's ticket is still valid.
  *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
  *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
  *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
@@ -76,6 +79,9 @@ final class RestartPoll {
   /** False if the replica takes part already, and polls on only to lower its floor. */
   private final boolean starting;
 
+  /** The start of each server that has withdrawn its ticket. */
+  private final Map<String, Long> withdrawnBy = new TreeMap<>();
+
   private Map<String, Heard> previous = Map.of();
   private Map<String, Heard> round = new TreeMap<>();
   private List<String> waitsFor = List.of();
@@ -89,7 +95,6 @@ final class RestartPoll {
   private long askedAtMs;
   private boolean freeze;
   private boolean resting;
-  private boolean announced;
 
   RestartPoll(
       Seat seat, Supplier<PollAnswer> own, BooleanSupplier trusted, Consumer<Outcome> done) {
@@ -110,9 +115,8 @@ final class RestartPoll {
     return emptied;
   }
 
-  /** Whether every member has withdrawn its tickets, so that no mark of its own can be resumed. */
-  boolean announced() {
-    return announced;
+  Collection<Long> withdrawnBy() {
+    return withdrawnBy.values();
   }
 
   void begin() {
@@ -148,6 +152,9 @@ final class RestartPoll {
     if (!resting && message.getPollAnswer().getNonce() == nonce) {
       Heard heard = new Heard(from, message.getStart(), message.getTerm(), message.getPollAnswer());
       round.put(from, heard);
+      if (withdrawing()) {
+        withdrawnBy.put(from, heard.start());
+      }
       if (heard.answer().getLeads()
           && (leaderAtFirst == null || heard.term() > leaderAtFirst.term())) {
         leaderAtFirst = heard;
@@ -171,7 +178,6 @@ final class RestartPoll {
                 .toList();
     waitsFor = needed.stream().filter(server -> !round.containsKey(server)).toList();
     emptied = waitsFor.isEmpty() && !stranded ? emptiedMajority(best, needed) : List.of();
-    announced |= waitsFor.isEmpty() && !seat.mark.holdsTickets();
     boolean majorityWillDo = !needsAll && starting && (waitsFor.isEmpty() || overdue());
     Optional<Floor> committed =
         majorityWillDo && overdue() ? committedSinceStart(best) : Optional.empty();
@@ -197,7 +203,7 @@ final class RestartPoll {
   private boolean markHolds(Heard self, Heard best) {
     if (!seat.mark.holdsTickets()
         || !roster.admitted(self.server())
-        || self.rank().era() != best.rank().era()) {
+        || !self.knowsMembersOf(best)) {
       return false;
     }
     Set<Heard> others =
@@ -227,13 +233,23 @@ final class RestartPoll {
 
   /** Such a member could yet resume from a mark on another machine, with this one's old ticket. */
   private List<String> unannounced(Heard best, List<String> needed) {
-    if (!starting || seat.mark.holdsTickets() || trusted.getAsBoolean()) {
+    if (!withdrawing() || trusted.getAsBoolean()) {
       return List.of();
     }
-    return Memberships.members(best.answer().getMembershipsList()).stream()
-        .filter(server -> needed.contains(server) && !server.equals(roster.self()))
-        .filter(server -> !heard(server).answer().getAnnounced())
+    List<Heard> members =
+        Memberships.members(best.answer().getMembershipsList()).stream()
+            .filter(needed::contains)
+            .map(this::heard)
+            .toList();
+    return members.stream()
+        .filter(member -> !member.server().equals(roster.self()))
+        .filter(member -> !member.hasAnnouncedItselfTo(members))
+        .map(Heard::server)
         .toList();
+  }
+
+  private boolean withdrawing() {
+    return starting && !seat.mark.holdsTickets();
   }
 
   private Optional<Floor> committedSinceStart(Heard best) {
@@ -310,7 +326,7 @@ final class RestartPoll {
     if (!server.equals(roster.self())) {
       Poll.Builder poll = Poll.newBuilder().setNonce(nonce).setFreeze(freeze);
       poll.setWake(unannounced.contains(server));
-      poll.setWithdrawTicket(starting && !seat.mark.holdsTickets());
+      poll.setWithdrawTicket(withdrawing());
       if (starting && overdue() && leaderAtFirst != null) {
         poll.setEntryAfter(leaderAtFirst.rank().index());
       }
