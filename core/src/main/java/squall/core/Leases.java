@@ -106,7 +106,8 @@ final class Leases {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
       job.losses = 0;
-      ledger.requeue(job, attempt(job, verdict), pauseMs(job));
+      long endedMs = now.wallMs - ledger.withheldMs(job, verdict);
+      ledger.requeue(job, attempt(job, verdict).setEndedMs(endedMs), pauseMs(job));
     } else {
       ledger.finish(job, verdict);
       if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {

@@ -155,7 +155,10 @@ final class Ledger {
 
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
-    attempts.add(job, attempt.setEndedMs(now.wallMs).build());
+    if (attempt.getEndedMs() == 0) {
+      attempt.setEndedMs(now.wallMs);
+    }
+    attempts.add(job, attempt.build());
     halt(job);
     if (pauseMs > 0) {
       job.phase = Phase.PHASE_BACKING_OFF;
@@ -184,7 +187,7 @@ final class Ledger {
       batch.addFailed(job.index);
     }
     if (batch.usage != null) {
-      batch.usage.add(job.heldMs(now.clockMs), verdict);
+      batch.usage.add(job.heldMs(now.clockMs) - withheldMs(job, verdict), verdict);
     }
     retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
     journal.add(batch.id, job.index);
@@ -256,7 +259,7 @@ final class Ledger {
           .setVerdict(verdict)
           .setWorker(job.worker)
           .setStartedMs(job.startedWallMs)
-          .setTookMs(now.wallMs - job.startedWallMs);
+          .setTookMs(now.wallMs - job.startedWallMs - withheldMs(job, verdict));
     }
     if (keepCheckpoint && job.checkpointSequence != 0) {
       checkpoints.keep(job);
@@ -268,6 +271,12 @@ final class Ledger {
     halt(job);
     job.batch.removeStarted(job);
     started--;
+  }
+
+  /** The time between an attempt's end and its report, which is at most the whole attempt. */
+  long withheldMs(Started job, Verdict verdict) {
+    return Math.clamp(
+        now.wallMs - job.startedWallMs, 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
   }
 
   private void countEnded(Batch batch, int jobs) {

@@ -41,6 +41,9 @@ final class Claim {
   /** When its job's processes came to that end, if it has any. */
   long decidedAtMs = Long.MIN_VALUE;
 
+  /** When its slots were freed, if its job ran. */
+  long endedAtMs = Long.MAX_VALUE;
+
   boolean askedToSave;
   boolean stopping;
 

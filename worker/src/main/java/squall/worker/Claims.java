@@ -263,10 +263,19 @@ final class Claims {
       if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
         claim.checkpoint = null;
       }
-      claim.last = last;
+      claim.last = withDelay(last, scheduler.nowMs() - claim.endedAtMs);
       neverStart(claim);
       outbox.post(claim);
     }
+  }
+
+  private static Report withDelay(Report last, long withheldMs) {
+    if (!last.hasComplete() || withheldMs <= 0) {
+      return last;
+    }
+    Report.Builder late = last.toBuilder();
+    late.getCompleteBuilder().setWithheldMs((int) withheldMs);
+    return late.build();
   }
 
   private void close(Claim claim, Outcome reason) {
@@ -334,6 +343,7 @@ final class Claims {
     @Override
     public void ended(Ending ending) {
       claim.run = null;
+      claim.endedAtMs = scheduler.nowMs();
       running--;
       room.free(claim);
       if (!claim.closed) {

@@ -85,6 +85,15 @@ class VerdictsTest {
   }
 
   @Test
+  void aResultSaysHowLongItWasWithheld() {
+    FakeMachine machine = machine(4);
+    machine.tidyMs = 300;
+    cluster.submit(200);
+    time.advance(2_000);
+    assertThat(machine.reports()).map(it -> it.getComplete().getWithheldMs()).containsExactly(700);
+  }
+
+  @Test
   void aMachineWithRoomForFewJobsRunsThatManyAndSeldomTriesMore() {
     FakeMachine machine = machine(64);
     machine.roomForJobs = 10;

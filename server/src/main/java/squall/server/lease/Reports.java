@@ -70,6 +70,7 @@ final class Reports {
             .setExitCode(request.getExitCode())
             .setOutput(output)
             .setOutcome(outcomeOf(request))
+            .setWithheldMs(request.getWithheldMs())
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
     if (request.hasData()) {

@@ -44,6 +44,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final long FAILURE_STANDS_MS = Runner.SHUTDOWN_RACE_MS + 100;
 
   private static final long RETRY_MS = 200;
+  private static final long RESULT_PATIENCE_MS = 30_000;
 
   private final Machine machine;
   private final RunnerSettings settings;
@@ -270,7 +271,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         return;
       }
       if (decided) {
-        events.decided(ending(verdict, "", readResult(Output.withoutSecrets())));
+        Struct data = readResult(Output.withoutSecrets());
+        events.decided(ending(verdict, "", data == null ? Struct.getDefaultInstance() : data));
       }
       if (decided && verdict.outcome() == Outcome.OUTCOME_UNSPECIFIED && !verdict.succeeded()) {
         runFinallyOnceFailureStands(verdict);
@@ -364,8 +366,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       return outcome.name().substring("OUTCOME_".length()).toLowerCase(Locale.ROOT);
     }
 
-    private Struct readResult(Output complaints) {
-      return ResultFile.read(folder.result(), secrets, complaints, machine.supervisor().chunk);
+    /** Returns null if the machine cannot open the file just now. */
+    private @Nullable Struct readResult(Output complaints) {
+      try {
+        return ResultFile.read(folder.result(), secrets, complaints, machine.supervisor().chunk);
+      } catch (Descriptor.Unavailable _) {
+        return null;
+      }
     }
 
     private Ending ending(ProcessTree.Result verdict, String said, Struct data) {
@@ -380,7 +387,19 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     private void tidy(ProcessTree.Result verdict) {
+      tidy(verdict, RESULT_PATIENCE_MS);
+    }
+
+    private void tidy(ProcessTree.Result verdict, long leftMs) {
       Struct data = readResult(output);
+      if (data == null && leftMs > 0) {
+        machine.loop().schedule(RETRY_MS, () -> tidy(verdict, leftMs - RETRY_MS));
+        return;
+      }
+      if (data == null) {
+        output.note("SQUALL_RESULT was not stored: the machine could not open it.");
+        data = Struct.getDefaultInstance();
+      }
       Ending ending = ending(verdict, output.tail(), data);
       if (decided) {
         events.decided(ending);

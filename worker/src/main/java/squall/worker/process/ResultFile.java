@@ -7,13 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import squall.api.Limits;
 import squall.worker.Json;
+import squall.worker.linux.Descriptor;
 
 /** Reads the JSON object that a job left in SQUALL_RESULT. */
 final class ResultFile {
   private ResultFile() {}
 
   /** A file that cannot be stored is reported in the output, and changes no verdict. */
-  static Struct read(Path path, Secrets secrets, Output output, byte[] chunk) {
+  static Struct read(Path path, Secrets secrets, Output output, byte[] chunk)
+      throws Descriptor.Unavailable {
     if (!Files.exists(path)) {
       return Struct.getDefaultInstance();
     }
@@ -27,6 +29,8 @@ final class ResultFile {
               : Json.parseObject(text.toByteArray(), secrets::mask);
       requireSmall(data.getSerializedSize());
       return data;
+    } catch (Descriptor.Unavailable e) {
+      throw e;
     } catch (IOException e) {
       output.note("SQUALL_RESULT was not stored: " + e.getMessage() + ".");
       return Struct.getDefaultInstance();

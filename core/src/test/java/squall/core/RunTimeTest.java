@@ -1,0 +1,37 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Attempt;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.core.proto.Commands;
+import squall.core.proto.Verdict;
+
+class RunTimeTest {
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "1, 1000", "0, -1", "1, -1"})
+  void theTimeForWhichAResultWasWithheldIsNotRunTime(int retries, int withheldMs) {
+    Attempt prompt = attempt(retries, 0);
+    Attempt late = attempt(retries, withheldMs);
+    long wholeMs = prompt.getEndedMs() - prompt.getStartedMs();
+
+    assertThat(wholeMs).isPositive();
+    assertThat(late.getEndedMs() - late.getStartedMs())
+        .isEqualTo(Math.max(0, wholeMs - Integer.toUnsignedLong(withheldMs)));
+  }
+
+  private static Attempt attempt(int retries, int withheldMs) {
+    Shard shard = new Shard();
+    JobId job = shard.submitOne(spec().setRetries(retries));
+    Lease lease = shard.lease();
+    shard.advance(3_000);
+    Verdict.Builder verdict =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setWithheldMs(withheldMs);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
+    return shard.job(job).getAttempts(0);
+  }
+}
