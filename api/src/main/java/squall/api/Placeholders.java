@@ -41,7 +41,7 @@ public final class Placeholders {
     Optional<String> name = first(IN_TEXT, text, columns);
     if (name.isPresent()) {
       throw new IllegalArgumentException(
-          ("{%s} is not replaced in %s, which is the same for the whole sweep. Use it in the"
+          ("{%s} is not replaced in %s. Use it in the"
                   + " command or a variable's value, or submit a sweep for each value.")
               .formatted(name.get(), what));
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import squall.api.RowSet;
 import squall.api.StageRowsRequest;
@@ -90,12 +91,73 @@ class EachFileTest {
   }
 
   @Test
-  void unitsAndTotalsBecomeJobsWithAWarning() {
+  void rowsThatMayBeJobsGetAWarning() {
     String rows = "boot,1.5\nuart,20\n";
-
     assertThat(submit(("test,t\n" + rows).getBytes(UTF_8), List.of()).err()).isEmpty();
-    assertThat(submit(("test,t\n,ms\n" + rows + "Total,21.5").getBytes(UTF_8), List.of()).err())
+    assertThat(submit(("test,t\nname,ms\n" + rows + "sum,21.5").getBytes(UTF_8), List.of()).err())
         .contains("line 2 looks like units", "line 5 looks like a spreadsheet's totals");
+  }
+
+  private Desk.Run dryRun(String file, String arguments) {
+    return cluster
+        .desk()
+        .feed(
+            file.replace('/', '\n').getBytes(UTF_8),
+            ("submit --dry-run --each - " + arguments).split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Release 42 tests/test/boot/usb            | sim {test}             | 1 | --skip-lines 1
+          Release 42 tests/test/boot/usb            | sim                    | 1 | a title
+          Smoke//test/boot                          | sim $SQUALL_PARAM_TEST | 1 | --skip-lines 2
+          Release 42,Corvane/test,firmware/boot,4.1 | sim {Firmware}         | 1 | --skip-lines 1
+          Release 42,Corvane/test,firmware/boot,4.1 | sim                    | 1 | a title
+          boot/usb/wake                             | sim {test}             | 1 | --columns
+          case_01/case_02                           | sim                    | 1 | --columns
+          boot.py/usb.py                            | sim                    | 1 | --columns
+          boot,fast/usb,fast                        | sim                    | 1 | --columns
+          test,a,b/boot,1,2/usb,1,2/,,/[Upload],,   | sim {test}             | 5 | a heading
+          test,a/boot,1/,/Slow tests,/usb,2         | sim {test}             | 4 | a heading
+          test/boot/[Upload]/usb                    | sim {test}             | 3 | a heading
+          test/boot/# slow/usb                      | sim {test}             | 3 | a comment
+          test,a/#boot,1/usb,2                      | sim {test}             | 2 | a comment
+          test/boot/Test/usb                        | sim {test}             | 3 | repeats the header
+          test,t/,ms/boot,1/usb,2                   | sim {test}             | 2 | units
+          test,t/boot,1/Total,1                     | sim {test}             | 3 | totals
+          """)
+  void lineThatIsProbablyNoJobOrNoHeaderIsNamed(
+      String file, String command, int line, String cause) {
+    Desk.Run run = dryRun(file, "-- " + command);
+    assertThat(run.err()).contains("line " + line + ":", cause);
+    assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(dryRun(file, "--as-is -- " + command).exitCode()).isEqualTo(ExitCode.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          boot/a,b                       | --columns test
+          boot;1/a,b;2                   | --columns test,seed
+          Plan 7/boot/a,b                | --columns test --skip-lines 1
+          Release 42,test/,boot//,"a,b"  | --env T={test}
+          id,test/#1,boot/#2,"a,b"       | --name ids
+          """)
+  void optionsAndTheCommandSettleWhatTheFileCannot(String file, String options) {
+    Desk.Run run = dryRun(file, options + " -- sim {test}");
+    assertThat(run.err()).isEmpty();
+    assertThat(run.out()).contains("2 jobs", "sim boot", "sim a,b");
+  }
+
+  @Test
+  void headerThatNothingSpeaksForIsNamed() {
+    assertThat(dryRun("boot/usb", "-- sim").err())
+        .contains("line 1 (boot) is taken for the header");
   }
 
   @Test
@@ -125,6 +187,7 @@ class EachFileTest {
         bad("a,t\n1,1s\na,t\n", 3, "repeats the header"),
         bad("a,t\n1,90\n", 2, "not a duration"),
         bad("a,t\n" + "x".repeat(70_000) + ",1s\n", 2, "limit"),
+        bad("a,t\n1,1s\n# slow\n", 3, "a comment"),
         bad("a,t\n", 1, "no rows"),
         bad("", 1, "empty"),
         bad("t,T\n1s,2s\n", 1, "Rename one"),

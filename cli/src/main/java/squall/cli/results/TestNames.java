@@ -1,7 +1,6 @@
 package squall.cli.results;
 
 import com.google.common.hash.Hashing;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -15,15 +14,18 @@ import squall.cli.output.Text;
  * one test of a name, and it might be the one that passed.
  */
 final class TestNames {
-  /** About 100 MB. Past this many, a name is made unique by its job's ID. */
-  private static final int NAMES_REMEMBERED = 6_000_000;
+  /**
+   * About 60 MB, and more tests than a CI server reads. Past this many, a name is made unique by
+   * its job's ID.
+   */
+  private static final int NAMES_REMEMBERED = 1_000_000;
 
   private static final int SWEEPS_REMEMBERED = 1_000;
   private static final int COMMAND_CHARS = 200;
 
   private final UnaryOperator<String> commandOfSweep;
   private final Map<String, String> commands = new HashMap<>();
-  private final Long2IntOpenHashMap usesByHash = new Long2IntOpenHashMap();
+  private final Map<Long, Integer> usesByHash = new HashMap<>();
 
   /** JUnit's `classname` and `name`. */
   record Name(String group, String test) {}
@@ -40,8 +42,8 @@ final class TestNames {
       return new Name(group, test + " (" + job.getId() + ")");
     }
     long hash = Hashing.murmur3_128().hashUnencodedChars(group + '\0' + test).asLong();
-    int earlier = usesByHash.addTo(hash, 1);
-    return new Name(group, earlier == 0 ? test : test + " (" + (earlier + 1) + ")");
+    int uses = usesByHash.merge(hash, 1, Integer::sum);
+    return new Name(group, uses == 1 ? test : test + " (" + uses + ")");
   }
 
   private String unnamedGroup(Job job) {

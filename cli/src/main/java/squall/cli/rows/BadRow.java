@@ -2,6 +2,7 @@ package squall.cli.rows;
 
 import com.google.errorprone.annotations.FormatMethod;
 import org.jspecify.annotations.Nullable;
+import squall.cli.CliException;
 
 /** Something wrong at one line of a file of rows. */
 final class BadRow extends RuntimeException {
@@ -13,7 +14,8 @@ final class BadRow extends RuntimeException {
     this.line = line;
   }
 
-  long line() {
-    return line;
+  /** As the user is told of it. */
+  CliException in(String file) {
+    return CliException.usage("%s, line %d: %s\nNothing was submitted.", file, line, getMessage());
   }
 }

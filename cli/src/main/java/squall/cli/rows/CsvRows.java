@@ -11,14 +11,20 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
+import squall.cli.CliException;
 import squall.cli.output.Text;
 
 /** CSV or TSV with a header. Empty rows, and empty columns without a name, are passed over. */
 final class CsvRows implements RowSource {
   private static final String ABOVE_HEADER =
-      "The first line must name every column; --skip-lines passes over a title.";
+      "The first line must name every column; --skip-lines passes over a title, and --columns names"
+          + " those of a file with no header.";
+
+  private static final CharMatcher INVISIBLE =
+      CharMatcher.whitespace().or(CharMatcher.is('\ufeff'));
 
   private final BoundedReader text;
+  private final boolean asIs;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final int skipped;
@@ -29,10 +35,12 @@ final class CsvRows implements RowSource {
   private final int width;
 
   private long line;
+  private boolean followsEmptyRow;
 
-  CsvRows(BoundedReader text, Dialect dialect, int skipped) throws IOException {
+  CsvRows(BoundedReader text, Dialect dialect, RowFileOptions options) throws IOException {
     this.text = text;
-    this.skipped = skipped;
+    this.asIs = options.asIs();
+    this.skipped = options.skipLines();
     this.parser =
         CSVFormat.RFC4180
             .builder()
@@ -44,8 +52,14 @@ final class CsvRows implements RowSource {
     if (dialect.declared()) {
       records.next();
     }
-    this.header = readHeader();
+    this.header =
+        options.columns().isEmpty()
+            ? readHeader()
+            : options.columns().stream().map(CsvRows::name).toList();
     this.columns = header.stream().filter(name -> !name.isEmpty()).toList();
+    if (columns.isEmpty()) {
+      throw CliException.usage("--columns names no column.");
+    }
     this.width = header.lastIndexOf(columns.getLast()) + 1;
   }
 
@@ -65,7 +79,7 @@ final class CsvRows implements RowSource {
 
   /** Spreadsheets leave ordinary and no-break spaces around names, where nobody sees them. */
   private static String name(String cell) {
-    return CharMatcher.whitespace().trimFrom(cell);
+    return INVISIBLE.trimFrom(cell);
   }
 
   @Override
@@ -79,6 +93,10 @@ final class CsvRows implements RowSource {
     if (cells == null) {
       return null;
     }
+    if (cells.length < width && cells[0].startsWith("#")) {
+      throw new BadRow(
+          line, "This looks like a comment, and every line of a table is a job. Remove it.");
+    }
     if (cells.length < width) {
       throw wrongWidth(cells, "Give every column a value, even an empty one.");
     }
@@ -90,10 +108,33 @@ final class CsvRows implements RowSource {
         throw unnamed(cells, i);
       }
     }
-    if (columns.size() > 1 && values.equals(columns)) {
-      throw new BadRow(line, "This repeats the header, as where two files were joined. Remove it.");
+    if (!asIs && repeatsHeader(values)) {
+      throw new BadRow(
+          line,
+          "This repeats the header, as where two files were joined. Remove it, or add --as-is to"
+              + " make it a job.");
     }
     return values;
+  }
+
+  /** A file that was joined on may have brought its byte-order mark. */
+  private boolean repeatsHeader(List<String> values) {
+    for (int i = 0; i < values.size(); i++) {
+      if (!name(values.get(i)).equalsIgnoreCase(columns.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isFreehand() {
+    return true;
+  }
+
+  @Override
+  public boolean followsEmptyRow() {
+    return followsEmptyRow;
   }
 
   private BadRow unnamed(String[] cells, int column) {
@@ -119,7 +160,7 @@ final class CsvRows implements RowSource {
   }
 
   private String @Nullable [] nextCells() {
-    while (true) {
+    for (followsEmptyRow = false; ; followsEmptyRow = true) {
       text.startRow();
       long start = skipped + parser.getCurrentLineNumber() + 1;
       if (!hasRecord(start)) {

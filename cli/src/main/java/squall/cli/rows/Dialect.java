@@ -15,6 +15,9 @@ import java.util.Optional;
 record Dialect(char delimiter, boolean declared, boolean padded) {
   private static final List<Character> DELIMITERS = List.of('\t', ',', ';', '|');
 
+  /** For a plain list, whose lines are never split. No value may hold it. */
+  private static final char NONE = '\0';
+
   /** {@code head} is the start of the file. */
   static Dialect of(String head, RowFileOptions options, Path path) {
     boolean declared = head.matches("(?is)sep=[^\\r\\n\"]\\R.*");
@@ -30,6 +33,7 @@ record Dialect(char delimiter, boolean declared, boolean padded) {
         options
             .delimiter()
             .or(() -> declared ? Optional.of(head.charAt(4)) : Optional.empty())
+            .or(() -> options.columns().size() == 1 ? Optional.of(NONE) : Optional.empty())
             .or(() -> inHeader(header, line))
             .orElseGet(() -> ofOneColumn(lines, line, path));
     boolean padded = header.contains(delimiter + " ") || header.contains(" " + delimiter);

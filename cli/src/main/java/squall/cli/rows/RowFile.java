@@ -1,24 +1,15 @@
 package squall.cli.rows;
 
-import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
-import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
-import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
-import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
-import static org.apache.commons.io.ByteOrderMark.UTF_8;
-
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.BOMInputStream;
 import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.output.ProgressLine;
@@ -36,9 +27,11 @@ public final class RowFile {
   private final Terminal terminal;
   private final Path path;
   private final RowFileOptions options;
+  private final Mentions mentions;
 
   /** The path "-" is standard input. */
-  public RowFile(Terminal terminal, Path path, RowFileOptions options) {
+  public RowFile(Terminal terminal, Path path, RowFileOptions options, Mentions mentions) {
+    this.mentions = mentions;
     this.terminal = terminal;
     this.path = path;
     this.options = options;
@@ -59,11 +52,9 @@ public final class RowFile {
     try (var bytes = new CountingInputStream(standardInput ? terminal.in() : open());
         var progress = new ProgressLine(terminal)) {
       Consumer<Rows> report = rows -> progress.show(() -> describe(rows, bytes.getCount(), size));
-      return collect(source(decode(bytes)), checks, report);
+      return collect(source(new BufferedReader(options.decode(bytes), PEEK_CHARS)), checks, report);
     } catch (BadRow bad) {
-      throw CliException.usage(
-          "%s, line %d: %s\nNothing was submitted.",
-          standardInput ? "standard input" : path, bad.line(), bad.getMessage());
+      throw bad.in(standardInput ? "standard input" : path.toString());
     }
   }
 
@@ -74,17 +65,6 @@ public final class RowFile {
   private static String describe(Rows rows, long read, long size) {
     String bar = size == 0 ? "" : ProgressLine.bar(read, size) + " ";
     return bar + "checked " + Text.count(rows.count(), "row");
-  }
-
-  private BufferedReader decode(InputStream bytes) throws IOException {
-    BOMInputStream marked =
-        BOMInputStream.builder()
-            .setInputStream(bytes)
-            .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
-            .get();
-    Charset charset =
-        marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : options.encoding();
-    return new BufferedReader(new InputStreamReader(marked, charset), PEEK_CHARS);
   }
 
   private RowSource source(BufferedReader text) throws IOException {
@@ -105,7 +85,7 @@ public final class RowFile {
     BoundedReader bounded = new BoundedReader(text);
     return head.matches("(?s)\\s*(\\[\\s*)?\\{.*")
         ? new JsonRows(bounded, options.skipLines())
-        : new CsvRows(bounded, Dialect.of(head, options, path), options.skipLines());
+        : new CsvRows(bounded, Dialect.of(head, options, path), options);
   }
 
   private Rows collect(
@@ -115,12 +95,17 @@ public final class RowFile {
       throws IOException {
     Rows rows = new Rows(source.columns());
     try {
-      checkText(source.columns());
+      Line header = new Line(source.line(), source.columns());
+      checkText(header);
       Consumer<List<String>> check = checks.apply(source.columns());
+      boolean doubts = source.isFreehand() && !options.asIs();
       OddRows odd = new OddRows();
       for (List<String> row = source.next(); row != null; row = source.next()) {
-        odd.see(row, source.line());
-        checkText(row);
+        Line line = new Line(source.line(), row);
+        checkText(line);
+        if (doubts) {
+          odd.see(line, source.followsEmptyRow());
+        }
         check.accept(row);
         rows.add(row);
         if (rows.count() % 4096 == 0) {
@@ -131,7 +116,12 @@ public final class RowFile {
         throw new IllegalArgumentException(
             "There are no rows. The first line names the columns, and each other is a job.");
       }
-      odd.warnings().forEach(terminal::warn);
+      if (doubts && options.columns().isEmpty()) {
+        new HeaderCheck(header, odd.sample(), mentions).run().ifPresent(terminal::warn);
+      }
+      if (doubts) {
+        odd.finish().forEach(terminal::warn);
+      }
       return rows;
     } catch (IOException | RuntimeException e) {
       rows.close();
@@ -142,16 +132,17 @@ public final class RowFile {
     }
   }
 
-  private static void checkText(List<String> values) {
-    for (String value : values) {
+  static void checkText(Line line) {
+    for (String value : line.cells()) {
       if (value.indexOf(UNDECODABLE) >= 0) {
-        throw new IllegalArgumentException(
-            ("'%s' is not in the file's encoding. Save the file as \"CSV UTF-8\", or name its"
-                    + " encoding, such as --encoding windows-1252.")
-                .formatted(Text.clip(value, 60)));
+        throw new BadRow(
+            line.number(),
+            "'%s' is not in the file's encoding. Save the file as UTF-8 (\"CSV UTF-8\" in Excel),"
+                + " or name its encoding, such as --encoding windows-1252.",
+            Text.clip(value, 60));
       }
       if (value.indexOf('\0') >= 0) {
-        throw new IllegalArgumentException("A value holds a zero byte, which no command can take.");
+        throw new BadRow(line.number(), "A value holds a zero byte, which no command can take.");
       }
     }
   }

@@ -1,9 +1,21 @@
 package squall.cli.rows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_8;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.cli.CliException;
@@ -16,7 +28,7 @@ public final class RowFileOptions {
       paramLabel = "NAME",
       order = 20,
       description = "The file's encoding, if it is not UTF-8 and has no byte-order mark.")
-  private Charset encoding = UTF_8;
+  private Charset encoding = StandardCharsets.UTF_8;
 
   @Option(
       names = "--delimiter",
@@ -33,8 +45,39 @@ public final class RowFileOptions {
       description = "Lines above its header, such as a title.")
   private int skipLines;
 
-  Charset encoding() {
-    return encoding;
+  @Option(
+      names = "--columns",
+      paramLabel = "NAME",
+      split = ",",
+      order = 23,
+      description = "The names of its columns, if it has no header.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(
+      names = "--as-is",
+      order = 24,
+      description =
+          "Take every line as it is, even one that looks like a title, a comment or a total.")
+  private boolean asIs;
+
+  /** Decodes a file by its byte-order mark, or else by --encoding. */
+  Reader decode(InputStream bytes) throws IOException {
+    BOMInputStream marked =
+        BOMInputStream.builder()
+            .setInputStream(bytes)
+            .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
+            .get();
+    return new InputStreamReader(
+        marked, marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : encoding);
+  }
+
+  /** Empty if the file has a header. */
+  List<String> columns() {
+    return columns;
+  }
+
+  boolean asIs() {
+    return asIs;
   }
 
   Optional<Character> delimiter() {

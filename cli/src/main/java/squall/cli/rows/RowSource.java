@@ -13,4 +13,14 @@ interface RowSource {
 
   /** The line on which the row last returned, or at first the header, begins. */
   long line();
+
+  /** Whether its format lets titles, headings and comments pass for rows. */
+  default boolean isFreehand() {
+    return false;
+  }
+
+  /** Whether an empty row comes just before the row last returned. */
+  default boolean followsEmptyRow() {
+    return false;
+  }
 }

@@ -7,15 +7,14 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.api.File;
 import squall.api.FitReply;
 import squall.api.JobSpec;
+import squall.cli.rows.Mentions;
 
 /** Warnings about a submission that is valid, but is unlikely to do what was meant. */
 final class Advice {
-  private static final Pattern PLACEHOLDER = Pattern.compile("(?<![$%])\\{([\\p{L}_][\\w -]*)}");
   private static final Splitter WORDS =
       Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf("=;&|<()'\""))).omitEmptyStrings();
   private static final int WORDS_CHECKED = 200;
@@ -82,12 +81,7 @@ final class Advice {
 
   /** Braces are common in scripts, so only a table's likely slips are named. */
   private static Stream<String> braces(Plan plan) {
-    List<String> names =
-        Stream.concat(
-                plan.job().getCommandList().stream(), plan.job().getEnvMap().values().stream())
-            .flatMap(argument -> PLACEHOLDER.matcher(argument).results())
-            .map(match -> match.group(1))
-            .toList();
+    List<String> names = Mentions.likelyColumns(plan.job()).toList();
     if (plan instanceof Plan.Single) {
       return names.stream()
           .filter("index"::equals)

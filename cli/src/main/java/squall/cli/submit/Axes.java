@@ -3,16 +3,19 @@ package squall.cli.submit;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import squall.api.Axis;
+import squall.api.Placeholders;
 import squall.cli.CliException;
+import squall.cli.Terminal;
+import squall.cli.rows.RowFileOptions;
+import squall.cli.rows.ValueList;
 import squall.cli.select.Pairs;
 
 /** The values of --product: a list with commas, whole numbers such as 1..100, or @FILE. */
@@ -24,10 +27,18 @@ final class Axes {
 
   private Axes() {}
 
-  static List<Axis> parse(List<String> options) throws IOException {
+  static List<Axis> parse(List<String> options, RowFileOptions fileOptions, Terminal terminal)
+      throws IOException {
     List<Axis> axes = new ArrayList<>();
-    for (var pair : Pairs.parse("--product", options).entrySet()) {
-      List<String> values = values(pair.getKey(), pair.getValue());
+    Map<String, String> pairs = Pairs.parse("--product", options);
+    for (var pair : pairs.entrySet()) {
+      String text = pair.getValue();
+      Placeholders.refuse("the values of --product", text, List.copyOf(pairs.keySet()));
+      List<String> values =
+          text.startsWith("@")
+              ? new ValueList(pair.getKey(), Path.of(text.substring(1)), fileOptions)
+                  .read(VALUES, terminal::warn)
+              : values(pair.getKey(), text);
       if (values.isEmpty() || values.contains("")) {
         throw CliException.usage("--product %s has an empty value.", pair.getKey());
       }
@@ -36,10 +47,7 @@ final class Axes {
     return axes;
   }
 
-  private static List<String> values(String name, String text) throws IOException {
-    if (text.startsWith("@")) {
-      return lines(Path.of(text.substring(1)));
-    }
+  private static List<String> values(String name, String text) {
     List<String> values = new ArrayList<>();
     for (String item : Splitter.on(',').trimResults().split(text)) {
       Matcher numbers = NUMBERS.matcher(item);
@@ -60,14 +68,5 @@ final class Axes {
           .forEach(number -> values.add(Strings.padStart(Long.toString(number), width, '0')));
     }
     return values;
-  }
-
-  private static List<String> lines(Path file) throws IOException {
-    try {
-      String text = Files.readString(file).replace("\ufeff", "");
-      return text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
-    } catch (CharacterCodingException e) {
-      throw CliException.usage("%s is not UTF-8 text. Save it as UTF-8, a value to a line.", file);
-    }
   }
 }

@@ -17,6 +17,7 @@ import squall.cli.CliException;
 import squall.cli.Converters;
 import squall.cli.Quantities;
 import squall.cli.Terminal;
+import squall.cli.rows.Mentions;
 import squall.cli.rows.RowFile;
 import squall.cli.rows.RowFileOptions;
 import squall.client.Rows;
@@ -90,14 +91,14 @@ final class SweepChoice {
       request.setFiles(files);
     }
     if (each != null) {
-      RowFile file = new RowFile(terminal, each, rowFile);
+      RowFile file = new RowFile(terminal, each, rowFile, new Mentions(job, files));
       Rows rows = file.read(columns -> RowChecks.of(job, columns));
       return new Plan.Table(request.setJob(withExactColumn(job, rows.columns())).build(), rows);
     }
     if (array != null) {
       return new Plan.Array(request.setIndexes(array).build());
     }
-    List<Axis> axes = Axes.parse(product);
+    List<Axis> axes = Axes.parse(product, rowFile, terminal);
     request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
     return new Plan.Product(request.addAllProduct(axes).build());
   }
