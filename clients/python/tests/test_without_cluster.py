@@ -34,6 +34,10 @@ class WithoutClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "Row 2"):
             self.client.sweep(JOB, rows=[{"a": 1}, {"b": 2}])
 
+    def test_a_byte_order_mark_in_a_column_is_named(self) -> None:
+        with self.assertRaisesRegex(ValueError, "utf-8-sig"):
+            self.client.sweep(JOB, rows=[{"\ufefftest": "boot"}])
+
     def test_a_pinned_token_is_not_sent_in_the_clear(self) -> None:
         with self.assertRaisesRegex(ValueError, "unprotected"):
             Client(self.url, f"secret.{'A' * 43}")

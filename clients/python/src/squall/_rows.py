@@ -22,6 +22,11 @@ def spool(rows: Iterable[Row], file: IO[bytes]) -> Json:
     for count, row in enumerate(rows, start=1):
         if count == 1:
             columns = dict.fromkeys(row)
+            if any(str(column).startswith("\ufeff") for column in columns):
+                raise ValueError(
+                    "The first column's name starts with a byte-order mark."
+                    ' Open the file with encoding="utf-8-sig". Nothing was submitted.'
+                )
         if row.keys() != columns.keys() or None in row.values():
             raise ValueError(
                 f"Row {count} does not have one value for each of the columns {list(columns)}."

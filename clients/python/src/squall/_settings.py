@@ -6,6 +6,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urlsplit
 
 _TOKEN = re.compile(r"([!-\-/-~]+)(?:\.([\w-]{43}))?", re.ASCII)
 
@@ -18,36 +19,73 @@ class Settings:
     ca_file: str | None
 
 
+@dataclass(frozen=True)
+class _LocalCluster:
+    """What a client needs of the cluster.json that `squall up` writes."""
+
+    urls: list[str]
+    token: str = field(repr=False)
+
+    def has_all(self, urls: list[str]) -> bool:
+        return set(map(_address, urls)) <= set(map(_address, self.urls))
+
+
 def resolve(
     servers: str | Sequence[str] | None,
     token: str | None,
     ca_file: str | os.PathLike[str] | None,
+    cluster: str | os.PathLike[str] | None,
 ) -> Settings:
-    """Takes each from its argument, or else its variable. With no servers, the local cluster."""
+    """Takes each from its argument, or else its variable, or else the local cluster."""
+    # An argument beats a variable, so `cluster` hides those that name another cluster.
+    variables = os.environ if cluster is None else {}
+    named = variables.get("SQUALL_CLUSTER") if cluster is None else os.fspath(cluster)
+    if cluster is not None and not named:
+        raise ValueError("The cluster's folder is empty text. Give the --dir of 'squall up'.")
+    folder = Path(named) if named else Path.home() / ".squall" / "local"
     if servers is None:
-        servers = os.environ.get("SQUALL_SERVERS") or None
-    token = token or os.environ.get("SQUALL_TOKEN")
-    if servers is None:
-        servers, local_token = _local_cluster()
-        token = token or local_token
-    if not token:
-        raise ValueError("There is no token. Pass token=, or set SQUALL_TOKEN.")
-    parts = _TOKEN.fullmatch(token.strip())
-    if not parts:
-        raise ValueError("The token is cut short or has stray characters. Copy it again, whole.")
+        servers = variables.get("SQUALL_SERVERS") or _servers_in(folder)
     listed = servers.split(",") if isinstance(servers, str) else servers
     urls = [url.strip() for url in listed if url.strip()]
     if not urls:
         raise ValueError("No server is named. Give at least one URL.")
+    token = token or variables.get("SQUALL_TOKEN") or _token_in(folder, urls)
+    parts = _TOKEN.fullmatch(token.strip())
+    if not parts:
+        raise ValueError("The token is cut short or has stray characters. Copy it again, whole.")
     ca_path = os.fspath(ca_file) if ca_file else os.environ.get("SQUALL_CA_FILE") or None
     return Settings(urls, parts[1], parts[2], ca_path)
 
 
-def _local_cluster() -> tuple[list[str], str]:
-    try:
-        cluster = json.loads((Path.home() / ".squall/local/cluster.json").read_bytes())
-    except FileNotFoundError:
+def _servers_in(folder: Path) -> list[str]:
+    local = _read(folder)
+    if local is None:
         raise ValueError(
-            "No cluster is named. Set SQUALL_SERVERS and SQUALL_TOKEN, or run 'squall up'."
-        ) from None
-    return [server["url"] for server in cluster["servers"]], cluster["token"]
+            f"No servers are named, and {folder} holds no local cluster."
+            " Start one with 'squall up', or set SQUALL_SERVERS and SQUALL_TOKEN."
+        )
+    return local.urls
+
+
+def _token_in(folder: Path, urls: list[str]) -> str:
+    """The local cluster's token is never sent to other servers than its own."""
+    local = _read(folder)
+    if local is None or not local.has_all(urls):
+        raise ValueError("There is no token. Pass token=, or set SQUALL_TOKEN.")
+    return local.token
+
+
+def _read(folder: Path) -> _LocalCluster | None:
+    file = folder / "cluster.json"
+    try:
+        cluster = json.loads(file.read_bytes())
+        return _LocalCluster([server["url"] for server in cluster["servers"]], cluster["token"])
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError, LookupError, TypeError) as error:
+        raise ValueError(f"{file} cannot be read: {error}") from None
+
+
+def _address(url: str) -> tuple[str, str | None, int | None]:
+    parts = urlsplit(url)
+    return parts.scheme, parts.hostname, parts.port

@@ -37,8 +37,10 @@ class Client:
     silent, and waits as long as a refusal asks. One that cannot succeed raises a `SquallError`.
 
     Args:
-        servers: URLs. By default SQUALL_SERVERS, or else the cluster that `squall up` started.
-        token: By default SQUALL_TOKEN.
+        servers: URLs. By default SQUALL_SERVERS, or else those of the local cluster.
+        token: By default SQUALL_TOKEN, or else the local cluster's if the servers are its own.
+        cluster: The local cluster, as the folder of `squall up --dir`. It overrides SQUALL_SERVERS
+            and SQUALL_TOKEN. By default SQUALL_CLUSTER, or else the folder of a plain `squall up`.
         ca_file: Certificates to trust if the token pins none. By default SQUALL_CA_FILE, or else
             the system's.
         give_up_after_s: How long a call is repeated while the cluster is unreachable or overloaded.
@@ -49,10 +51,12 @@ class Client:
         servers: str | Sequence[str] | None = None,
         token: str | None = None,
         *,
+        cluster: str | os.PathLike[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         give_up_after_s: float = 60,
     ) -> None:
-        self._cluster = Cluster(_settings.resolve(servers, token, ca_file), give_up_after_s)
+        settings = _settings.resolve(servers, token, ca_file, cluster)
+        self._cluster = Cluster(settings, give_up_after_s)
         self._batcher = Batcher(lambda jobs: self._submit(jobs, _submission(None, ())))
 
     def __enter__(self) -> "Client":

@@ -132,6 +132,9 @@ final class OddRows {
     if (setApart || HEADING.matcher(cells.getFirst()).matches()) {
       throw refusal(row, "a heading or a note");
     }
+    if (!anyLone && cells.size() > 2) {
+      oddValues.put("only its first value, as a heading would", row.number());
+    }
     anyLone = true;
   }
 
