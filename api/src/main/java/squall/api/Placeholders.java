@@ -1,8 +1,13 @@
 package squall.api;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Where a sweep's "{index}" and "{column}" may stand: wherever else, they are refused. */
@@ -11,6 +16,8 @@ public final class Placeholders {
   private static final Pattern IN_SCRIPT = Pattern.compile("(?<!\\$)\\{([^{}]+)}");
 
   private static final Pattern IN_TEXT = Pattern.compile("\\{([^{}]+)}");
+
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{?(\\w+)");
 
   private Placeholders() {}
 
@@ -28,6 +35,7 @@ public final class Placeholders {
                   + " many jobs. Do that step in the command, which has \"$%s\".")
               .formatted(inSetup.get(), variable(inSetup.get())));
     }
+    checkSetupVariables(job, columns);
     Optional<String> inFinally = first(IN_SCRIPT, job.getFinallyScript(), columns);
     if (inFinally.isPresent()) {
       throw new IllegalArgumentException(
@@ -47,10 +55,28 @@ public final class Placeholders {
     }
   }
 
-  /** Whether any value of its environment has one. */
-  public static boolean inEnv(JobSpec job, List<String> columns) {
-    return job.getEnvMap().values().stream()
-        .anyMatch(value -> first(IN_TEXT, value, columns).isPresent());
+  /** The names of the variables whose values have one, in order. */
+  public static List<String> perJobEnv(JobSpec job, List<String> columns) {
+    Map<String, String> blanks = new HashMap<>();
+    columns.forEach(column -> blanks.put(column, ""));
+    UnaryOperator<String> fill = Columns.filler(0, blanks);
+    return job.getEnvMap().keySet().stream()
+        .filter(name -> !fill.apply(job.getEnvOrThrow(name)).equals(job.getEnvOrThrow(name)))
+        .sorted()
+        .toList();
+  }
+
+  private static void checkSetupVariables(JobSpec job, List<String> columns) {
+    Set<String> used =
+        VARIABLE.matcher(job.getSetupScript()).results().map(use -> use.group(1)).collect(toSet());
+    for (String name : perJobEnv(job, columns)) {
+      if (used.contains(name)) {
+        throw new IllegalArgumentException(
+            ("The setup script uses $%s, which differs from job to job, but one setup serves many"
+                    + " jobs. Do that step in the command, or submit a sweep for each value.")
+                .formatted(name));
+      }
+    }
   }
 
   private static void refusePairs(String what, Map<String, String> pairs, List<String> columns) {

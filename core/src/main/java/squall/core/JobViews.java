@@ -84,7 +84,7 @@ final class JobViews {
   private ByteString sharedPart(Started job, Map<String, String> params) {
     Batch batch = job.batch;
     boolean alike =
-        batch.spec().getTimeoutColumn().isEmpty() && !batch.header().getSweep().getFillsEnv();
+        batch.spec().getTimeoutColumn().isEmpty() && batch.spec().getPerJobEnvCount() == 0;
     if (!alike || shared.batch != batch.id || shared.priority != job.priority) {
       Lease.Builder lease =
           Lease.newBuilder()
@@ -212,7 +212,7 @@ final class JobViews {
     if (priority != settings.getPriority()) {
       settings = settings.toBuilder().setPriority(priority).build();
     }
-    if (batch.header().getSweep().getFillsEnv()) {
+    if (settings.getPerJobEnvCount() > 0) {
       settings = Templates.withEnvFilled(settings, index, params);
     }
     String column = settings.getTimeoutColumn();

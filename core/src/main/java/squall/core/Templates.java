@@ -12,18 +12,20 @@ import squall.core.proto.BatchHeaderOrBuilder;
 public final class Templates {
   private Templates() {}
 
-  /** Its arguments and, if it fills them, its variables' values. */
+  /**
+   * Its arguments and some of its variables. Squall 0.1.0 filled in no variable, and listed none.
+   */
   public static List<String> of(BatchHeaderOrBuilder header) {
     JobSpec spec = header.getSpec();
-    return header.getSweep().getFillsEnv()
-        ? Stream.concat(spec.getCommandList().stream(), spec.getEnvMap().values().stream()).toList()
-        : spec.getCommandList();
+    Stream<String> values = spec.getPerJobEnvList().stream().map(spec::getEnvOrThrow);
+    return Stream.concat(spec.getCommandList().stream(), values).toList();
   }
 
   static JobSpec withEnvFilled(JobSpec spec, int index, Map<String, String> params) {
     JobSpec.Builder filled = spec.toBuilder();
     UnaryOperator<String> fill = Columns.filler(index, params);
-    spec.getEnvMap().forEach((name, value) -> filled.putEnv(name, fill.apply(value)));
+    spec.getPerJobEnvList()
+        .forEach(name -> filled.putEnv(name, fill.apply(spec.getEnvOrThrow(name))));
     return filled.build();
   }
 }

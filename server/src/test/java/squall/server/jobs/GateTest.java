@@ -181,13 +181,15 @@ class GateTest {
 
   @Test
   void eachJobGetsItsOwnValuesInItsVariables() {
-    JobSpec.Builder job = job("test").putEnv("FW", "{Firmware}/{index} {other} ${SEED}");
+    JobSpec.Builder job =
+        job("test").putEnv("A", "{b}").putEnv("FW", "{Firmware}/{index} {other} ${SEED}");
     String sweep = desk.submit(product(1, 2).setJob(job));
 
     assertThat(desk.lease(2))
         .map(lease -> lease.getSpec().getEnvOrThrow("FW"))
         .containsExactly("fw0/1 {other} ${SEED}", "fw1/2 {other} ${SEED}");
     String rerun = rerun(id(sweep).putWhere("state", "running"), Map.of("firmware", "new"));
+    assertThat(desk.sweep(sweep).getJob().getPerJobEnvList()).containsExactly("FW");
     assertThat(desk.get(rerun + ":2").getSpec().getEnvOrThrow("FW")).startsWith("new/2");
   }
 
@@ -210,6 +212,8 @@ class GateTest {
           .contains("$SQUALL_PARAM_FIRMWARE");
     }
     String sweep = desk.submit(product(1, 1).setJob(job("x").setSetupScript("echo ${seed} {a,b}")));
+    JobSpec.Builder fetch = job("x").putEnv("FW", "{firmware}").setSetupScript("get ${FW}");
+    assertRefused(400, () -> desk.submit(product(1, 1).setJob(fetch))).contains("uses $FW");
     assertRefused(400, () -> rerun(id(sweep), Map.of("firmware", "{seed}"))).contains("{seed}");
   }
 }

@@ -43,6 +43,7 @@ public final class Environments {
     Map<String, String> variables = new TreeMap<>(settings.environment());
     variables.putAll(settings.user().variables());
     variables.putAll(spec.getEnvMap());
+    spec.getPerJobEnvList().forEach(variables::remove);
     variables.putAll(secrets(settings, spec));
     variables.put("SQUALL_WORKER", settings.worker());
     return variables;
@@ -50,6 +51,7 @@ public final class Environments {
 
   static Map<String, String> forJob(RunnerSettings settings, Lease lease, JobFolder folder) {
     Map<String, String> variables = shared(settings, lease.getSpec());
+    variables.putAll(lease.getSpec().getEnvMap());
     variables.put("SQUALL_JOB_ID", lease.getJobId());
     variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));
     variables.put("SQUALL_ATTEMPT", String.valueOf(lease.getAttempt()));

@@ -53,6 +53,14 @@ class ScriptsTest extends Bench {
   }
 
   @Test
+  void aSetupGetsNoVariableThatDiffersFromJobToJob() throws Exception {
+    Lease.Builder lease =
+        withSetup("cat $SQUALL_SETUP_DIR/seen; printf $FW", "printf \"$LAB-$FW-\" > seen");
+    lease.getSpecBuilder().putEnv("LAB", "lab").putEnv("FW", "4.2").addPerJobEnv("FW");
+    assertThat(run(lease).output()).isEqualTo("lab--4.2");
+  }
+
+  @Test
   void aFailedSetupIsNoFailedJobAndIsNotCached() throws Exception {
     Lease.Builder lease =
         withSetup("echo job", "test -e $DIR/up || { echo server is down; exit 6; }");

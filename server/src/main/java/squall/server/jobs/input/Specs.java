@@ -57,6 +57,7 @@ public final class Specs {
         job.toBuilder()
             .setQueue(job.getQueue().isEmpty() ? DEFAULT_QUEUE : job.getQueue())
             .setSlots(Math.max(1, job.getSlots()))
+            .clearPerJobEnv()
             .setFilesDigest(filesDigest);
     if (job.getSecretsCount() > 1) {
       complete.clearSecrets().addAllSecrets(new TreeSet<>(job.getSecretsList()));

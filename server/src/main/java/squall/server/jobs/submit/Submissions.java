@@ -109,7 +109,8 @@ public final class Submissions {
    */
   private static BatchHeader asRepeated(BatchHeader.Builder header) {
     BatchHeader.Builder copy = header.build().toBuilder();
-    copy.getSweepBuilder().clearFillsEnv().getOptionsBuilder().clearDeadlineMs();
+    copy.getSpecBuilder().clearPerJobEnv();
+    copy.getSweepBuilder().getOptionsBuilder().clearDeadlineMs();
     return copy.build();
   }
 

@@ -51,8 +51,12 @@ final class SweepHeaders {
     checkTimeoutColumn(spec.getTimeoutColumn(), sweep);
     Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));
     Checks.passes(() -> Placeholders.refuse("the key", request.getKey(), sweep.getColumnsList()));
-    sweep.setFillsEnv(Placeholders.inEnv(spec, sweep.getColumnsList()));
-    BatchHeader.Builder header = BatchHeader.newBuilder().setSpec(spec).setSweep(sweep);
+    BatchHeader.Builder header =
+        BatchHeader.newBuilder()
+            .setSpec(
+                spec.toBuilder()
+                    .addAllPerJobEnv(Placeholders.perJobEnv(spec, sweep.getColumnsList())))
+            .setSweep(sweep);
     return withLargestRow(header, largestRow(sweep.getProductList()));
   }
 
