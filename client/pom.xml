@@ -9,6 +9,7 @@
 
   <dependencies>
     <dependency><groupId>squall</groupId><artifactId>squall-api</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
     <dependency><groupId>squall</groupId><artifactId>squall-server</artifactId><scope>test</scope></dependency>

@@ -5,16 +5,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Durations;
-import squall.client.AccessToken;
 import squall.client.ClientOptions;
+import squall.client.ClusterFinder;
 import squall.client.ConnectionSettings;
-import squall.client.ServerUrl;
 import squall.client.SquallClient;
 
 /** How a command finds its cluster: by options, then variables, then the local cluster's file. */
@@ -74,61 +70,17 @@ public final class ConnectionOptions {
         ClientOptions.defaults().withGiveUpAfter(retryFor).withCallbacks(Runnable::run));
   }
 
-  /** Settings for a user. The local cluster lends its admin's token. */
   public ConnectionSettings settings() {
-    return resolve(LocalClusterFile::token);
+    return finder(givenToken()).settings();
   }
 
-  /** Settings for a worker. The local cluster lends its workers' token. */
   public ConnectionSettings workerSettings() {
-    return resolve(LocalClusterFile::workerToken);
+    return finder(givenToken()).workerSettings();
   }
 
   /** Whether an option or a variable says which cluster is meant. */
   public boolean namesCluster() {
-    return servers != null
-        || clusterDir != null
-        || variable("SQUALL_SERVERS").or(() -> variable("SQUALL_CLUSTER")).isPresent();
-  }
-
-  private ConnectionSettings resolve(Function<LocalClusterFile, String> localToken) {
-    List<ServerUrl> urls =
-        Optional.ofNullable(servers)
-            .or(() -> variable("SQUALL_SERVERS"))
-            .map(ServerUrl::parseList)
-            .orElseGet(() -> localCluster().orElseThrow(this::noCluster).servers());
-    String secret =
-        givenToken()
-            // The local cluster's token is never sent to other servers than its own.
-            .or(() -> localCluster().filter(it -> it.servers().containsAll(urls)).map(localToken))
-            .orElseThrow(
-                () -> CliException.usage("No token is given. Use --token-file or SQUALL_TOKEN."));
-    Path trusted =
-        caFile != null ? caFile : terminal.variable("SQUALL_CA_FILE").map(Path::of).orElse(null);
-    return new ConnectionSettings(urls, AccessToken.parse(secret), trusted);
-  }
-
-  private Optional<String> givenToken() {
-    if (tokenFile == null) {
-      return Optional.ofNullable(token).or(() -> variable("SQUALL_TOKEN"));
-    }
-    if (token != null) {
-      throw CliException.usage("Give --token or --token-file, not both.");
-    }
-    try {
-      return Optional.of(Files.readString(tokenFile));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** An option beats a variable, so --cluster hides those that name another cluster. */
-  private Optional<String> variable(String name) {
-    return clusterDir == null ? terminal.variable(name) : Optional.empty();
-  }
-
-  private Optional<LocalClusterFile> localCluster() {
-    return LocalClusterFile.read(localDir());
+    return finder(null).namesCluster();
   }
 
   public @Nullable Path tokenFile() {
@@ -137,18 +89,24 @@ public final class ConnectionOptions {
 
   /** Where it would look for a local cluster. */
   public Path localDir() {
-    return clusterDir != null
-        ? clusterDir
-        : terminal.variable("SQUALL_CLUSTER").map(Path::of).orElseGet(terminal::localClusterDir);
+    return finder(null).localDir();
   }
 
-  private CliException noCluster() {
-    return new CliException(
-        ExitCode.UNAVAILABLE,
-        """
-        No servers are named, and %s holds no local cluster.
-        Start one with 'squall up', or set SQUALL_SERVERS and SQUALL_TOKEN.\
-        """
-            .formatted(localDir()));
+  private ClusterFinder finder(@Nullable String secret) {
+    return new ClusterFinder(terminal.environment(), servers, secret, caFile, clusterDir);
+  }
+
+  private @Nullable String givenToken() {
+    if (tokenFile == null) {
+      return token;
+    }
+    if (token != null) {
+      throw CliException.usage("Give --token or --token-file, not both.");
+    }
+    try {
+      return Files.readString(tokenFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

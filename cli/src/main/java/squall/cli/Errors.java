@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import squall.client.ClusterFinder;
 import squall.client.SquallException;
 
 /** Turns what a command threw into a message and an exit code. */
@@ -24,6 +25,8 @@ final class Errors {
     Throwable cause = thrown.getCause();
     return switch (thrown) {
       case CliException e -> e;
+      case ClusterFinder.NoClusterException e ->
+          new CliException(ExitCode.UNAVAILABLE, String.valueOf(e.getMessage()));
       case SquallException e -> explain(e);
       case UncheckedIOException _, CompletionException _, ExecutionException _ when cause != null ->
           explain(terminal, cause);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
+import squall.client.ClusterFinder;
 
 /**
  * What a command has of the process around it. A command or mixin gets it by declaring a
@@ -55,7 +56,7 @@ public record Terminal(
 
   /** The folder that `squall up` uses by default. */
   public Path localClusterDir() {
-    return Path.of(variable("HOME").orElse(System.getProperty("user.home")), ".squall", "local");
+    return new ClusterFinder(environment).defaultDir();
   }
 
   /** Prints a result, as it is. Pass what users wrote through {@link Text} first. */

@@ -2,7 +2,6 @@ package squall.client;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +32,12 @@ public record ConnectionSettings(
     return new ConnectionSettings(ServerUrl.parseList(servers), AccessToken.parse(token), null);
   }
 
-  /** From SQUALL_SERVERS, SQUALL_TOKEN and, if it is set, SQUALL_CA_FILE. */
+  /**
+   * Finds the cluster as the `squall` command does: by SQUALL_SERVERS, SQUALL_TOKEN and
+   * SQUALL_CA_FILE, or else the local cluster in SQUALL_CLUSTER or in its default folder.
+   */
   public static ConnectionSettings fromEnvironment() {
-    Map<String, String> environment = System.getenv();
-    String servers = environment.getOrDefault("SQUALL_SERVERS", "");
-    String token = environment.getOrDefault("SQUALL_TOKEN", "");
-    String caFile = environment.getOrDefault("SQUALL_CA_FILE", "");
-    if (servers.isEmpty() || token.isEmpty()) {
-      throw new IllegalStateException("Set SQUALL_SERVERS and SQUALL_TOKEN to reach a cluster.");
-    }
-    return of(servers, token).withCaFile(caFile.isEmpty() ? null : Path.of(caFile));
+    return new ClusterFinder(System.getenv()).settings();
   }
 
   public ConnectionSettings withCaFile(@Nullable Path file) {

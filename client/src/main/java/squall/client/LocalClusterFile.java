@@ -1,15 +1,15 @@
-package squall.cli;
+package squall.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import squall.client.ServerUrl;
 
 /** What a client needs of the cluster.json that `squall up` writes. */
 record LocalClusterFile(List<ServerUrl> servers, String token, String workerToken) {
@@ -34,7 +34,8 @@ record LocalClusterFile(List<ServerUrl> servers, String token, String workerToke
         }
       }
     } catch (IOException e) {
-      throw CliException.usage("%s cannot be read: %s", file, e.getMessage());
+      throw new UncheckedIOException(
+          new IOException(file + " cannot be read: " + e.getMessage(), e));
     }
     return Optional.of(new LocalClusterFile(servers, token, workerToken));
   }
