@@ -3,9 +3,11 @@
 # runs this. Name parts to run only those: tools/selftest.sh lint examples
 set -euo pipefail
 cd "$(dirname "$0")/.."
+# shellcheck source=tools/skip.sh
+source tools/skip.sh
 
 # The longest come first.
-PARTS=(java examples python dashboard audit manual release monitoring lint)
+PARTS=(java examples python dashboard audit manual release monitoring lint selftest)
 CORES_FOR_A_PART=4
 # Otherwise files would come and go in the folders that the release part is packing.
 export PYTHONDONTWRITEBYTECODE=1
@@ -17,7 +19,7 @@ on_linux() {
   if [[ $OSTYPE == linux* ]]; then
     "$@"
   else
-    echo "Skipping this part, which needs Linux." >&2
+    skip "this part, which needs Linux"
   fi
 }
 
@@ -26,14 +28,26 @@ unittest() {
     PYTHONPATH=$PWD/clients/python/src:$PWD/clients/python/tests:$PWD/deploy:$PWD/examples/firmware \
       python3 -m unittest discover "$@"
   else
-    echo "Skipping this part, which needs Python 3.10 or later." >&2
+    skip "this part, which needs Python 3.10 or later"
   fi
+}
+
+# Runs the tests of part $1, of which some need the programs that follow.
+tool_tests() {
+  local program
+  on_linux unittest tools/tests --pattern "test_$1.py" || return
+  for program in "${@:2}"; do
+    command -v "$program" >/dev/null || skip "the tests that need $program" || return
+  done
 }
 
 run_part() {
   case $1 in
     java) ./squall selftest --threads "$at_once" ;;
-    examples | manual | monitoring) on_linux unittest tools/tests --pattern "test_$1.py" ;;
+    examples) tool_tests examples curl ;;
+    selftest) tool_tests selftest ;;
+    manual) tool_tests manual curl jq ;;
+    monitoring) tool_tests monitoring promtool ;;
     python) unittest clients/python/tests ;;
     audit) on_linux unittest audit/tests --top-level-directory . ;;
     dashboard) tools/web/test.sh ;;
@@ -43,14 +57,30 @@ run_part() {
   esac
 }
 
-# Marks each line with the part's name, and adds its verdict to the file $2.
-report_part() {
-  local line verdict=passed
-  run_part "$1" 2>&1 </dev/null | while IFS= read -r line; do
+# Marks each line with the name $1, and notes in the file $2 how many tests skipped themselves.
+mark_lines() {
+  local line python='^OK \(skipped=([0-9]+)' maven='Tests run: .*, Skipped: ([1-9][0-9]*)$'
+  while IFS= read -r line; do
     printf '%-10s | %s\n' "$1" "$line"
-  done || verdict=FAILED
+    if [[ $line =~ $python || $line =~ $maven ]]; then
+      printf '%-10s %d of its tests skipped\n' "$1" "${BASH_REMATCH[1]}" >>"$2"
+    fi
+  done
+}
+
+# Runs part $1, and adds its verdict to the file $2.
+report_part() {
+  local status=0 verdict=FAILED
+  run_part "$1" 2>&1 </dev/null | mark_lines "$1" "$2" || status=$?
+  if ((status == 0)); then
+    verdict=passed
+  elif ((status == SKIPPED)) && [[ ${CI:-} == true ]]; then
+    verdict="FAILED, as CI may skip nothing,"
+  elif ((status == SKIPPED)); then
+    verdict="SKIPPED, in whole or in part,"
+  fi
   printf '%-10s %s in %d s\n' "$1" "$verdict" "$SECONDS" >>"$2"
-  [[ $verdict == passed ]]
+  [[ $verdict != FAILED* ]]
 }
 
 if [[ ${1:-} == --part ]]; then
