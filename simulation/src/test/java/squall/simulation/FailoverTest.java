@@ -135,6 +135,20 @@ final class FailoverTest {
     assertThat(lab.stillHeldBy(workers)).isEqualTo(34 * 6);
   }
 
+  @Test
+  void renewalsThatWaitedAtAFrozenServerDoNotPutOffTheRequeue() {
+    Lab lab = new Lab(1);
+    List<SimWorker> workers = lab.busyWorkers(12, 2);
+    SimServer frozen = lab.anyBut(lab.leaderOf(0));
+
+    frozen.host().pause();
+    lab.sim.runFor(1_500);
+    workers.forEach(SimWorker::vanish);
+    lab.stage.after(22_000, frozen.host()::resume);
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(workers) == 0)).isLessThan(45_000);
+  }
+
   /** A worker is given no wall clock at all, so it has none to step. */
   @Test
   void stepsOfTheWallClockMakeNoLeaseEndEarlyOrLate() {

@@ -18,16 +18,23 @@ import squall.server.route.Reply;
 final class Renewer {
   private static final int SWEEP_MS = 100;
 
+  /** A renewal that is older would let a lease last over 45 s after its machine vanished. */
+  private static final int LONGEST_STALL_MS = 8_000;
+
   private final Partitions partitions;
   private final Loop loop;
   private final int patienceMs;
   private final ArrayDeque<Renewal> hurried = new ArrayDeque<>();
+  private long awakeMs;
+  private long ignoresUntilMs = Long.MIN_VALUE;
+  private boolean passedOneSinceStall = true;
 
   /** A worker on a stream is told within {@code patienceMs} if a partition keeps it waiting. */
   Renewer(Partitions partitions, Loop loop, int patienceMs) {
     this.partitions = partitions;
     this.loop = loop;
     this.patienceMs = patienceMs;
+    awakeMs = loop.nowMs();
     loop.execute(this::sweep);
   }
 
@@ -41,8 +48,22 @@ final class Renewer {
     return new Renewal(leases);
   }
 
+  /**
+   * What a server reads just after it was frozen may have waited in a socket all that time, from a
+   * machine that has since vanished. So it ignores renewals for a moment, and live workers repeat
+   * theirs. It never does that twice in a row, or a server that keeps stalling would renew nothing.
+   */
+  private void noticeStall(long now) {
+    if (now - awakeMs > LONGEST_STALL_MS && passedOneSinceStall) {
+      ignoresUntilMs = now + patienceMs / 2;
+      passedOneSinceStall = false;
+    }
+    awakeMs = now;
+  }
+
   private void sweep() {
     long now = loop.nowMs();
+    noticeStall(now);
     while (!hurried.isEmpty()
         && (hurried.getFirst().awaited == 0 || hurried.getFirst().dueMs <= now)) {
       hurried.removeFirst().answer();
@@ -75,8 +96,13 @@ final class Renewer {
 
     /** With {@code hurry} the answer does not wait out an election. */
     void send(boolean hurry, Consumer<RenewalAnswer.Builder> whenAnswered) {
+      noticeStall(loop.nowMs());
+      if (awaited > 0 && loop.nowMs() < ignoresUntilMs) {
+        whenAnswered.accept(answer.setUnconfirmed(true).setBusy(true));
+        return;
+      }
+      passedOneSinceStall |= loop.nowMs() >= ignoresUntilMs;
       caller = whenAnswered;
-
       if (awaited == 0) {
         answer();
       } else if (hurry) {
