@@ -1,12 +1,16 @@
 package squall.cli.rig;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import squall.cli.ExitCode;
 import squall.cli.output.Table;
@@ -31,10 +35,16 @@ final class Summary {
     List<String> lines = new ArrayList<>(List.of(figures(report).toString(), ""));
     report.floods().forEach(it -> lines.add("Flood of " + it.kind() + ": " + calls(it.calls())));
     report.gatesMissed().forEach(gate -> lines.add("Gate missed: " + gate));
+    report.gates().stream()
+        .filter(gate -> gate.verdict() == Report.Gate.Verdict.NOT_APPLICABLE)
+        .collect(
+            groupingBy(
+                Report.Gate::detail, LinkedHashMap::new, mapping(Report.Gate::name, joining(", "))))
+        .forEach((why, names) -> lines.add("Does not apply, as " + why + ": " + names));
     if (report.endedS() <= report.warmupS()) {
       lines.add("The run ended during its warm-up, so no gate was measured.");
     } else if (report.gatesMissed().isEmpty() && report.troubles().isEmpty()) {
-      lines.add("Every gate was met.");
+      lines.add("Every gate that applies was met.");
     }
     if (!report.rig().keptUp()) {
       lines.add("The rig itself fell behind, so these figures may be worse than the cluster's.");
@@ -98,8 +108,11 @@ final class Summary {
         .row("Requeue, s", spread(report.requeueS()))
         .row("Submit, ms", latency(report.submitMs()))
         .row("Status, ms", latency(report.statusMs()))
+        .row("Checkpoint, ms", spread(report.checkpointMs()))
+        .row("Full fleet, s", number(report.fullFleetS()))
         .row("First job, ms", spread(report.firstJobMs()))
         .row("Server CPU, s", eachServer(report, it -> number(it.cpuSeconds())))
+        .row("Cores for scale 1", eachServer(report, it -> number(it.coresPerScale())))
         .row("Server memory", eachServer(report, it -> bytes(it.peakRssBytes())))
         .row("Server disk", eachServer(report, it -> bytes(it.diskBytes())))
         .row(
@@ -125,11 +138,11 @@ final class Summary {
     return report.sources().entrySet().stream()
         .limit(SOURCES_SHOWN)
         .map(source -> source.getKey() + " " + number(source.getValue().lastResultS()))
-        .collect(Collectors.joining("; "));
+        .collect(joining("; "));
   }
 
   private static String eachServer(Report report, Function<Report.Server, String> figure) {
-    return report.servers().stream().map(figure).collect(Collectors.joining(" / "));
+    return report.servers().stream().map(figure).collect(joining(" / "));
   }
 
   private static String latency(Report.Latency it) {

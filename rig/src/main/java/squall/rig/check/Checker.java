@@ -16,8 +16,9 @@ import squall.rig.history.Event;
  * one thread owns it.
  *
  * <p>Feed it events, roughly in the order of their times. Read the jobs that {@link #orphansToRead}
- * names about once a second and feed it those reads. At the end pass every accepted job to {@link
- * #readBack}, then call {@link #finish}. An event out of order can only make a check weaker.
+ * names about once a second and feed it those reads, until it no longer {@link #awaitsOrphans}. At
+ * the end pass every accepted job to {@link #readBack}, then call {@link #finish}. An event out of
+ * order can only make a check weaker.
  */
 public final class Checker {
   private static final int FETCHED_AT_ONCE = 64;
@@ -98,6 +99,11 @@ public final class Checker {
 
   public List<String> orphansToRead(long nowMs) {
     return orphans.toRead(nowMs);
+  }
+
+  /** Whether polling must go on, even after the run, for every orphan to be judged. */
+  public boolean awaitsOrphans() {
+    return orphans.areAwaited();
   }
 
   /** The machines stop here. Work that they have in hand counts as useful. */

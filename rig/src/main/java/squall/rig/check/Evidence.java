@@ -16,6 +16,8 @@ import squall.rig.history.Ending;
 import squall.rig.history.Event;
 import squall.rig.history.Read;
 import squall.rig.history.SavePoint;
+import squall.rig.scenario.Behaviour;
+import squall.rig.scenario.Recipe;
 import squall.rig.scenario.Seeds;
 
 /**
@@ -44,10 +46,22 @@ public final class Evidence {
 
   private Evidence() {}
 
-  /** The 64 random-looking characters that one attempt prints. */
+  /** The shortest output of one attempt, which is only its signature. */
   public static String output(String job, int epoch, int exitCode) {
+    return signature(job, epoch, exitCode, "");
+  }
+
+  /** What one attempt prints: a log, and then 64 random-looking characters that sign it. */
+  public static String output(String job, int epoch, Behaviour behaviour) {
+    var random = new SplittableRandom(tag(job, epoch));
+    String log = LogText.of(random, behaviour.outputBytes() - Recipe.LEAST_OUTPUT_BYTES);
+    return log + signature(job, epoch, behaviour.exitCode(), log);
+  }
+
+  private static String signature(String job, int epoch, int exitCode, String log) {
+    long seed = Seeds.mix(tag(job, epoch), exitCode);
     byte[] bytes = new byte[48];
-    new SplittableRandom(Seeds.mix(tag(job, epoch), exitCode)).nextBytes(bytes);
+    new SplittableRandom(seed ^ digest(ByteBuffer.wrap(log.getBytes(UTF_8)))).nextBytes(bytes);
     return Base64.getUrlEncoder().encodeToString(bytes);
   }
 
@@ -91,7 +105,8 @@ public final class Evidence {
 
   public static Ending ending(String job, int epoch, int exitCode, String output, boolean failed) {
     Ending.Builder ending = Ending.newBuilder().setFailed(failed);
-    if (output.equals(output(job, epoch, exitCode))) {
+    String log = output.substring(0, Math.max(0, output.length() - Recipe.LEAST_OUTPUT_BYTES));
+    if (output.endsWith(signature(job, epoch, exitCode, log))) {
       return ending.setSigned(true).build();
     }
     return ending.setDigest(digest(UTF_8.encode(exitCode + " " + output))).build();

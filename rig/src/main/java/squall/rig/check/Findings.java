@@ -20,8 +20,12 @@ public interface Findings {
   /** A job did work that was never lost, on a machine that was well. */
   default void worked(int source, long fromMs, long untilMs) {}
 
-  /** A checkpoint was accepted this long after its job made it, on a machine that was well. */
-  default void saved(int source, long atMs, long afterMs) {}
+  /**
+   * A checkpoint was accepted this long after its job made it, on a machine that was well.
+   *
+   * @param workSinceLastMs the work between the last one that was accepted and this
+   */
+  default void saved(int source, long atMs, long afterMs, long workSinceLastMs) {}
 
   /** A result was accepted this long after its job's work was done, on a machine that was well. */
   default void finished(int source, long atMs, long afterMs) {}
@@ -35,6 +39,9 @@ public interface Findings {
    * @param weight the orphans that it stands for, if it was polled each second; otherwise 0
    */
   default void requeued(long vanishedMs, long tookMs, int weight) {}
+
+  /** The history ended before an orphan was seen to move. */
+  default void neverSeenRequeued(long vanishedMs) {}
 
   default void healthyLeaseLost(long atMs) {}
 

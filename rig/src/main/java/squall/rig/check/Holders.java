@@ -70,6 +70,10 @@ final class Holders {
 
   void start(Attempt attempt) {
     MachineHistory machine = machine(attempt.machine);
+    if (machine.gone) {
+      orphan(attempt, attempt.startedMs, attempt.startedMs);
+      return;
+    }
     attempt.open = true;
     attempt.disturbed = !machine.isLive();
     machine.held.add(attempt);
@@ -82,9 +86,6 @@ final class Holders {
     if (!machine.wasFull && machine.busySlots >= machine.slots) {
       machine.wasFull = true;
       becameBusy(machine, attempt.startedMs, true);
-    }
-    if (machine.gone) {
-      orphan(attempt, attempt.startedMs, attempt.startedMs);
     }
   }
 

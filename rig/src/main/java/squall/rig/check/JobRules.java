@@ -92,10 +92,12 @@ final class JobRules {
   void saved(JobHistory job, Event event) {
     requireHolder(job, event, "A checkpoint");
     Attempt attempt = job.attempt(event.getEpoch());
+    long workSinceLastMs =
+        (long) event.getSaved().getWorkMs() - Math.max(attempt.savedWorkMs, attempt.resumedWorkMs);
     checkpoints.saved(attempt, event.getSaved());
     if (attempt.runsFreely()) {
       long madeMs = attempt.reachedMs(event.getSaved().getWorkMs());
-      findings.saved(job.source, event.getAtMs(), event.getAtMs() - madeMs);
+      findings.saved(job.source, event.getAtMs(), event.getAtMs() - madeMs, workSinceLastMs);
     }
     reached(job, Stage.running(event.getEpoch()), event);
   }

@@ -6,13 +6,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
-/** Jobs whose machine has vanished, until each is seen queued, granted again or ended. */
+/**
+ * Jobs whose machine has vanished, until each is seen queued, granted again or ended. That sight is
+ * the only proof of a requeue, so where orphans are polled, one that comes too late breaks the
+ * promise as surely as a job that is seen running.
+ */
 final class Orphans {
   private static final long PROMISED_MS = 60_000;
 
   /** From this age every orphan is read, so that all can be seen queued inside the 45 s gate. */
   private static final long READ_ALL_FROM_MS = 38_000;
+
+  /** An orphan is polled for this long past the promise, which is more than any clocks differ. */
+  private static final long LAST_POLL_MS = 2_000;
 
   private static final long COHORT_MS = 5_000;
 
@@ -32,6 +40,7 @@ final class Orphans {
 
     long seenRunningMs;
     boolean settled;
+    long settledMs;
 
     Orphan(Attempt attempt, long vanishedMs, long silentMs) {
       this.job = attempt.job.id;
@@ -52,6 +61,8 @@ final class Orphans {
   private final Map<String, Orphan> byJob = new HashMap<>();
   private final TreeMap<Long, Cohort> cohorts = new TreeMap<>();
   private final List<Orphan> overdue = new ArrayList<>();
+  private boolean polled;
+  private long polledMs;
 
   Orphans(Findings findings) {
     this.findings = findings;
@@ -91,6 +102,8 @@ final class Orphans {
 
   /** The jobs to read now: a sample of each cohort, and all of it once the sample has moved. */
   List<String> toRead(long nowMs) {
+    polled = true;
+    polledMs = nowMs;
     List<String> jobs = new ArrayList<>();
     cohorts.forEach(
         (start, cohort) -> {
@@ -104,34 +117,47 @@ final class Orphans {
     return jobs;
   }
 
+  /** Whether some orphan has yet to be seen requeued, or to be polled past its time. */
+  boolean areAwaited() {
+    return byJob.values().stream()
+        .anyMatch(orphan -> polledMs <= orphan.silentMs + PROMISED_MS + LAST_POLL_MS);
+  }
+
   /** Judged last, since word of an outage may come late. */
   void finish(Outages outages, long skewMs, Violations violations) {
     for (Orphan orphan : byJob.values()) {
-      // The run ended first, so all that is known is that it takes longer than this.
-      if (orphan.seenRunningMs - orphan.vanishedMs > READ_ALL_FROM_MS) {
-        settle(orphan, orphan.seenRunningMs);
-      }
+      findings.neverSeenRequeued(orphan.vanishedMs);
+      orphan.settledMs = polledMs;
+      overdue.add(orphan);
     }
     for (Orphan orphan : overdue) {
-      long heldMs = orphan.seenRunningMs - orphan.silentMs;
-      long excusedMs = skewMs + outages.msWithin(orphan.silentMs, orphan.seenRunningMs);
-      if (heldMs - excusedMs > PROMISED_MS) {
-        violations.add(
-            Promise.REQUEUE_AND_REFUSE,
-            orphan.job,
-            String.format(
-                Locale.ROOT,
-                "It was still running at epoch %d, %.1f s after its machine vanished.",
-                orphan.epoch,
-                heldMs / 1000.0));
+      LongPredicate isLate =
+          ms -> ms - orphan.silentMs - skewMs - outages.msWithin(orphan.silentMs, ms) > PROMISED_MS;
+      if (isLate.test(orphan.seenRunningMs)) {
+        report(violations, orphan, "was still running at", orphan.seenRunningMs);
+      } else if (polled && isLate.test(orphan.settledMs)) {
+        report(violations, orphan, "had not been seen to leave", orphan.settledMs);
       }
     }
   }
 
+  private static void report(Violations violations, Orphan orphan, String what, long atMs) {
+    violations.add(
+        Promise.REQUEUE_AND_REFUSE,
+        orphan.job,
+        String.format(
+            Locale.ROOT,
+            "It %s epoch %d, %.1f s after its machine vanished.",
+            what,
+            orphan.epoch,
+            (atMs - orphan.silentMs) / 1000.0));
+  }
+
   private void settle(Orphan orphan, long atMs) {
     orphan.settled = true;
+    orphan.settledMs = atMs;
     findings.requeued(orphan.vanishedMs, Math.max(0, atMs - orphan.vanishedMs), orphan.weight);
-    if (orphan.seenRunningMs - orphan.silentMs > PROMISED_MS) {
+    if (atMs - orphan.silentMs > PROMISED_MS) {
       overdue.add(orphan);
     }
   }

@@ -77,7 +77,7 @@ final class ScriptRunner implements Runner {
             Evidence.checkpointPrefix(lease.getJobId(), lease.getEpoch()),
             randomText(job.token(), passed),
             filler - passed,
-            Evidence.output(lease.getJobId(), lease.getEpoch(), job.exitCode()),
+            Evidence.output(lease.getJobId(), lease.getEpoch(), job),
             job.exitCode())
         .forEach(word -> real.addCommand(word.toString()));
     if (job.recipe().checkpointMs() > 0) {

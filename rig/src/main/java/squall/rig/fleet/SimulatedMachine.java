@@ -42,7 +42,8 @@ final class SimulatedMachine implements Machine, Scheduler {
     Harness harness =
         new Harness(
             number, new Spells(berth.life().spells()), script.clock(), this, berth.history());
-    link = new TappedLink(new NetworkLink(script.cluster().servers(), sockets, this), harness);
+    link =
+        new TappedLink(new NetworkLink(script.cluster().servers(), sockets, this::hear), harness);
     Settings settings =
         new Settings(
             berth.name(),
@@ -77,6 +78,7 @@ final class SimulatedMachine implements Machine, Scheduler {
   @Override
   public void vanish() {
     vanished = true;
+    link.stopPassingIn();
     heldBack.clear();
   }
 
@@ -105,6 +107,17 @@ final class SimulatedMachine implements Machine, Scheduler {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  /**
+   * What reaches a vanished machine is still recorded, as a job that it is granted is an orphan.
+   */
+  private void hear(Runnable news) {
+    if (!vanished) {
+      execute(news);
+    } else if (!berth.loop().isShuttingDown()) {
+      berth.loop().execute(() -> berth.loops().guard(news));
+    }
   }
 
   private void run(Runnable task) {

@@ -92,8 +92,7 @@ final class SleepingRunner implements Runner {
       }
       int doneMs = doneMs();
       if (doneMs == behaviour.runMs()) {
-        int exitCode = behaviour.exitCode();
-        end(Ending.exited(exitCode, Evidence.output(job, epoch, exitCode)));
+        end(Ending.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour)));
         return;
       }
       if (doneMs >= nextStopMs) {

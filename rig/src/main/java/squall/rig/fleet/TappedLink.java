@@ -25,6 +25,7 @@ final class TappedLink implements Link {
   private final ArrayDeque<Runnable> inbound = new ArrayDeque<>(0);
   private @Nullable Line connected;
   private boolean healingPlanned;
+  private boolean passesIn = true;
 
   TappedLink(Link link, Harness harness) {
     this.link = link;
@@ -47,6 +48,11 @@ final class TappedLink implements Link {
   @Override
   public String serverUrl(int server) {
     return link.serverUrl(server);
+  }
+
+  /** From now on grants are only recorded, and the worker hears nothing. */
+  void stopPassingIn() {
+    passesIn = false;
   }
 
   /** Closes the stream that is open, whatever the worker thinks. */
@@ -161,6 +167,11 @@ final class TappedLink implements Link {
 
     @Override
     public void onMessage(ServerMessage message) {
+      if (!passesIn) {
+        var grants = ServerMessage.newBuilder().addAllLeases(message.getLeasesList());
+        tap.received(grants.build(), harness.clock().nowMs());
+        return;
+      }
       pass(
           inbound,
           () -> {
@@ -173,7 +184,9 @@ final class TappedLink implements Link {
 
     @Override
     public void onBreak(Status status) {
-      pass(inbound, () -> worker.onBreak(status));
+      if (passesIn) {
+        pass(inbound, () -> worker.onBreak(status));
+      }
     }
   }
 }

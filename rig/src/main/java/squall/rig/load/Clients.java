@@ -19,7 +19,10 @@ import squall.rig.scenario.Source;
 import squall.rig.traffic.KnownJobs;
 import squall.rig.traffic.Senders;
 
-/** One part's share of the submitters, readers and floods. One loop owns all its submitters. */
+/**
+ * One part's share of the submitters, readers, followers and floods. One loop owns all its
+ * submitters.
+ */
 public final class Clients implements Actor {
   private static final int NETWORK_THREADS = 2;
   private static final long CHECK_DONE_EVERY_MS = 100;
@@ -29,6 +32,7 @@ public final class Clients implements Actor {
   private final List<Submitter> submitters = new ArrayList<>();
   private final KnownJobs known;
   private final Senders senders;
+  private final Followers followers;
   private @Nullable Desk desk;
 
   public Clients(PartId part, Script script) {
@@ -38,6 +42,7 @@ public final class Clients implements Actor {
     int owned = (int) IntStream.range(0, all).filter(part::owns).count();
     known = new KnownJobs(owned, Seeds.random(script.scenario().seed(), "readers " + part));
     senders = new Senders(part, script, known);
+    followers = new Followers(part, script);
   }
 
   @Override
@@ -49,6 +54,7 @@ public final class Clients implements Actor {
     desk = opened;
     loops.watch(part.toString(), () -> 0);
     senders.start(history);
+    followers.start(history);
     opened.execute(() -> begin(opened));
   }
 
@@ -84,6 +90,7 @@ public final class Clients implements Actor {
   @Override
   public void stop() throws InterruptedException {
     senders.stop();
+    followers.stop();
     if (desk != null) {
       desk.close(() -> submitters.forEach(Submitter::giveUpAll));
     }

@@ -32,6 +32,8 @@ final class LocalParts implements AutoCloseable {
   private static final int MACHINES_IN_PROCESS = 25_000;
   private static final double CALLS_PER_MS_IN_PROCESS = 5;
 
+  private static final double CALLS_PER_MS_OF_FOLLOWER = 0.005;
+
   /** Up to this the load shares a heap with the checker, whose pauses are then still short. */
   private static final int MACHINES_BESIDE_CHECKER = 1_000;
 
@@ -51,7 +53,9 @@ final class LocalParts implements AutoCloseable {
     // A vanished machine keeps its socket for a while after another has taken its place.
     long forSockets = Math.ceilDiv(sockets * 3 / 2, openFileLimit() * 9 / 10);
     long fleet = Math.max(forSockets, Math.ceilDiv(machines, MACHINES_IN_PROCESS));
-    double callsPerMs = scenario.sources().stream().mapToDouble(LocalParts::load).sum();
+    double callsPerMs =
+        scenario.followers() * CALLS_PER_MS_OF_FOLLOWER
+            + scenario.sources().stream().mapToDouble(LocalParts::load).sum();
     double loops = scenario.traffic().stream().mapToDouble(Traffic::threads).sum();
     double clients = Math.max(callsPerMs / CALLS_PER_MS_IN_PROCESS, loops / Senders.MAX_LOOPS);
     cast =

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.rig.history.Mark;
 import squall.rig.part.PartId.Role;
@@ -32,6 +33,7 @@ final class Match {
   private final Observer observer;
   private final @Nullable OutsideFaults outside;
   private boolean toldToStop;
+  private long tickMs;
 
   Match(Script script, RunOptions options, Referee referee, Observer observer) {
     this.script = script;
@@ -49,25 +51,24 @@ final class Match {
 
   Report play(Intake intake, Cast cast, BlockingQueue<Delivery> deliveries)
       throws IOException, InterruptedException {
-    try (BulkReader orphans = new BulkReader(script, false, deliveries);
-        var _ = new ForecastReader(script, score.forecasts)) {
-      for (long tickMs = 0; !isCutShort() && !isOver(); ) {
-        boolean idle = orphans.isIdle();
-        referee.step();
-        if (clock.nowMs() >= tickMs) {
-          tickMs = (clock.nowMs() / TICK_MS + 1) * TICK_MS;
-          tick(idle ? orphans : null);
-        }
+    boolean drained;
+    long stoppedMs;
+    try (BulkReader orphans = new BulkReader(script, false, deliveries)) {
+      try (var _ = new ForecastReader(script, score.forecasts)) {
+        pollWhile(() -> !isCutShort() && !isOver(), orphans, this::tick);
+      }
+      drained = scenario.drainMs() > 0 && isOver();
+      stoppedMs = clock.nowMs();
+      intake.stop(cast.drivers());
+      pollWhile(() -> referee.playing(part -> part.role() != Role.SERVER) > 0, orphans, () -> {});
+      referee.flush();
+      referee.checker.stopFleet(stoppedMs);
+      // Reading back may take minutes, which would be counted as the last orphans' requeue.
+      if (referee.checker.awaitsOrphans()) {
+        observer.note("Waiting for the last orphans to be requeued...");
+        pollWhile(referee.checker::awaitsOrphans, orphans, () -> {});
       }
     }
-    boolean drained = scenario.drainMs() > 0 && isOver();
-    long stoppedMs = clock.nowMs();
-    intake.stop(cast.drivers());
-    while (referee.playing(part -> part.role() != Role.SERVER) > 0) {
-      referee.step();
-    }
-    referee.flush();
-    referee.checker.stopFleet(stoppedMs);
     observer.note("Reading every accepted job back...");
     long readBack = referee.readBack(drained);
     stopKeepers(intake, cast);
@@ -75,11 +76,24 @@ final class Match {
     return score.report(endMs, readBack, referee.checker.finish());
   }
 
-  private void tick(@Nullable BulkReader orphans) throws IOException {
-    if (orphans != null) {
-      orphans.start(referee.checker.orphansToRead(clock.nowMs()).iterator());
+  /** Judges what arrives, and each second polls the orphans and runs a task. */
+  private void pollWhile(BooleanSupplier goesOn, BulkReader orphans, Runnable task)
+      throws IOException, InterruptedException {
+    while (goesOn.getAsBoolean()) {
+      boolean idle = orphans.isIdle();
+      referee.step();
+      if (clock.nowMs() >= tickMs) {
+        tickMs = (clock.nowMs() / TICK_MS + 1) * TICK_MS;
+        if (idle) {
+          orphans.start(referee.checker.orphansToRead(clock.nowMs()).iterator());
+        }
+        readOutsideFaults();
+        task.run();
+      }
     }
-    readOutsideFaults();
+  }
+
+  private void tick() {
     toldToStop = limits.stopFile() != null && Files.exists(limits.stopFile());
     int violations = referee.checker.violations().size();
     observer.progress(score.progress(clock.nowMs(), referee.checker.openLeases(), violations));

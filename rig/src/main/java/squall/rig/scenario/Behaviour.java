@@ -6,7 +6,13 @@ package squall.rig.scenario;
  * @param firstCheckpointMs the work before its first checkpoint
  */
 public record Behaviour(
-    Recipe recipe, long token, int queue, int runMs, long firstCheckpointMs, int exitCode) {
+    Recipe recipe,
+    long token,
+    int queue,
+    int runMs,
+    long firstCheckpointMs,
+    int exitCode,
+    int outputBytes) {
 
   /** The work at which it next saves or, if that comes first, ends. */
   public int nextStopMs(long doneMs) {

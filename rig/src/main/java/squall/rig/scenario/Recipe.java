@@ -3,18 +3,35 @@ package squall.rig.scenario;
 import java.util.Scanner;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import squall.api.Limits;
 
 /**
  * How a source's jobs behave. It travels as text in each job's command.
  *
  * @param checkpointMs 0 if its jobs never checkpoint
+ * @param outputBytes the median size of their outputs
  */
-public record Recipe(int source, long checkpointMs, int checkpointBytes, double fail, RunTime run) {
+public record Recipe(
+    int source, long checkpointMs, int checkpointBytes, int outputBytes, double fail, RunTime run) {
+  /** Every job of a source with this median prints exactly this much. */
+  public static final int LEAST_OUTPUT_BYTES = 64;
+
+  private static final double OUTPUT_SIGMA = 1.5;
+
   Behaviour draw(long token, int queue) {
     RandomGenerator random = new SplittableRandom(token);
     int runMs = (int) Math.round(run.drawMs(random));
     long phaseMs = 1 + (long) (random.nextDouble() * checkpointMs);
-    return new Behaviour(this, token, queue, runMs, phaseMs, random.nextDouble() < fail ? 1 : 0);
+    int exitCode = random.nextDouble() < fail ? 1 : 0;
+    return new Behaviour(this, token, queue, runMs, phaseMs, exitCode, drawOutputBytes(random));
+  }
+
+  private int drawOutputBytes(RandomGenerator random) {
+    if (outputBytes == LEAST_OUTPUT_BYTES) {
+      return outputBytes;
+    }
+    long bytes = Math.round(outputBytes * StrictMath.exp(OUTPUT_SIGMA * random.nextGaussian()));
+    return Math.clamp(bytes, LEAST_OUTPUT_BYTES, Limits.OUTPUT_BYTES);
   }
 
   String text() {
@@ -26,13 +43,28 @@ public record Recipe(int source, long checkpointMs, int checkpointBytes, double 
           case RunTime.LogNormal(var min, var max, var median, var sigma) ->
               "lognormal " + min + " " + max + " " + median + " " + sigma;
         };
-    return source + " " + checkpointMs + " " + checkpointBytes + " " + fail + " " + times;
+    return source
+        + " "
+        + checkpointMs
+        + " "
+        + checkpointBytes
+        + " "
+        + outputBytes
+        + " "
+        + fail
+        + " "
+        + times;
   }
 
   static Recipe parse(String text) {
     Scanner words = new Scanner(text);
     return new Recipe(
-        words.nextInt(), words.nextLong(), words.nextInt(), real(words), runTime(words));
+        words.nextInt(),
+        words.nextLong(),
+        words.nextInt(),
+        words.nextInt(),
+        real(words),
+        runTime(words));
   }
 
   private static RunTime runTime(Scanner words) {

@@ -22,6 +22,7 @@ public record Scenario(
     Reclaim reclaim,
     List<Source> sources,
     List<Traffic> traffic,
+    int followers,
     List<FleetEvent> fleetEvents,
     List<ServerFault> serverFaults) {
 
@@ -59,6 +60,7 @@ public record Scenario(
         new Reclaim(0, 0, 0),
         List.of(),
         List.of(),
+        0,
         List.of(),
         List.of());
   }

@@ -17,6 +17,10 @@ import squall.api.Limits;
 public final class ScenarioReader {
   private static final int MOST = Integer.MAX_VALUE;
   private static final int MAX_QUEUES = 1_000_000;
+  private static final int MAX_FOLLOWERS = 100_000;
+
+  /** A flood's submission then still fits in one frame. */
+  private static final int MAX_ENV_VARS = 250;
 
   /** The checker keeps times as milliseconds in an int. */
   private static final long MAX_RUN_MS = 20 * 86_400_000L;
@@ -69,6 +73,8 @@ public final class ScenarioReader {
     Scenario.Fleet fleet = fleet(top.table("fleet"));
     EventReader events = new EventReader(top.tables("event"), pace, durationS, fleet.zones());
     List<Source> sources = sources(durationS);
+    Table readers = top.table("readers");
+    int followers = pace.count(readers.whole("followers", 0, MAX_FOLLOWERS, 0));
     Scenario scenario =
         new Scenario(
             top.whole("seed"),
@@ -82,7 +88,8 @@ public final class ScenarioReader {
             fleet,
             top.has("reclaim") ? reclaim(top.table("reclaim")) : new Scenario.Reclaim(0, 0, 0),
             sources,
-            new TrafficReader(pace, durationS).read(top, sources),
+            new TrafficReader(pace, durationS).read(readers, top.tables("flood"), sources),
+            followers,
             events.fleetEvents(),
             events.serverFaults());
     top.finish();
@@ -158,6 +165,9 @@ public final class ScenarioReader {
   private Source source(Table table, int index, double durationS) {
     table.require(table.has("rate_per_s") != table.has("count"), "give either rate_per_s or count");
     table.require(!table.flag("sweep") || table.has("count"), "a sweep needs a count");
+    table.require(
+        !table.flag("sweep") || !table.has("env_vars"),
+        "the jobs of a sweep share their variables, so it takes no env_vars");
     table.require(!table.text("name").isBlank(), "name must not be empty");
     double checkpointS = table.number("checkpoint_s", 30);
     return new Source(
@@ -177,8 +187,14 @@ public final class ScenarioReader {
             index,
             checkpointS == 0 ? 0 : Math.max(1, pace.ms(checkpointS)),
             table.whole("checkpoint_bytes", 0, Limits.CHECKPOINT_BYTES, 1024),
+            table.whole(
+                "output_bytes",
+                Recipe.LEAST_OUTPUT_BYTES,
+                Limits.OUTPUT_BYTES,
+                Recipe.LEAST_OUTPUT_BYTES),
             table.share("fail", 0),
             runTime(table)),
+        table.whole("env_vars", 0, MAX_ENV_VARS, 0),
         table.share("cancel", 0),
         pace.ms(table.number("cancel_within_s", 60)),
         table.flag("flood"));

@@ -22,6 +22,7 @@ public record Source(
     int priority,
     int slots,
     Recipe recipe,
+    int envVars,
     double cancel,
     long cancelWithinMs,
     boolean flood) {
@@ -37,6 +38,13 @@ public record Source(
   /** Whether its jobs go out as {@link Traffic}, rather than through submitters. */
   public boolean floodsCalls() {
     return flood && jobsPerMs > 0;
+  }
+
+  /** Whether any of its jobs is due at this time or later. */
+  public boolean offersFrom(long ms) {
+    return jobsPerMs > 0
+        ? Math.max(ms, startMs) < endMs
+        : count > 0 && ms <= startMs && startMs <= endMs;
   }
 
   /** The name of a queue, of which the first is 0. */

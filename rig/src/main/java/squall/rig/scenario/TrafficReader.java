@@ -18,15 +18,12 @@ final class TrafficReader {
     this.durationS = durationS;
   }
 
-  List<Traffic> read(Table top, List<Source> sources) {
-    List<Traffic> all = new ArrayList<>();
-    if (top.has("readers")) {
-      Table table = top.table("readers");
-      boolean flood =
-          table.has("flood") ? table.flag("flood") : table.number("rate_per_s") > FLOOD_READS_PER_S;
-      all.add(traffic(table, reads(table), flood));
-    }
-    top.tables("flood").forEach(table -> all.add(traffic(table, kind(table), true)));
+  List<Traffic> read(Table readers, List<Table> floods, List<Source> sources) {
+    double readsPerS = readers.number("rate_per_s", 0);
+    boolean flood = readers.has("flood") ? readers.flag("flood") : readsPerS > FLOOD_READS_PER_S;
+    List<Traffic> all =
+        new ArrayList<>(List.of(traffic(readers, reads(readers), readsPerS, flood)));
+    floods.forEach(table -> all.add(traffic(table, kind(table), table.number("rate_per_s"), true)));
     sources.stream().filter(Source::floodsCalls).map(TrafficReader::submissions).forEach(all::add);
     return all.stream().filter(traffic -> traffic.perMs() > 0).toList();
   }
@@ -53,8 +50,8 @@ final class TrafficReader {
     return new Traffic.Reads(table.share("own", 0.5));
   }
 
-  private Traffic traffic(Table table, Traffic.Kind kind, boolean flood) {
-    double perMs = pace.perMs(table.number("rate_per_s"));
+  private Traffic traffic(Table table, Traffic.Kind kind, double perS, boolean flood) {
+    double perMs = pace.perMs(perS);
     double startS = table.number("start_s", 0);
     double endS = Math.min(durationS, table.number("end_s", durationS));
     int connections =

@@ -2,9 +2,11 @@ package squall.rig.scenario;
 
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
@@ -21,18 +23,32 @@ public final class Workload {
       "--suite=integration/storage/replication --config=/opt/tests/release/config.toml"
           + " --artifacts=/mnt/scratch/artifacts --color=never";
 
+  /** A name and its value together. */
+  private static final int VARIABLE_BYTES = 50;
+
   private static final Map<String, Recipe> RECIPES = new ConcurrentHashMap<>();
 
   private final Source source;
   private final String recipe;
+  private final Map<String, String> sharedVariables = new TreeMap<>();
 
   public Workload(Source source) {
     this.source = source;
     recipe = source.recipe().text();
+    for (int number = 1; number < source.envVars(); number++) {
+      String name = "RIG_SETTING_" + number;
+      sharedVariables.put(name, value(name, Seeds.mix(source.index(), number)));
+    }
   }
 
   public JobSpec job(int queue, long token) {
-    return spec(queue, token).addCommand(PADDING).build();
+    JobSpec.Builder job = spec(queue, token).addCommand(PADDING);
+    if (source.envVars() > 0) {
+      job.setName("case-" + Long.toHexString(token))
+          .putAllEnv(sharedVariables)
+          .putEnv("RIG_CASE", value("RIG_CASE", token));
+    }
+    return job.build();
   }
 
   /** The template of a sweep, whose jobs have the tokens that {@link #tokenAt} gives. */
@@ -65,6 +81,11 @@ public final class Workload {
     } catch (IllegalArgumentException | IndexOutOfBoundsException | NoSuchElementException _) {
       return null;
     }
+  }
+
+  private static String value(String name, long seed) {
+    String path = "/opt/tests/" + HexFormat.of().toHexDigits(seed) + "/release/config.toml.d/";
+    return path.substring(0, VARIABLE_BYTES - name.length());
   }
 
   private JobSpec.Builder spec(int queue, long token) {

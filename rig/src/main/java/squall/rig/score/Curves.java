@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The levels that a run's figures come from. */
 final class Curves {
+  private static final double NEARLY = 0.99;
+
   final Level machines = new Level();
   final Level liveSlots = new Level();
 
@@ -12,6 +14,7 @@ final class Curves {
   final Level wantedSlots = new Level();
 
   final Level usefulSlots = new Level();
+  final Level busySlots = new Level();
   final Level running = new Level();
   final Level accepted = new Level();
 
@@ -28,6 +31,7 @@ final class Curves {
     private final double[] live;
     private final double[] wanted;
     private final double[] useful;
+    private final double[] busy;
     private final double[] runningMeans;
     private final double[] acceptedMeans;
     private final double[] unfinishedMeans;
@@ -37,6 +41,7 @@ final class Curves {
       live = liveSlots.means(untilMs);
       wanted = wantedSlots.means(untilMs);
       useful = usefulSlots.means(untilMs);
+      busy = busySlots.means(untilMs);
       runningMeans = running.means(untilMs);
       acceptedMeans = accepted.means(untilMs);
       unfinishedMeans = unfinished.means(untilMs);
@@ -56,6 +61,16 @@ final class Curves {
       int until = step(untilMs);
       double steps = Arrays.stream(machineMeans, Math.min(step(fromMs), until), until).sum();
       return steps * Level.STEP_MS / 3_600_000;
+    }
+
+    /** When nearly this many machines first had nearly all their slots busy. */
+    @Nullable Double fullFleetS(int cap) {
+      for (int step = 0; cap > 0 && step < live.length; step++) {
+        if (machineMeans[step] >= NEARLY * cap && busy[step] >= NEARLY * Math.max(1, live[step])) {
+          return (step + 1L) * Level.STEP_MS / 1000.0;
+        }
+      }
+      return null;
     }
 
     long peakMachines() {

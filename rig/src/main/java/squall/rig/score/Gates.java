@@ -5,27 +5,56 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import squall.rig.score.Report.Gate;
+import squall.rig.score.Report.Gate.Verdict;
 
-/** Collects the gates that a run missed, in words. A figure with no samples misses none. */
+/** Judges a run's figures. A gate that applies is missed if its figure has no samples. */
 final class Gates {
-  private final List<String> missed = new ArrayList<>();
+  private final List<Gate> all = new ArrayList<>();
+  private @Nullable String exemption;
 
-  Gates atMost(String figure, @Nullable Number value, double limit, String unit) {
-    if (value != null && value.doubleValue() > limit) {
-      missed.add(figure + ": " + text(value) + unit + ", over " + text(limit) + unit);
-    }
+  /** The gates that follow apply only on a condition. {@code otherwise} says why they do not. */
+  Gates when(boolean applies, String otherwise) {
+    exemption = applies ? null : otherwise;
     return this;
   }
 
-  Gates goodput(@Nullable Double value, double least) {
-    if (value != null && value < least) {
-      missed.add("goodput: " + text(100 * value) + "%, under " + text(100 * least) + "%");
-    }
-    return this;
+  Gates always() {
+    return when(true, "");
+  }
+
+  Gates atMost(String figure, @Nullable Number value, double most, String unit) {
+    boolean missed = value == null || value.doubleValue() > most;
+    return add(figure, value, unit, missed ? ", over " + text(most) + unit : null);
+  }
+
+  Gates atLeast(String figure, @Nullable Double value, double least, String unit) {
+    boolean missed = value == null || value < least;
+    return add(figure, value, unit, missed ? ", under " + text(least) + unit : null);
+  }
+
+  List<Gate> all() {
+    return List.copyOf(all);
   }
 
   List<String> missed() {
-    return List.copyOf(missed);
+    return all.stream()
+        .filter(gate -> gate.verdict() == Verdict.MISSED)
+        .map(gate -> gate.name() + ": " + gate.detail())
+        .toList();
+  }
+
+  private Gates add(String figure, @Nullable Number value, String unit, @Nullable String miss) {
+    if (exemption != null) {
+      all.add(new Gate(figure, Verdict.NOT_APPLICABLE, exemption));
+    } else if (value == null) {
+      all.add(new Gate(figure, Verdict.MISSED, "no samples"));
+    } else if (miss != null) {
+      all.add(new Gate(figure, Verdict.MISSED, text(value) + unit + miss));
+    } else {
+      all.add(new Gate(figure, Verdict.MET, text(value) + unit));
+    }
+    return this;
   }
 
   private static String text(Number number) {

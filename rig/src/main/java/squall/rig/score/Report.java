@@ -19,18 +19,21 @@ public record Report(
     long connections,
     List<Violation> violations,
     List<String> gatesMissed,
+    List<Gate> gates,
     List<String> troubles,
     Jobs jobs,
     Calls reads,
     List<Flood> floods,
     long peakRunning,
     @Nullable Double goodput,
+    @Nullable Double fullFleetS,
     @Nullable Double lastResultS,
     long healthyLeasesLost,
     long staleReportsRejected,
     Spread requeueS,
     Latency submitMs,
     Latency statusMs,
+    Spread checkpointMs,
     Spread firstJobMs,
     Spread filledMs,
     LostWork lostWorkS,
@@ -43,6 +46,16 @@ public record Report(
     Rig rig,
     List<Point> timeline) {
 
+  /** One gate, with its figure or the reason why it has none. */
+  public record Gate(String name, Verdict verdict, String detail) {
+    /** What became of a gate. */
+    public enum Verdict {
+      MET,
+      MISSED,
+      NOT_APPLICABLE
+    }
+  }
+
   /** Counts of jobs, and then of their attempts. */
   public record Jobs(
       long offered,
@@ -50,6 +63,7 @@ public record Report(
       long refused,
       long ended,
       long readBack,
+      long followed,
       long attempts,
       long attemptsAsProcesses,
       long checkpoints,
@@ -102,6 +116,7 @@ public record Report(
   public record Server(
       String url,
       @Nullable Double cpuSeconds,
+      @Nullable Double coresPerScale,
       @Nullable Long peakRssBytes,
       @Nullable Long diskBytes,
       @Nullable Double catchUpS) {}

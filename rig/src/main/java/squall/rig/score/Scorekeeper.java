@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import squall.client.ServerUrl;
 import squall.rig.check.Findings;
 import squall.rig.check.Violation;
@@ -19,6 +20,7 @@ import squall.rig.history.Event;
 import squall.rig.history.Mark;
 import squall.rig.history.Vitals;
 import squall.rig.scenario.Scenario;
+import squall.rig.scenario.Source;
 
 /** Works out a run's figures from its history and from what the checker finds in it. */
 public final class Scorekeeper implements Findings {
@@ -32,13 +34,15 @@ public final class Scorekeeper implements Findings {
   private final long pointMs;
   private final List<SourceTally> sources;
   private final Curves curves = new Curves();
-  private final Latencies submits;
+  private final CallGates submits;
+  private final CallGates gatedReads;
   private final Latencies reads;
   private final TrafficLog traffic;
   private final ServerLog servers;
   private final RigHealth rig;
   private final Set<String> troubles = new LinkedHashSet<>();
   private final Samples requeues = new Samples();
+  private final Samples saves = new Samples();
   private final Samples firstJobs = new Samples();
   private final Samples fills = new Samples();
   private final Samples lostHandedBack = new Samples();
@@ -51,7 +55,10 @@ public final class Scorekeeper implements Findings {
   private long interrupted;
   private long healthyLeasesLost;
   private long healthyLeasesLostWarm;
-  private long refusedWarm;
+  private long followed;
+  private long unprovenRequeues;
+  private boolean heldWarm;
+  private boolean orphanedWarm;
   private long lastStartMs;
 
   public Scorekeeper(Scenario scenario, List<ServerUrl> urls, Consumer<Report.Fault> onFault) {
@@ -61,7 +68,8 @@ public final class Scorekeeper implements Findings {
     long lengthMs = scenario.durationMs() + scenario.drainMs();
     pointMs = lengthMs <= 300_000 ? 1000 : lengthMs <= 1_200_000 ? 2000 : 10_000;
     sources = scenario.sources().stream().map(SourceTally::new).toList();
-    submits = new Latencies(scenario.warmupMs(), pointMs);
+    submits = new CallGates(scenario.warmupMs(), pointMs);
+    gatedReads = new CallGates(scenario.warmupMs(), pointMs);
     reads = new Latencies(scenario.warmupMs(), pointMs);
     traffic = new TrafficLog(scenario.traffic(), pointMs);
     servers = new ServerLog(urls.stream().map(ServerUrl::toString).toList());
@@ -89,14 +97,22 @@ public final class Scorekeeper implements Findings {
         }
       }
       case TROUBLE -> trouble(event.getTrouble());
-      case READ, FINISHED, UNSIGNED, JOINED, KIND_NOT_SET -> {}
+      case READ -> followed += event.getRead().getFollowed() ? 1 : 0;
+      case FINISHED, UNSIGNED, JOINED, KIND_NOT_SET -> {}
     }
   }
 
   private void calls(Calls calls, long atMs) {
     traffic.add(atMs, calls);
     for (int i = 0; traffic.isReads(calls.getTraffic()) && i < calls.getDueMsCount(); i++) {
-      reads.add(calls.getDueMs(i), calls.getDueMs(i) + calls.getTookMs(i));
+      long dueMs = calls.getDueMs(i);
+      reads.add(dueMs, dueMs + calls.getTookMs(i));
+      if (traffic.isGated(calls.getTraffic(), dueMs)) {
+        gatedReads.latencies.add(dueMs, dueMs + calls.getTookMs(i));
+      }
+    }
+    if (traffic.isGated(calls.getTraffic(), atMs)) {
+      gatedReads.refused(atMs, (long) calls.getRefused() + calls.getHeldBack());
     }
   }
 
@@ -109,11 +125,10 @@ public final class Scorekeeper implements Findings {
       case STEP_OFFERED ->
           curves.wantedSlots.change(
               batch.getDueMs(), (long) batch.getCount() * tally.source.slots());
-      case STEP_REFUSED ->
-          refusedWarm += isWarm(atMs) && !tally.source.flood() ? batch.getCount() : 0;
+      case STEP_REFUSED -> submits.refused(atMs, tally.source.flood() ? 0 : batch.getCount());
       case STEP_ACCEPTED, STEP_GIVEN_UP, STEP_IN_DOUBT -> {
         if (!tally.source.flood()) {
-          submits.add(batch.getDueMs(), atMs);
+          submits.latencies.add(batch.getDueMs(), atMs);
         }
       }
       default -> {}
@@ -138,6 +153,8 @@ public final class Scorekeeper implements Findings {
   @Override
   public void held(int source, int queue, long fromMs, long untilMs) {
     curves.running.raise(fromMs, untilMs, 1);
+    curves.busySlots.raise(fromMs, untilMs, sources.get(source).source.slots());
+    heldWarm |= isWarm(untilMs);
     long countedMs =
         Math.min(untilMs, scenario.durationMs()) - Math.max(fromMs, scenario.warmupMs());
     SourceTally tally = sources.get(source);
@@ -150,8 +167,14 @@ public final class Scorekeeper implements Findings {
   }
 
   @Override
-  public void saved(int source, long atMs, long afterMs) {
-    sampleIfWarm(sources.get(source).saves, atMs, afterMs);
+  public void saved(int source, long atMs, long afterMs, long workSinceLastMs) {
+    SourceTally tally = sources.get(source);
+    sampleIfWarm(tally.saves, atMs, afterMs);
+    if (!tally.source.flood()) {
+      // Checkpoints that this one replaced before they were accepted have waited until now.
+      long skippedMs = Math.max(0, workSinceLastMs - tally.source.recipe().checkpointMs());
+      sampleIfWarm(saves, atMs, afterMs + skippedMs);
+    }
   }
 
   @Override
@@ -168,8 +191,15 @@ public final class Scorekeeper implements Findings {
   @Override
   public void requeued(long vanishedMs, long tookMs, int weight) {
     if (isWarm(vanishedMs)) {
+      orphanedWarm = true;
       requeues.add(tookMs, weight);
     }
+  }
+
+  @Override
+  public void neverSeenRequeued(long vanishedMs) {
+    orphanedWarm |= isWarm(vanishedMs);
+    unprovenRequeues += isWarm(vanishedMs) ? 1 : 0;
   }
 
   @Override
@@ -241,7 +271,7 @@ public final class Scorekeeper implements Findings {
     Curves.Drawn drawn = curves.draw(endMs);
     long lastResultMs = sources.stream().mapToLong(it -> it.lastResultMs).max().orElse(-1);
     Double goodput = drawn.goodput(scenario.warmupMs(), endMs);
-    Report.Latency submitMs = submits.report(servers.faultsMs());
+    Gates gates = gates(violations.size(), goodput);
     Map<String, Report.Source> bySource = new LinkedHashMap<>();
     sources.forEach(tally -> bySource.put(tally.source.name(), tally.report()));
     return new Report(
@@ -253,19 +283,22 @@ public final class Scorekeeper implements Findings {
         drawn.peakMachines(),
         Math.min(drawn.peakMachines(), rig.peakConnections()),
         violations,
-        gates(violations.size(), submitMs).goodput(goodput, scenario.goodputGate()).missed(),
+        gates.missed(),
+        gates.all(),
         List.copyOf(troubles),
         jobs(readBack),
         traffic.reads(),
         traffic.floods(),
         drawn.peakRunning(),
         goodput,
+        drawn.fullFleetS(scenario.fleet().cap()),
         lastResultMs < 0 ? null : lastResultMs / 1000.0,
         healthyLeasesLost,
         count(Mark.MARK_STALE_REPORT),
         requeues.inSeconds(),
-        submitMs,
+        submits.latencies.report(servers.faultsMs()),
         reads.report(servers.faultsMs()),
+        saves.inMs(),
         firstJobs.inMs(),
         fills.inMs(),
         new Report.LostWork(interrupted, lostHandedBack.inSeconds(), lostWithLease.inSeconds()),
@@ -275,21 +308,37 @@ public final class Scorekeeper implements Findings {
         bySource,
         SourceTally.queueShares(sources),
         forecasts.report(sources),
-        servers.report(endMs),
+        servers.report(scenario.warmupMs(), endMs, scenario.scale() * scenario.speed()),
         servers.faults(),
         rig.report(records),
         timeline(drawn, endMs));
   }
 
-  private Gates gates(int violations, Report.Latency submitMs) {
-    return new Gates()
-        .atMost("promises broken", violations, 0, "")
-        .atMost("longest requeue", requeues.inSeconds().max(), 45, " s")
-        .atMost("leases lost on healthy machines", healthyLeasesLostWarm, 0, "")
-        .atMost("submitted jobs refused", refusedWarm, 0, "")
-        .atMost("longest submission", submitMs.max(), 5000, " ms")
-        .atMost("submission p99 in the worst window", submitMs.worstWindowP99(), 100, " ms")
-        .atMost("first job p99", firstJobs.percentileMs(99), 1000, " ms");
+  private Gates gates(int violations, @Nullable Double goodput) {
+    long warmupMs = scenario.warmupMs();
+    List<Source> gated = scenario.sources().stream().filter(source -> !source.flood()).toList();
+    Gates gates =
+        new Gates()
+            .atMost("promises broken", violations, 0, "")
+            .atMost(
+                "leases lost on healthy machines", heldWarm ? healthyLeasesLostWarm : null, 0, "")
+            .when(orphanedWarm, "no machine vanished with jobs after warm-up")
+            .atMost("longest requeue", requeues.inSeconds().max(), 45, " s")
+            .atMost("orphans never seen requeued", unprovenRequeues, 0, "");
+    boolean submitting = gated.stream().anyMatch(source -> source.offersFrom(warmupMs));
+    submits.judge(gates, "submission", "submitted jobs refused", submitting, servers.faultsMs());
+    boolean reading = traffic.gatesReadsAfter(warmupMs);
+    gatedReads.judge(gates, "read", "reads refused or held back", reading, servers.faultsMs());
+    return gates
+        .when(gated.stream().anyMatch(it -> it.recipe().checkpointMs() > 0), "no job saves one")
+        .atMost("checkpoint p99", saves.percentileMs(99), 6000, " ms")
+        .when(
+            firstJobs.percentileMs(99) != null,
+            "no machine joined while work waited, after warm-up")
+        .atMost("first job p99", firstJobs.percentileMs(99), 1000, " ms")
+        .always()
+        .atLeast(
+            "goodput", goodput == null ? null : 100 * goodput, 100 * scenario.goodputGate(), "%");
   }
 
   private Report.Jobs jobs(long readBack) {
@@ -299,6 +348,7 @@ public final class Scorekeeper implements Findings {
         sum(it -> it.refused),
         sum(it -> it.ended),
         readBack,
+        followed,
         attempts,
         count(Mark.MARK_REAL_JOB),
         checkpoints,
@@ -318,7 +368,7 @@ public final class Scorekeeper implements Findings {
               drawn.queuedAt(atMs),
               drawn.acceptedAt(atMs),
               drawn.goodput(fromMs, atMs),
-              submits.p99From(fromMs),
+              submits.latencies.p99From(fromMs),
               reads.p99From(fromMs),
               traffic.readsFrom(fromMs),
               traffic.floodsFrom(fromMs),

@@ -70,17 +70,24 @@ final class ServerLog {
   /** The cores that each server used on average between two times. */
   List<@Nullable Double> cores(long fromMs, long untilMs) {
     List<@Nullable Double> cores = new ArrayList<>();
-    for (Server server : servers.values()) {
-      var first = server.byTime.ceilingEntry(fromMs);
-      var last = server.byTime.ceilingEntry(untilMs);
-      if (first == null || last == null || first.equals(last)) {
-        cores.add(null);
-      } else {
-        long usedMs = last.getValue().getCpuMs() - first.getValue().getCpuMs();
-        cores.add(Math.round(100.0 * usedMs / (last.getKey() - first.getKey())) / 100.0);
-      }
-    }
+    servers
+        .values()
+        .forEach(
+            it ->
+                cores.add(
+                    cores(it.byTime.ceilingEntry(fromMs), it.byTime.ceilingEntry(untilMs), 1)));
     return cores;
+  }
+
+  private static @Nullable Double cores(
+      Map.@Nullable Entry<Long, Vitals> first,
+      Map.@Nullable Entry<Long, Vitals> last,
+      double scale) {
+    if (first == null || last == null || first.getKey() >= last.getKey()) {
+      return null;
+    }
+    long usedMs = last.getValue().getCpuMs() - first.getValue().getCpuMs();
+    return Math.round(100.0 * usedMs / (last.getKey() - first.getKey()) / scale) / 100.0;
   }
 
   /** What each server last showed before a time. */
@@ -93,8 +100,12 @@ final class ServerLog {
     return figures;
   }
 
-  /** CPU is counted up to a time, which leaves out the reading back. */
-  List<Report.Server> report(long untilMs) {
+  /**
+   * CPU is counted up to a time, which leaves out the reading back. Cores are counted from the
+   * warm-up's end for as long as the servers share the load.
+   */
+  List<Report.Server> report(long warmupMs, long untilMs, double scale) {
+    long wholeUntilMs = faultsMs.stream().reduce(untilMs, Math::min);
     List<Report.Server> report = new ArrayList<>();
     servers.forEach(
         (url, server) -> {
@@ -103,6 +114,10 @@ final class ServerLog {
               new Report.Server(
                   url,
                   cpu == null ? null : cpu.getValue().getCpuMs() / 1000.0,
+                  cores(
+                      server.byTime.ceilingEntry(warmupMs),
+                      server.byTime.floorEntry(wholeUntilMs),
+                      scale),
                   cpu == null ? null : server.peakRssBytes,
                   cpu == null ? null : server.diskBytes,
                   server.longestCatchUpMs < 0 ? null : server.longestCatchUpMs / 1000.0));

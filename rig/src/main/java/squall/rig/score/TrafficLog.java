@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import squall.rig.history.Calls;
 import squall.rig.scenario.Traffic;
 
 /** What became of the calls of the readers and floods, in each point of the timeline. */
 final class TrafficLog {
+  /** Reads must be back to normal this long after a flood. */
+  private static final long RECOVERY_MS = 5_000;
+
   private final List<Traffic> traffic;
   private final long pointMs;
   private final List<Map<Long, Report.Calls>> points = new ArrayList<>();
@@ -34,6 +38,25 @@ final class TrafficLog {
 
   boolean isReads(int index) {
     return traffic.get(index).kind() instanceof Traffic.Reads;
+  }
+
+  /** Whether a call is one of the readers', and no flood had been on for a while. */
+  boolean isGated(int index, long atMs) {
+    return !isFlood(index)
+        && traffic.stream()
+            .noneMatch(it -> it.flood() && it.startMs() <= atMs && atMs < it.endMs() + RECOVERY_MS);
+  }
+
+  /** Whether the readers are active, and gated, in some whole second after a time. */
+  boolean gatesReadsAfter(long fromMs) {
+    return places(this::isReads)
+        .anyMatch(
+            index ->
+                LongStream.iterate(
+                        Math.max(fromMs, traffic.get(index).startMs()),
+                        ms -> ms + 1000 <= traffic.get(index).endMs(),
+                        ms -> ms + 1000)
+                    .anyMatch(ms -> isGated(index, ms) && isGated(index, ms + 999)));
   }
 
   /** All status reads, those of floods too. */

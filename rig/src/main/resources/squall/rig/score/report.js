@@ -9,6 +9,7 @@
  *   machines: number, connections: number, peakRunning: number, goodput: Figure,
  *   healthyLeasesLost: number, staleReportsRejected: number,
  *   violations: {promise: number, jobId: string, detail: string}[],
+ *   gates: {name: string, verdict: string, detail: string}[], checkpointMs: Spread,
  *   gatesMissed: string[], troubles: string[], jobs: {accepted: number},
  *   requeueS: Spread, submitMs: Spread & {worstWindowP99: Figure}, statusMs: Spread,
  *   firstJobMs: Spread, filledMs: Spread, lostWorkS: {handedBack: Spread, leaseLost: Spread},
@@ -116,7 +117,7 @@ function verdict() {
   for (const text of report.troubles) add(document.body, "div", `Not a full run: ${text}`, "bad");
   for (const text of report.gatesMissed) add(document.body, "div", `Gate missed: ${text}`, "bad");
   if (report.gatesMissed.length + report.troubles.length === 0 && report.endedS > report.warmupS) {
-    add(document.body, "div", "Every gate was met.", "good");
+    add(document.body, "div", "Every gate that applies was met.", "good");
   }
   if (!report.rig.keptUp) add(document.body, "div", "The rig itself fell behind.", "bad");
   const tiles = add(document.body, "div", "", "tiles");
@@ -136,6 +137,11 @@ function verdict() {
   }
   const violations = report.violations.map((it) => [it.promise, it.jobId, it.detail]);
   table("Violations", ["Promise", "Job", "What was seen"], violations);
+  table(
+    "Gates",
+    ["Gate", "Verdict", ""],
+    report.gates.map((it) => [it.name, it.verdict.toLowerCase().replace("_", " "), it.detail]),
+  );
 }
 
 function plots() {
@@ -175,6 +181,7 @@ function tables() {
     [
       row("Submit, ms", report.submitMs),
       row("Status, ms", report.statusMs),
+      row("Checkpoint, ms", report.checkpointMs),
       row("A new machine's first job, ms", report.firstJobMs),
       row("A new machine is full, ms", report.filledMs),
       row("Requeue, s", report.requeueS),

@@ -263,6 +263,45 @@ class CheckerTest {
       breaksNothing();
     }
 
+    private void orphanIsPolledUntil(double seconds) {
+      orphanStillRunsAfter(20);
+      story.after(seconds - 20);
+      catchUp();
+      assertThat(checker.orphansToRead(story.nowMs())).containsExactly("j");
+    }
+
+    @Test
+    void anOrphanIsSeenQueuedOnlyAfterAMinute() {
+      orphanIsPolledUntil(61);
+      story.read(job("j", JOB_STATE_QUEUED, 1));
+      breaks(5, "not been seen to leave epoch 1, 61.0 s after");
+    }
+
+    @Test
+    void orNever() {
+      orphanIsPolledUntil(63);
+      assertThat(checker.awaitsOrphans()).isFalse();
+      breaks(5, "not been seen to leave epoch 1, 63.0 s after");
+    }
+
+    @Test
+    void anOrphanIsAwaitedUntilItIsSeenQueued() {
+      orphanIsPolledUntil(59);
+      assertThat(checker.awaitsOrphans()).isTrue();
+      story.read(job("j", JOB_STATE_QUEUED, 1));
+      catchUp();
+      assertThat(checker.awaitsOrphans()).isFalse();
+      breaksNothing();
+    }
+
+    @Test
+    void aJobThatIsGrantedToAVanishedMachineIsAnOrphan() {
+      story.mark(0, Mark.MARK_VANISHED);
+      story.after(5).grant("j", 1, 0);
+      story.after(61).read(job("j", JOB_STATE_RUNNING, 1));
+      breaks(5, "still running");
+    }
+
     @Test
     void aRefusedJobRuns() {
       story.batch(Batch.Step.STEP_GIVEN_UP, Batch.newBuilder());

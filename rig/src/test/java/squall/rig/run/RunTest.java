@@ -108,6 +108,34 @@ class RunTest {
   }
 
   @Test
+  void theOrphansOfARunsLastMomentAreFollowedUntilTheyAreRequeued() throws Exception {
+    String toml =
+        """
+        seed = 1
+        duration_s = 4
+        fleet = { shapes = [[8, 1]], cap = 4, initial = 4 }
+        event = [{ at_s = 3.9, kind = "zone_loss" }]
+        [[source]]
+        name = "long"
+        count = 8
+        checkpoint_s = 0
+        run = { dist = "uniform", min_s = 100, max_s = 100 }
+        """;
+    try (ToyServer server = new ToyServer(Bug.NONE, LEASE_MS)) {
+      var hosts = new RunOptions.ThisHost(fleet(), List.of(), 1, 1);
+      Report report =
+          run(
+              ScenarioReader.parse(toml, "test", null, null),
+              server,
+              hosts,
+              RunOptions.Limits.NONE);
+      assertThat(report.requeueS().max()).isPositive();
+      assertThat(report.gates())
+          .contains(new Report.Gate("orphans never seen requeued", Report.Gate.Verdict.MET, "0"));
+    }
+  }
+
+  @Test
   void aStopFileEndsTheRun() throws Exception {
     Path stop = Files.createFile(dir.resolve("stop"));
     Report report = runAgainst(Bug.NONE, new RunOptions.Limits(null, null, stop));
@@ -133,7 +161,7 @@ class RunTest {
         Future<?> _ = hosts.submit(() -> play(id, script, played, checker));
       }
       var many = new RunOptions.ManyHosts(checker, startMs, 2, 2, false, Duration.ofMillis(50));
-      Report report = run(server, many, RunOptions.Limits.NONE);
+      Report report = run(SCENARIO, server, many, RunOptions.Limits.NONE);
       assertThat(report.rig().lostParts()).containsExactly("fleet:2/2");
       assertThat(report.violations()).isEmpty();
       assertThat(report.jobs().ended()).isEqualTo(60);
@@ -172,14 +200,15 @@ class RunTest {
 
   private Report runAgainst(Bug bug, RunOptions.Limits limits) throws Exception {
     try (ToyServer server = new ToyServer(bug, LEASE_MS)) {
-      return run(server, new RunOptions.ThisHost(fleet(), List.of(), 1, 1), limits);
+      return run(SCENARIO, server, new RunOptions.ThisHost(fleet(), List.of(), 1, 1), limits);
     }
   }
 
-  private Report run(ToyServer server, RunOptions.Hosts hosts, RunOptions.Limits limits)
+  private Report run(
+      Scenario scenario, ToyServer server, RunOptions.Hosts hosts, RunOptions.Limits limits)
       throws Exception {
     var cluster = new RunOptions.ExistingCluster(settings(server), dir.resolve("faults"));
-    return new Run(SCENARIO, new RunOptions(dir, cluster, hosts, limits), new Unheard()).run();
+    return new Run(scenario, new RunOptions(dir, cluster, hosts, limits), new Unheard()).run();
   }
 
   private FleetOptions fleet() {

@@ -4,9 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.rig.scenario.ScenarioReaderTest.shipped;
 
+import com.google.common.collect.Maps;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
+import squall.api.JobSpec;
+import squall.api.Limits;
+import squall.rig.check.Evidence;
 
 class WorkloadTest {
   private final Source harness = shipped("corvane", 1, 1).sources().get(1);
@@ -30,6 +36,44 @@ class WorkloadTest {
   @Test
   void aCommandHasAbout200Bytes() {
     assertThat(String.join(" ", workload.job(3, 42).getCommandList())).hasSizeBetween(190, 220);
+  }
+
+  @Test
+  void outputsAreLogNormalSignedAndCompressAboutFourTimes() {
+    Recipe recipe = shipped("release-day", 1, 1).sources().get(1).recipe();
+    List<String> outputs =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> Evidence.output("j" + i, 1, Recipe.parse(recipe.text()).draw(i, 0)))
+            .toList();
+    int[] sizes = outputs.stream().mapToInt(String::length).sorted().toArray();
+    assertThat(sizes[1_000]).isBetween(900, 1_100);
+    assertThat(sizes[1_683]).isBetween(3_800, 5_200);
+    assertThat(sizes[1_999]).isEqualTo(Limits.OUTPUT_BYTES);
+    double packed = outputs.stream().mapToInt(WorkloadTest::deflatedBytes).sum();
+    assertThat(IntStream.of(sizes).sum() / packed).isBetween(3.5, 4.5);
+    String output = outputs.getFirst();
+    assertThat(Evidence.ending("j0", 1, 0, output, false).getSigned()).isTrue();
+    assertThat(Evidence.ending("j0", 1, 0, output.substring(1), false).getSigned()).isFalse();
+  }
+
+  private static int deflatedBytes(String text) {
+    try (Deflater deflater = new Deflater()) {
+      deflater.setInput(text.getBytes(StandardCharsets.UTF_8));
+      deflater.finish();
+      return deflater.deflate(new byte[Limits.OUTPUT_BYTES]);
+    }
+  }
+
+  @Test
+  void jobsDifferInTheirNameAndOneOfTheirVariables() {
+    Workload real = new Workload(shipped("release-day", 1, 1).sources().get(1));
+    JobSpec one = real.job(0, 1);
+    JobSpec other = real.job(0, 2);
+    assertThat(one.getName()).isNotEqualTo(other.getName());
+    assertThat(one.getEnvMap())
+        .hasSize(40)
+        .allSatisfy((name, value) -> assertThat(name + value).hasSize(50));
+    assertThat(Maps.difference(one.getEnvMap(), other.getEnvMap()).entriesInCommon()).hasSize(39);
   }
 
   @Test

@@ -12,10 +12,13 @@ import squall.rig.check.Checker;
 import squall.rig.check.Story;
 import squall.rig.check.Story.Holder;
 import squall.rig.history.Batch;
+import squall.rig.history.Calls;
 import squall.rig.history.Event;
 import squall.rig.history.Mark;
 import squall.rig.history.ServerChange;
+import squall.rig.history.Vitals;
 import squall.rig.scenario.ScenarioReader;
+import squall.rig.score.Report.Gate.Verdict;
 
 /** Each job here takes 100 s, and each checkpoint's sequence stands for 10 s of that. */
 class ScorekeeperTest {
@@ -24,7 +27,10 @@ class ScorekeeperTest {
       seed = 1
       duration_s = 1000
       fleet = { shapes = [[1, 1]], cap = 2 }
-      source = [{ name = "</script>", count = 1, run = { dist = "uniform", min_s = 1, max_s = 1 } }]
+      [[source]]
+      name = "</script>"
+      count = 1
+      run = { dist = "uniform", min_s = 1, max_s = 1 }
       """;
 
   private final Story story = new Story();
@@ -36,9 +42,17 @@ class ScorekeeperTest {
   }
 
   private Report report() {
+    return report("checkpoint_s = 0");
+  }
+
+  private Report report(String lastKeys) {
+    return report("", lastKeys);
+  }
+
+  private Report report(String firstKeys, String lastKeys) {
     Scorekeeper score =
         new Scorekeeper(
-            ScenarioReader.parse(SCENARIO, "test", null, null),
+            ScenarioReader.parse(firstKeys + SCENARIO + lastKeys, "test", null, null),
             ServerUrl.parseList("http://a"),
             _ -> {});
     Checker checker = new Checker(0, 1, score);
@@ -176,11 +190,99 @@ class ScorekeeperTest {
   }
 
   @Test
+  void aGateWithNoSamplesIsMissed() {
+    story.events().clear();
+    story.after(50);
+    assertThat(report("[readers]\nrate_per_s = 1").gates())
+        .filteredOn(gate -> gate.verdict() != Verdict.NOT_APPLICABLE)
+        .filteredOn(gate -> !gate.name().equals("promises broken"))
+        .hasSize(9)
+        .allMatch(gate -> gate.verdict() == Verdict.MISSED && gate.detail().equals("no samples"));
+  }
+
+  @Test
+  void aGateThatARunCannotHaveIsNeitherMetNorMissed() {
+    story.grant("j", 1, 0);
+    story.after(50);
+    Report report = report();
+    assertThat(report.gatesMissed()).isEmpty();
+    assertThat(report.gates())
+        .filteredOn(gate -> gate.verdict() == Verdict.NOT_APPLICABLE)
+        .extracting(Report.Gate::name)
+        .contains("longest requeue", "longest read", "checkpoint p99");
+  }
+
+  @Test
+  void anOrphanThatWasNeverSeenRequeuedMissesAGate() {
+    story.grant("j", 1, 0);
+    story.after(10).mark(0, Mark.MARK_VANISHED);
+    story.after(5);
+    assertThat(report().gatesMissed()).contains("orphans never seen requeued: 1, over 0");
+  }
+
+  @Test
+  void readsAreGatedExceptDuringAFloodAndTheFiveSecondsAfterIt() {
+    String keys =
+        "[readers]\nrate_per_s = 1\n[[flood]]\nkind = 'pages'\nrate_per_s = 1\nend_s = 20";
+    refuseAReadAndAnswerOne(24_000, 900);
+    refuseAReadAndAnswerOne(26_000, 200);
+    story.after(30);
+    Report report = report(keys);
+    assertThat(report.reads()).isEqualTo(new Report.Calls(4, 2, 2, 0, 0));
+    assertThat(report.timeline().get(13).reads().refused()).isEqualTo(1);
+    assertThat(report.gatesMissed())
+        .contains(
+            "reads refused or held back: 1, over 0",
+            "read p99 in the worst window: 200 ms, over 100 ms");
+  }
+
+  @Test
+  void aCheckpointThatWasSkippedWaitsUntilALaterOneIsAccepted() {
+    Holder holder = story.grant("j", 1, 0);
+    story.after(21);
+    holder.save(2).accepted();
+    assertThat(report("checkpoint_s = 10").gatesMissed())
+        .contains("checkpoint p99: 11000 ms, over 6000 ms");
+  }
+
+  @Test
+  void aFleetIsFullOnceAllItsMachinesAreBusy() {
+    story.submit("k");
+    story.grant("j", 1, 0);
+    story.after(3).join(1, 1);
+    story.after(4).grant("k", 1, 1);
+    story.after(10);
+    assertThat(report().fullFleetS()).isEqualTo(7.1);
+  }
+
+  @Test
+  void aServersCoresAreGivenForScaleOneUpToTheFirstFault() {
+    for (int second = 0; second < 20; second++) {
+      var used = Vitals.newBuilder().setServer("http://a:80").setCpuMs(500L * Math.min(10, second));
+      story.events().add(Event.newBuilder().setAtMs(second * 1000L).setVitals(used).build());
+    }
+    story.after(10).server("http://a:80", ServerChange.Kind.KIND_DOWN);
+    story.after(10);
+    assertThat(report("scale = 0.25\n", "").servers().getFirst().coresPerScale()).isEqualTo(2);
+  }
+
+  @Test
   void thePageNeedsNoOtherFileAndKeepsNamesAsText() throws IOException {
     story.after(20);
     String page = ReportPage.of(report());
     assertThat(page).contains("var uPlot", "\\u003c/script>").doesNotContain(" src=", "<link");
     assertThat(report().toJson()).contains("\"p50\" : null");
+  }
+
+  private void refuseAReadAndAnswerOne(long dueMs, int tookMs) {
+    var calls =
+        Calls.newBuilder()
+            .setOffered(2)
+            .setRefused(1)
+            .setAnswered(1)
+            .addDueMs(dueMs)
+            .addTookMs(tookMs);
+    story.events().add(Event.newBuilder().setAtMs(dueMs + tookMs).setCalls(calls).build());
   }
 
   private void answerSubmission(long dueMs, long tookMs) {
