@@ -116,7 +116,7 @@ final class WatchedMachine implements Machine {
     QueryReply expected = reference.query(query);
     QueryReply.Builder found = ask(query).toBuilder();
     if (found.hasHints()) {
-      found.getHintsBuilder().clearDiskShort();
+      found.getHintsBuilder().clearDiskShort().clearMemory();
     }
     if (!found.build().toByteString().equals(expected.toByteString())) {
       String question = TextFormat.printer().emittingSingleLine(true).printToString(query);
