@@ -27,6 +27,17 @@ For `kill -9`, one `sh` for each worker blocks on a pipe. When the pipe closes i
 prefix and kills what it finds, until the list stops changing. The worker's folder is named after the prefix and locked,
 so a later worker can finish the job if the shell died too.
 
+## Many daemons
+
+At first each job, at each memory sample, read the list of adopted children and the mark of every one. With 256 jobs of
+eight daemons each that would be 2 million reads a second, and the worker did nothing else. Now `Orphans` keeps each child's mark
+from its first reading, which is safe because a child's ID cannot be reused until we reap it. One listing serves every job
+in the same turn of the event loop, and a memory sample accepts one that is 250 ms old.
+
+On a busy 32-core machine, with those 256 jobs, a `true` job beside them took over 15 s before and 1.1 s after, the second's hold of its
+result included. On TERM the worker saved 0 checkpoints before, and all 256 after, in 1.2 s. Sampling the memory of 2,560 processes four times a second
+still took 0.83 of a core, so samples are now spaced out when they would take over a fifth of the worker's time, to one a second at least.
+
 ## Traps on the way
 
 - `ProcessBuilder` offers no session, no resource usage and a thread for each child. The worker calls glibc through the
