@@ -54,6 +54,21 @@ class MachineTroubleTest extends OnACluster {
   }
 
   @Test
+  void aWorkerWithThousandsOfDaemonsSavesEveryJobWhenItLeaves() throws Exception {
+    Process worker = yard.worker("w", "--slots", "200", "--memory", "200G");
+    String script =
+        SAVE
+            + "trap 'save asked' USR1; for i in 1 2 3 4 5 6 7 8; do (sleep 600 &); done;"
+            + " echo >> $DIR/ready; sleep 600 & wait; wait";
+    String sweep =
+        yard.submit(script, "--array", "1-200", "--memory", "1G", "--checkpoint-signal", "USR1");
+    eventually(() -> yard.lines("ready").size() == 200);
+    worker.destroy();
+    worker.waitFor();
+    assertThat(yard.jobs(sweep)).allMatch(Job::hasCheckpoint);
+  }
+
+  @Test
   void aFreezeDoesNotUseUpAJobsTime() throws Exception {
     Process worker = yard.worker("w");
     String id =

@@ -22,6 +22,13 @@ final class ProcessTree {
   private static final long LIMITED_SAMPLE_MS = 250;
   private static final long LONGEST_SAMPLE_MS = 10_000;
 
+  /**
+   * With thousands of processes, samples are spaced out to take one part in so many of our time.
+   */
+  private static final long SAMPLING_SHARE = 5;
+
+  private static final long CROWDED_SAMPLE_MS = 1_000;
+
   /** Time for the end of a pipeline, such as a tee, to finish by itself. */
   private static final long LINGER_MS = 200;
 
@@ -196,9 +203,12 @@ final class ProcessTree {
         loop.schedule(
             delayMs,
             () -> {
+              long beganNs = System.nanoTime();
               sample(limitMib);
+              long allTreesMs = (System.nanoTime() - beganNs) * supervisor.treeCount() / 1_000_000;
+              long restMs = Math.min(SAMPLING_SHARE * allTreesMs, CROWDED_SAMPLE_MS);
               long longestMs = limitMib > 0 ? LIMITED_SAMPLE_MS : LONGEST_SAMPLE_MS;
-              sampleIn(Math.min(2 * delayMs, longestMs), limitMib);
+              sampleIn(Math.max(restMs, Math.min(2 * delayMs, longestMs)), limitMib);
             });
   }
 

@@ -117,6 +117,10 @@ final class Supervisor {
     }
   }
 
+  int treeCount() {
+    return trees.size();
+  }
+
   void forget(long mark) {
     trees.remove(mark);
   }
