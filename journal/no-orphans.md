@@ -17,8 +17,8 @@ hit. Test harnesses start daemons, which leave the process group and session and
 ## The design
 
 Resource limits are inherited through fork, exec, `setsid` and `setuid`, and `/proc/PID/limits` shows them to everyone.
-`RLIMIT_LOCKS` has had no effect since Linux 2.4. So the worker sets its own soft limit to a number that names the worker
-and the attempt, calls `posix_spawn`, and sets it back. That mark costs three system calls.
+`RLIMIT_LOCKS` has had no effect since Linux 2.4. So, [before its command starts](confinement.md), each job's soft limit is
+set to a number that names the worker and the attempt. That mark costs one system call.
 
 The worker is also a subreaper. Once a command has exited, all that is left of it hangs below the worker's adopted
 children, so the usual check for leftovers is one read of an empty file, and never a scan of `/proc`.

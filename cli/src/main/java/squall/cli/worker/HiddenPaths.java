@@ -1,15 +1,18 @@
 package squall.cli.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import squall.cli.ConnectionOptions;
 import squall.cli.Main;
 import squall.cli.Terminal;
@@ -47,9 +50,17 @@ final class HiddenPaths {
   }
 
   private void addIfClusterFolder(Path folder) {
-    if (Files.exists(folder.resolve("cluster.toml"))
-        && Files.exists(folder.resolve("worker.token"))) {
-      paths.add(folder.toAbsolutePath());
+    try {
+      // A stranger's file in /tmp must not hide that from all jobs.
+      UserPrincipal owner = Files.getOwner(folder.resolve("cluster.toml"), NOFOLLOW_LINKS);
+      boolean ours = owner.getName().equals(System.getProperty("user.name"));
+      if ((ours || owner.equals(Files.getOwner(folder)))
+          && Stream.of("admin.token", "worker.token")
+              .anyMatch(name -> Files.exists(folder.resolve(name)))) {
+        paths.add(folder.toAbsolutePath());
+      }
+    } catch (IOException _) {
+      // It is no cluster's, or is closed to the worker and so to its jobs.
     }
   }
 

@@ -79,6 +79,9 @@ public final class Namespaces extends Restriction {
       steps.add(SystemCall.SETNS, FIRST_FREE, CLONE_NEWUSER);
       steps.add(SystemCall.CLOSE, FIRST_FREE);
       if (staysRoot) {
+        // Freeing a namespace is slow. Held open, this one is freed at exec, when we no longer
+        // wait.
+        steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text("/proc/self/ns/mnt"), Libc.O_CLOEXEC);
         // In this copy it may add mounts, while the kernel locks those that it came with.
         steps.add(SystemCall.UNSHARE, CLONE_NEWNS);
       }

@@ -27,6 +27,7 @@ import squall.worker.linux.Spawner.CannotRun;
  */
 final class Confinement {
   private static final long TRIAL_MS = 60_000;
+  private static final int TRIES = 3;
 
   /** Each list has the best first. */
   private static final List<Set<Extra>> FOR_ROOT =
@@ -117,22 +118,32 @@ final class Confinement {
   private boolean choose(Command trial) throws IOException, InterruptedException {
     for (Set<Extra> choice : Self.userId() == 0 ? FOR_ROOT : FOR_OTHERS) {
       extras = choice;
-      try {
-        if (succeeds(apply(trial, List.of(trial.folder())))) {
+      // A hidden path may vanish under one trial, as another worker's folder does when it leaves.
+      for (int tries = 0; tries < TRIES; tries++) {
+        if (passes(trial)) {
           return true;
         }
-        refusal = "a trial was killed";
-      } catch (CannotRun e) {
-        throw e;
-      } catch (IOException e) {
-        // A passing shortage must not leave the worker unconfined for good.
-        if (Namespaces.isShortage(e)) {
-          throw e;
-        }
-        refusal = String.valueOf(e.getMessage());
       }
     }
     extras = null;
+    return false;
+  }
+
+  private boolean passes(Command trial) throws IOException, InterruptedException {
+    try {
+      if (succeeds(apply(trial, List.of(trial.folder())))) {
+        return true;
+      }
+      refusal = "a trial was killed";
+    } catch (CannotRun e) {
+      throw e;
+    } catch (IOException e) {
+      // A passing shortage must not leave the worker unconfined for good.
+      if (Namespaces.isShortage(e)) {
+        throw e;
+      }
+      refusal = String.valueOf(e.getMessage());
+    }
     return false;
   }
 

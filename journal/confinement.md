@@ -1,0 +1,66 @@
+# Keeping a job from other people's keys
+
+## The problem
+
+Under `squall up` a job could read `../../../../admin.token`. Any job could read its worker's token file, and another
+job's `--secret` in `/proc/PID/environ`. The default had to stop that for a worker that is root, root with `--job-user`, or
+an ordinary user, and leave process IDs, signals and checkpoints as they were.
+
+## The means
+
+Only the last was built. The others were ruled out by how they work, apart from one trial of Landlock.
+
+| Option | Why not |
+|---|---|
+| Delete token files once read | `cluster.json` must hold tokens, and a worker must be able to restart |
+| Landlock | It only lists what is allowed. To hide a folder in `/tmp`, new files in `/tmp` must be unreadable too. It rules out mounts, and so Apptainer, and did not keep a root job out of `/proc/PID/environ`. |
+| A PID namespace | It alone would hide arguments from an ordinary user's jobs. But the command becomes an init that ignores TERM, or needs one; and every job has the same `$$`, so `/tmp/x.$$` collides. |
+| A mount namespace alone | `/proc/PID/root` of any process of the same user leads out of it, and root unmounts |
+| **A mount and a user namespace** | Chosen |
+
+The mount namespace covers each hidden folder with an empty tmpfs, and binds the job's own folders back. The kernel lets
+no process look into one outside its user namespace, so `environ`, `root`, `cwd`, `fd` and `mem` need no rule of their own.
+Root can also mount `/proc` with `hidepid=ptraceable`, which hides `cmdline`. An ordinary user cannot: that is the gap.
+
+Root's jobs get a map of all IDs, because with root's alone `tar -x` cannot set owners. Only a process outside the
+namespace may write such a map, so a short-lived child makes each one. They are never reused, as a process that had
+escaped one job could then read the next.
+
+Whole folders are hidden, not the tokens in them, since replacing a file by rename removes any mount on it in every
+other namespace, and `up` replaces `cluster.json` while jobs run.
+
+## Running code between clone and exec
+
+`posix_spawn` has no step for namespaces, and a process with threads cannot enter a user namespace.
+
+| Option | Why not |
+|---|---|
+| `unshare`, `mount` and `setpriv` from util-linux | Five or more programs for each job; their failure looks like the job's exit code; a shell must carry the variables past them |
+| A helper in C | A C compiler to build, and a binary for each processor |
+| A chain of `makecontext` calls | It cannot stop at a failed step, so a job would run unconfined |
+| **A table of system calls, walked by 13 to 16 instructions** | Chosen |
+
+So every failure comes back as an error number of a named call, before the command has started. The same table sets the
+mark, `oom_score_adj` and the user, which removed a lock, a race and `setpriv`. The AArch64 instructions were run under
+QEMU with a table of five calls; no whole worker was.
+
+## Cost
+
+3,000 jobs of `true` on one worker with 32 slots, start-up and half a second of idling included; three runs each, in turn.
+The 32-core machine had a load of about 80, so the times are rough.
+
+| | Seconds | CPU for each job, in the worker and its children |
+|---|---|---|
+| The release before | 6.6 to 9.8 | 2.8 to 3.0 ms |
+| Confined, ordinary user | 8.4 to 10.8 | 3.5 to 4.1 ms |
+| Confined, root | 11.6 to 12.6 | 4.5 to 5.5 ms |
+
+In an earlier round, at a load of about 50, `--no-confine` took 5.9 to 6.9 s, the release before 6.1 to 10.6 s, and root
+12.9 to 15.5 s. Root's first mount namespace was then freed while the worker waited; it is now held open until exec. Making
+root's user namespaces ahead of time, on another thread, is the next thing to try.
+
+## The certificate authority
+
+The manual told people to give `ca.pem` to their browser, and it can sign for any site. Name constraints would not mend
+existing clusters, whose tokens pin the authority's hash, and would stop `cluster add` at any address outside them. So the
+advice went instead: a browser accepts one server's certificate, and other tools name the file for one connection.
