@@ -36,7 +36,7 @@ in the same turn of the event loop, and a memory sample accepts one that is 250 
 
 On a busy 32-core machine, with those 256 jobs, a `true` job beside them took over 15 s before and 1.1 s after, the second's hold of its
 result included. On TERM the worker saved 0 checkpoints before, and all 256 after, in 1.2 s. Sampling the memory of 2,560 processes four times a second
-still took 0.83 of a core, so samples are now spaced out when they would take over a fifth of the worker's time, to one a second at least.
+still took 0.83 of a core, so samples are now spaced out when they would take over a fifth of the worker's time, to one a second at least. That took it to 0.35.
 
 ## Traps on the way
 
