@@ -26,8 +26,10 @@ import squall.core.proto.Notice;
  * that it has happened. All that they say is final, so hearing it twice is harmless.
  */
 final class Dependants {
-  /** So that other commands get through while a million dependants are freed. */
-  private static final int SETTLED_IN_ENTRY = 500;
+  /** Ticks do the bulk, so that callers are not held up while a million dependants are freed. */
+  private static final int SETTLED_IN_TICK = 200;
+
+  private static final int SETTLED_IN_ENTRY = 16;
 
   /** In place of a dependant: the partitions in which a spread sweep's event has happened. */
   private static final long PARTS_HEARD = 0;
@@ -150,8 +152,8 @@ final class Dependants {
   }
 
   /** Frees or cancels some of those whose wait is over. A batch with many more goes to the back. */
-  void settleSome(BiConsumer<Batch, Act> act) {
-    int room = SETTLED_IN_ENTRY;
+  void settleSome(boolean inTick, BiConsumer<Batch, Act> act) {
+    int room = inTick ? SETTLED_IN_TICK : SETTLED_IN_ENTRY;
     while (room > 0 && !due.isEmpty()) {
       DueEvents.Builder first = due.remove().toBuilder();
       RoaringBitmap events = Codecs.bitmap(first.getEvents());

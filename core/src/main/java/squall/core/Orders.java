@@ -39,16 +39,19 @@ final class Orders {
   }
 
   /** Passes on what an entry has brought about, and carries on with the dependants that are due. */
-  void followUp() {
-    if (state.now.format >= 3) {
-      state.watches.take().forEach(this::convert);
-      state.dependants.settleSome(actions::onWhole);
-      state.dependants.ask();
-      state.prerequisites.announce();
+  void followUp(boolean inTick) {
+    if (state.now.format < 3) {
+      return;
     }
+    if (inTick) {
+      state.watches.take().forEach(this::convert);
+    }
+    state.dependants.settleSome(inTick, actions::onWhole);
+    state.dependants.ask();
+    state.prerequisites.announce();
   }
 
-  /** Whether the next entry has some following up to do, whatever it holds. */
+  /** Whether ticks have some following up to do. */
   boolean isBehind() {
     return !state.dependants.due().isEmpty() || !state.watches.isEmpty();
   }

@@ -91,7 +91,7 @@ public final class Partition {
     for (Order order : commands.getOrdersList()) {
       replies.addOrders(orders.obey(order));
     }
-    orders.followUp();
+    orders.followUp(commands.hasTickMs());
     grant(commands, answering, replies);
     state.policies.sendPermits();
     if (answering && commands.hasHintsSince()) {

@@ -21,8 +21,8 @@ import squall.core.proto.Staged;
 final class Rows {
   private static final long KEEP_UNCLAIMED_MS = 24 * 3_600_000L;
 
-  /** For their last hour they count as gone, so that they do not expire as a sweep claims them. */
-  private static final long CLAIMABLE_MS = KEEP_UNCLAIMED_MS - 3_600_000L;
+  /** After that they count as gone, but stay a while, as a sweep may be about to claim them. */
+  private static final long GRACE_MS = 3_600_000L;
 
   private static final byte[] NOTHING = {};
 
@@ -106,7 +106,7 @@ final class Rows {
 
   Staged staged(ByteString id) {
     RowsRecord record = record(id);
-    if (record.getUsers() == 0 && now.clockMs - record.getStagedAtMs() > CLAIMABLE_MS) {
+    if (record.getUsers() == 0 && now.clockMs - record.getStagedAtMs() > KEEP_UNCLAIMED_MS) {
       return Staged.getDefaultInstance();
     }
     return Staged.newBuilder()
@@ -149,7 +149,8 @@ final class Rows {
         (key, _) -> unclaimed.add(ByteString.copyFrom(key).substring(1)) && unclaimed.size() < 100);
     for (ByteString id : unclaimed) {
       RowsRecord record = record(id);
-      if (now.clockMs - record.getStagedAtMs() > KEEP_UNCLAIMED_MS) {
+      if (now.clockMs - record.getStagedAtMs()
+          > KEEP_UNCLAIMED_MS + (now.format >= 3 ? GRACE_MS : 0)) {
         write(id, record.toBuilder().clearStagedAtMs());
       }
     }

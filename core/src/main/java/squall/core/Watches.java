@@ -8,11 +8,11 @@ import squall.core.proto.Watch;
 
 /**
  * The dependants and failure limits that entries of formats 1 and 2 left for a server to poll.
- * Those entries still keep this list as they did. Later ones hand it over, a slice at a time, to
+ * Those entries still keep this list as they did. Later ticks hand it over, a slice at a time, to
  * {@link Dependants} and {@link FailureLimits}.
  */
 final class Watches {
-  private static final int CONVERTED_IN_ENTRY = 500;
+  private static final int CONVERTED_IN_TICK = 500;
 
   private final Store store;
   private final Now now;
@@ -71,7 +71,7 @@ final class Watches {
         Keys.WATCHES,
         Keys.after(Keys.WATCHES),
         (_, watch) ->
-            taken.add(Codecs.parse(Watch.parser(), watch)) && taken.size() < CONVERTED_IN_ENTRY);
+            taken.add(Codecs.parse(Watch.parser(), watch)) && taken.size() < CONVERTED_IN_TICK);
     taken.forEach(watch -> store.delete(Keys.watch(watch.getBatch())));
     queues.changeTotals().setWatches(queues.watches() - taken.size());
     return taken;

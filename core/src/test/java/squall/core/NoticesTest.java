@@ -25,6 +25,7 @@ import squall.api.Row;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.proto.Act;
+import squall.core.proto.Commands;
 import squall.core.proto.Delivered;
 import squall.core.proto.Image;
 import squall.core.proto.Notice;
@@ -176,6 +177,17 @@ class NoticesTest {
     assertThat(second.lease(64)).hasSize(64);
     assertThat(third.lease(64)).isEmpty();
     assertThat(third.counts(sweep).getCancelled()).isEqualTo(64);
+  }
+
+  @Test
+  void unclaimedRowsAreGoodForADay() {
+    stage(first, 0);
+    Query.Builder staged = Query.newBuilder().setStaged(ROWS);
+
+    first.apply(Commands.newBuilder().setTickMs(24 * 3_600_000));
+    assertThat(first.query(staged).getStaged().getPages()).isEqualTo(1);
+    first.advance(1);
+    assertThat(first.order(ofRows(first)).getRuling()).isEqualTo(Ruling.RULING_ROWS_CHANGED);
   }
 
   private static void stage(Shard shard, int page) {
