@@ -5,6 +5,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Tuning;
 import squall.simulation.client.Campaign;
@@ -12,6 +13,7 @@ import squall.simulation.client.Follower;
 import squall.simulation.client.Reader;
 import squall.simulation.client.SimWorker;
 import squall.simulation.client.Steerer;
+import squall.simulation.client.Tidier;
 import squall.simulation.client.UnrulyWorker;
 import squall.simulation.cluster.Stage;
 import squall.simulation.cluster.Wire;
@@ -94,6 +96,21 @@ final class Trial {
     if (stage.oneIn(10)) {
       deleteAllUnderFaults(nemesis);
     }
+    // Builds could fill a limited backlog, and their own tests would then be refused for ever.
+    if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
+      deleteWhileOthersRun(nemesis);
+    }
+  }
+
+  private void deleteWhileOthersRun(Nemesis nemesis) {
+    wire.setMishapChance(plan.mishapChance());
+    List<Tidier> tidiers =
+        Stream.of("a", "b", "c").map(n -> new Tidier(stage, wire, n, 4)).toList();
+    for (int i = 0; i < 3; i++) {
+      simulation.runFor(stage.between(0, 300));
+      nemesis.cause(stage.any(List.of(Fault.CRASH_MID_WRITE, Fault.ISOLATED_SERVER)));
+    }
+    simulation.await("the pipelines", () -> tidiers.stream().allMatch(Tidier::isDone));
   }
 
   private void cancelAQueueUnderAFault(Nemesis nemesis) {

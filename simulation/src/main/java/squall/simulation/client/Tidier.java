@@ -1,0 +1,214 @@
+package squall.simulation.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.CompleteRequest;
+import squall.api.Counts;
+import squall.api.Done;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.LeaseReply;
+import squall.api.LeaseRequest;
+import squall.api.Selector;
+import squall.api.SubmitSweepReply;
+import squall.api.SubmitSweepRequest;
+import squall.api.Verb;
+import squall.simulation.check.Check;
+import squall.simulation.cluster.Stage;
+import squall.simulation.cluster.Wire;
+
+/**
+ * A pipeline that deletes each build the moment it has ended, while a test still waits for it, and
+ * repeats its old actions on later builds. It runs its own jobs, since the history checker takes a
+ * job that has gone for one that was lost.
+ */
+public final class Tidier {
+  private static final int SPREAD = 1_025;
+
+  private record Answered(ActRequest request, long changed) {}
+
+  private final Stage stage;
+  private final Wire wire;
+  private final String name;
+  private final List<Answered> answered = new ArrayList<>();
+  private int roundsLeft;
+  private int keys;
+
+  /** It starts at once, in a queue of this name. */
+  public Tidier(Stage stage, Wire wire, String name, int rounds) {
+    this.stage = stage;
+    this.wire = wire;
+    this.name = name;
+    roundsLeft = rounds;
+    round();
+  }
+
+  public boolean isDone() {
+    return roundsLeft == 0;
+  }
+
+  private void round() {
+    boolean large = stage.oneIn(3);
+    submit(
+        job(name),
+        large ? SPREAD : stage.between(1, 3),
+        build -> repeatAny(build, () -> addTestAndEnd(build, large)));
+  }
+
+  /** In either order. A test that comes last has only just been saved when its build is deleted. */
+  private void addTestAndEnd(String build, boolean cancel) {
+    boolean afterAny = stage.oneIn(3);
+    JobSpec.Builder job = job(name + " tests").setAfter(build).setAfterAny(afterAny);
+    if (stage.oneIn(2)) {
+      submit(job, 1, test -> end(build, cancel, () -> tidy(build, test, afterAny)));
+    } else {
+      end(build, cancel, () -> submit(job, 1, test -> tidy(build, test, afterAny)));
+    }
+  }
+
+  private void end(String build, boolean cancel, Runnable done) {
+    if (cancel) {
+      act(Verb.VERB_CANCEL, queue(), done);
+    } else {
+      work(build, done);
+    }
+  }
+
+  private void tidy(String build, String test, boolean afterAny) {
+    Counts built = counts(build);
+    boolean mayRun = afterAny || built.getSucceeded() == built.getTotal();
+    Runnable judge =
+        () -> {
+          boolean ran = counts(test).getCancelled() == 0;
+          stage
+              .trace()
+              .require(ran == mayRun, Check.MAY_START, "%s ran: %s, after %s", test, ran, built);
+          stage
+              .trace()
+              .require(
+                  counts(build).getTotal() == 0, Check.FORWARD_ONLY, "%s is not deleted.", build);
+          stage.trace().count("builds deleted before their tests", 1);
+          if (--roundsLeft > 0) {
+            round();
+          }
+        };
+    Selector.Builder target = stage.oneIn(2) ? queue() : Selector.newBuilder().setId(build);
+    Runnable delete = () -> act(Verb.VERB_DELETE, target, () -> work(test, judge));
+    if (stage.oneIn(2)) {
+      repeatAny(build, delete);
+    } else {
+      delete.run();
+    }
+  }
+
+  /** An action that was answered before this build existed must leave it alone. */
+  private void repeatAny(String build, Runnable done) {
+    if (answered.isEmpty()) {
+      done.run();
+      return;
+    }
+    Answered first = stage.any(answered);
+    Counts before = counts(build);
+    send(
+        first.request,
+        changed -> {
+          Counts after = counts(build);
+          boolean spared =
+              after.getTotal() == before.getTotal()
+                  && after.getCancelled() == before.getCancelled();
+          stage
+              .trace()
+              .require(
+                  spared && changed == first.changed,
+                  Check.KEYS,
+                  "A repeat of %s got %d and left %s",
+                  first,
+                  changed,
+                  after);
+          done.run();
+        });
+  }
+
+  private Selector.Builder queue() {
+    return Selector.newBuilder().setQueue(name);
+  }
+
+  private void act(Verb verb, Selector.Builder target, Runnable done) {
+    ActRequest request =
+        ActRequest.newBuilder().setVerb(verb).setSelector(target).setKey(nextKey()).build();
+    send(
+        request,
+        changed -> {
+          answered.add(new Answered(request, changed));
+          done.run();
+        });
+  }
+
+  private void send(ActRequest request, Consumer<Long> done) {
+    wire.<ActReply>demand(
+        "An action",
+        Check.KEYS,
+        (front, caller) -> front.jobs().act(request, caller),
+        reply -> done.accept(reply.value().getChanged()));
+  }
+
+  private static JobSpec.Builder job(String queue) {
+    return JobSpec.newBuilder().addCommand("step").setQueue(queue);
+  }
+
+  /** A label keeps its jobs from other workers, and from this one in other rounds. */
+  private void submit(JobSpec.Builder job, int total, Consumer<String> done) {
+    SubmitSweepRequest request =
+        SubmitSweepRequest.newBuilder()
+            .setKey(nextKey())
+            .setJob(job.putRequire(name, "" + roundsLeft))
+            .setIndexes("1-" + total)
+            .build();
+    wire.<SubmitSweepReply>demand(
+        "A submission",
+        Check.KEYS,
+        (front, caller) -> front.jobs().submitSweep(request, caller),
+        reply -> done.accept(reply.value().getId()));
+  }
+
+  /** Runs jobs until a sweep has ended. One in five fails. */
+  private void work(String sweep, Runnable done) {
+    Counts counts = counts(sweep);
+    if (counts.getQueued() + counts.getRunning() == 0) {
+      done.run();
+      return;
+    }
+    LeaseRequest.Builder request = LeaseRequest.newBuilder().setWorker(name).setSlots(1);
+    LeaseRequest pull = request.putLabels(name, "" + roundsLeft).setWaitMs(500).build();
+    wire.<LeaseReply>call(
+        (front, caller) -> front.leases().acquire(pull, caller),
+        reply -> {
+          if (reply.isOk() && reply.value().getLeasesCount() > 0) {
+            complete(reply.value().getLeases(0), () -> work(sweep, done));
+          } else {
+            stage.after(100, () -> work(sweep, done));
+          }
+        });
+  }
+
+  private void complete(Lease lease, Runnable done) {
+    CompleteRequest result =
+        CompleteRequest.newBuilder()
+            .setId(lease.getJobId())
+            .setEpoch(lease.getEpoch())
+            .setExitCode(stage.oneIn(5) ? 1 : 0)
+            .build();
+    wire.<Done>insist((front, caller) -> front.leases().complete(result, caller), _ -> done.run());
+  }
+
+  private String nextKey() {
+    return name + " " + ++keys;
+  }
+
+  private Counts counts(String sweep) {
+    return stage.audit().truth().counts(sweep);
+  }
+}
