@@ -56,6 +56,11 @@ final class Branches {
     job.epoch++;
   }
 
+  /** Tells a branch from others in few digits. It is 0 for the first. */
+  static int tag(Branch branch) {
+    return branch.getNumber() == 0 ? 0 : 1 + (int) (branch.getSeed() >>> 40);
+  }
+
   /** Such a majority shares a replica with every one that has committed an entry since. */
   private static boolean hasRunUnbroken(Map<String, Long> before, Map<String, Long> now) {
     long unbroken =
@@ -77,6 +82,13 @@ final class Branches {
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
     state.outbox.skipAhead();
-    now.branch = Branch.newBuilder().setNumber(number).setSeed(seed).setBeganMs(now.wallMs).build();
+    now.branch =
+        Branch.newBuilder()
+            .setNumber(number)
+            .setSeed(seed)
+            .setBeganMs(now.wallMs)
+            .setIndex(now.index)
+            .setJournalStart(state.journal.end())
+            .build();
   }
 }

@@ -2,6 +2,7 @@ package squall.core;
 
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.core.proto.Branch;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.JournalBlock;
 import squall.core.proto.JournalRun;
@@ -38,8 +39,19 @@ final class Follower {
     endedAfter = fromNow ? state.now.index : query.getEndedAfter();
   }
 
+  /** What a cursor of another branch has passed since this one began was in a lost history. */
+  private static FollowQuery onBranch(FollowQuery query, Branch branch) {
+    if (query.getBranchTag() == Branches.tag(branch) || query.getPosition() == Long.MAX_VALUE) {
+      return query;
+    }
+    return query.toBuilder()
+        .setPosition(Math.min(query.getPosition(), branch.getJournalStart()))
+        .setEndedAfter(Math.min(query.getEndedAfter(), branch.getIndex()))
+        .build();
+  }
+
   static void answer(State state, FollowQuery query, QueryReply.Builder reply) {
-    Follower follower = new Follower(state, query, reply);
+    Follower follower = new Follower(state, onBranch(query, state.now.branch), reply);
     String queue = follower.scope.getQueue();
     long endedAfter = follower.endedAfter;
     boolean unlisted = state.decrees.cancels(queue).anyMatch(entry -> entry > endedAfter);
@@ -53,7 +65,7 @@ final class Follower {
     if (follower.position < state.journal.end()) {
       state.journal.read(follower.position, follower::read);
     }
-    reply.setPosition(follower.position);
+    reply.setPosition(follower.position).setBranchTag(Branches.tag(state.now.branch));
     boolean atEnd = follower.position == state.journal.end();
     reply.setCaughtUp(atEnd && !unlisted);
     if (!atEnd || state.decrees.cancels(queue).anyMatch(entry -> entry <= endedAfter)) {

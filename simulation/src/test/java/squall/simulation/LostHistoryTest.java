@@ -11,6 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Counts;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.Job;
 import squall.api.Lease;
 import squall.api.Selector;
 import squall.api.SubmitSweepReply;
@@ -132,6 +135,34 @@ final class LostHistoryTest {
     assertThat(again.getId()).isNotEqualTo(lost);
     assertThat(lab.sim.<Counts>ask((front, to) -> front.jobs().count(again, to)).value().getTotal())
         .isEqualTo(5_000);
+  }
+
+  @Test
+  void aFollowerOfALostHistoryMissesNoNewResult() {
+    Lab lab = unwatched(1, 1);
+    endJobs(lab, 1);
+    List<SimDisk.Backup> images = images(lab);
+    endJobs(lab, 2);
+    String cursor = follow(lab, "").getCursor();
+    restore(lab.servers(), images, Crash.KILL);
+    List<String> ended = endJobs(lab, 3);
+
+    FollowReply reply = follow(lab, cursor);
+
+    assertThat(reply.getJobsList()).extracting(Job::getId).isEqualTo(ended);
+    assertThat(follow(lab, reply.getCursor()).getJobsList()).isEmpty();
+  }
+
+  private static List<String> endJobs(Lab lab, int count) {
+    List<String> ids = lab.sim.ask(lab.submission(count, Lab.ENDLESS).call()).value().getIdsList();
+    lab.sim.runFor(2_000);
+    lab.lease(count).forEach(lease -> assertThat(lab.code(Lab.complete(lease, 0))).isEqualTo(OK));
+    return ids;
+  }
+
+  private static FollowReply follow(Lab lab, String cursor) {
+    FollowRequest request = FollowRequest.newBuilder().setCursor(cursor).build();
+    return lab.sim.<FollowReply>ask((front, to) -> front.jobs().follow(request, to)).value();
   }
 
   private static void assertSharesNothing(Lab lab, Given now, Given... earlier) {

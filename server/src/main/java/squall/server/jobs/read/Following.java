@@ -48,6 +48,9 @@ public record Following(FrontParts parts, Finder finder) {
     /** By partition, or 0: jobs that had ended by this entry of its log are not wanted. */
     private final long[] endedAfter;
 
+    /** By partition: the branch of its log that these numbers belong to. */
+    private final long[] branchTags;
+
     private final ReplyPage<Job> page;
     private final boolean brief;
     private final long waitUntilMs;
@@ -58,10 +61,11 @@ public record Following(FrontParts parts, Finder finder) {
       String cursor = request.getCursor();
       long[] numbers =
           Cursor.ENDED_AFTER.isKindOf(cursor)
-              ? Cursor.ENDED_AFTER.decode(cursor, 2 * count)
+              ? Cursor.ENDED_AFTER.decode(cursor, 3 * count)
               : Cursor.ENDED.decode(cursor, count);
       positions = Arrays.copyOf(numbers, count);
       endedAfter = Arrays.copyOfRange(numbers, count, 2 * count);
+      branchTags = Arrays.copyOfRange(Arrays.copyOf(numbers, 3 * count), 2 * count, 3 * count);
       if (request.getFromNow() && request.getCursor().isEmpty()) {
         target.partitions().forEach(partition -> positions[partition] = Long.MAX_VALUE);
       }
@@ -85,7 +89,10 @@ public record Following(FrontParts parts, Finder finder) {
     }
 
     private CompletableFuture<QueryReply> ask(int partition, FollowQuery.Builder query) {
-      query.setPosition(positions[partition]).setEndedAfter(endedAfter[partition]);
+      query
+          .setPosition(positions[partition])
+          .setEndedAfter(endedAfter[partition])
+          .setBranchTag((int) branchTags[partition]);
       return finder.ask(target, partition, Query.newBuilder().setFollow(query).build());
     }
 
@@ -101,6 +108,7 @@ public record Following(FrontParts parts, Finder finder) {
           reply.getJobsList().forEach(page::add);
           positions[partition] = reply.getPosition();
           endedAfter[partition] = reply.getEndedAfter();
+          branchTags[partition] = reply.getBranchTag();
         }
         if (!reply.getCaughtUp()) {
           behind.add(partition);
@@ -137,9 +145,10 @@ public record Following(FrontParts parts, Finder finder) {
     }
 
     private String cursor() {
-      return Arrays.stream(endedAfter).allMatch(entry -> entry == 0)
+      long[] more = Longs.concat(endedAfter, branchTags);
+      return Arrays.stream(more).allMatch(number -> number == 0)
           ? Cursor.ENDED.encode(positions)
-          : Cursor.ENDED_AFTER.encode(Longs.concat(positions, endedAfter));
+          : Cursor.ENDED_AFTER.encode(Longs.concat(positions, more));
     }
 
     private CompletableFuture<FollowReply> answer(boolean behind) {
