@@ -33,14 +33,21 @@ public final class Divergences implements Comparisons {
   public void compared(int partition, Comparison comparison) {
     checks.increment();
     if (!comparison.equal() && !problems.containsKey(partition)) {
-      String problem =
-          ("Servers %s and %s hold different data for partition %d, as of entry %d. If one server"
-                  + " differs from all the others, stop it, move its data folder aside and start"
-                  + " it again. Keep that folder for a bug report.")
-              .formatted(server, comparison.leader(), partition, comparison.index());
+      String problem = describe(partition, comparison);
       problems.put(partition, problem);
       LOG.error("{}", problem);
     }
+  }
+
+  /** A server that replays its log after a restart meets the hashes of its own earlier run. */
+  private String describe(int partition, Comparison comparison) {
+    String who =
+        comparison.leader().equals(server)
+            ? "Server %s now holds different data than before its restart".formatted(server)
+            : "Servers %s and %s hold different data".formatted(server, comparison.leader());
+    return ("%s for partition %d, as of entry %d. Stop the server that differs from all the"
+            + " others, move its data folder aside, and start it again.")
+        .formatted(who, partition, comparison.index());
   }
 
   List<String> problems() {
