@@ -3,12 +3,14 @@ package squall.cli.host;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,11 +89,22 @@ final class UpCommand implements Callable<Integer> {
         reopen(files, before);
       } else {
         LocalStart.checkPortsFree(fresh.servers());
+        warnIfInUse(dir);
         files.found(fresh, null);
       }
       announce(start(files, before), dir);
     }
     return ExitCode.OK;
+  }
+
+  private void warnIfInUse(Path dir) throws IOException {
+    try (Stream<Path> entries = Files.list(dir)) {
+      if (entries.anyMatch(entry -> !entry.endsWith(".lock"))) {
+        terminal.warn(
+            "jobs cannot see into a cluster's folder, and %s holds other files too. Move any that jobs need."
+                .formatted(dir));
+      }
+    }
   }
 
   private LocalCluster start(ClusterFolder files, Optional<LocalCluster> before)

@@ -38,6 +38,18 @@ class UpDownTest {
   }
 
   @Test
+  void upWarnsThatJobsWillNotSeeOtherFilesInItsFolder() throws IOException {
+    Files.createDirectories(dir.resolve("tests"));
+    String port = "--port=" + Ports.reserve();
+    try {
+      assertThat(Launcher.run("up", "--dir=" + dir, "--server-count=1", "--workers=0", port).err())
+          .contains("jobs cannot see into", "Squall is up");
+    } finally {
+      Launcher.run("down", "--dir=" + dir);
+    }
+  }
+
+  @Test
   void aClusterIsStoppedWhateverBecameOfItsProcessesAndComesBackWithItsData() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, "--server-count", "1", "--workers", "1")) {
       String token = cluster.squall("token", "create", "kept").ok();
