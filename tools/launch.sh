@@ -46,7 +46,7 @@ choose_flags() {
       flags+=(-XX:+UseG1GC -XX:MaxGCPauseMillis=25 -XX:MaxNewSize=512m -XX:+UseTransparentHugePages
         # Asking for short pointers keeps the heap under 32 GiB on any machine.
         -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5 -XX:+UseCompressedOops
-        -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
+        -Dio.netty.leakDetection.level=disabled -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
         # Looking for classes to unload stops everything for up to 100 ms, and finds none.
         -XX:-ClassUnloadingWithConcurrentMark
         # Deep inlining gains little here, and keeps a new server slow for twice as long.

@@ -14,10 +14,12 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import squall.api.Job;
+import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.JobsGrpc;
@@ -60,6 +62,24 @@ class FailoverTest {
     List<SubmitRequest> answered = second.received(SubmitRequest.class);
     assertThat(first.received(SubmitRequest.class)).containsExactly(answered.get(0));
     assertThat(answered.get(0).getKey()).isNotEmpty().isNotEqualTo(answered.get(1).getKey());
+  }
+
+  @Test
+  void repeatsOfRefusedCallsDoNotMultiplyAStormAndAllLeaveOnceItIsOver() {
+    first.on(
+        JobsGrpc.getGetJobMethod(),
+        request -> {
+          throw FakeServer.overloaded(1);
+        });
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      var reads = IntStream.range(0, 1_000).mapToObj(i -> client.jobAsync("j1-" + i)).toList();
+      assertThat(client.submit(JOB)).isEqualTo("j1-0");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      assertThat(first.received(JobRequest.class)).hasSizeLessThan(2_500);
+
+      first.on(JobsGrpc.getGetJobMethod(), request -> Job.getDefaultInstance());
+      assertThat(reads).allMatch(read -> read.join().equals(Job.getDefaultInstance()));
+    }
   }
 
   @Test

@@ -125,6 +125,9 @@ public final class Calls {
       return refusal.toStatus();
     }
     LOG.error("A call failed", failure);
-    return Status.INTERNAL.withDescription("The server's log has the cause.").asRuntimeException();
+    return Status.INTERNAL
+        .withDescription("The server's log has the cause.")
+        .withCause(failure)
+        .asRuntimeException();
   }
 }

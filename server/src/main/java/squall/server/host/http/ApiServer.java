@@ -140,7 +140,8 @@ public final class ApiServer implements AutoCloseable {
     // Armeria shows its listening socket only as the parent of a connection.
     try (Socket first = new Socket()) {
       first.connect(built.activePorts().keySet().iterator().next());
-      listener.join().pipeline().addFirst(acceptor);
+      Channel socket = listener.join();
+      socket.eventLoop().submit(() -> socket.pipeline().addFirst(acceptor)).syncUninterruptibly();
     }
   }
 
@@ -223,11 +224,11 @@ public final class ApiServer implements AutoCloseable {
 
   private void adapt(ChannelPipeline pipeline) {
     listener.complete(pipeline.channel().parent());
-    guard.attachTo(pipeline.channel());
-    // A reply's headers, body and trailers then share one TLS record and one packet.
     String aboveTls = pipeline.context(LoggingHandler.class).name();
+    // A reply's headers, body and trailers then share one TLS record and one packet.
     pipeline.addAfter(
         aboveTls, null, new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
+    pipeline.addAfter(aboveTls, null, guard.attachTo(pipeline.channel()).input());
   }
 
   private static void await(BooleanSupplier condition, Duration limit) {

@@ -71,6 +71,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
     Channel channel = (Channel) accepted;
+    channel.config().setRecvByteBufAllocator(ONE_RECORD);
     channel.pipeline().addLast(new Arrival(listener, channel));
     var _ = listener.channel().eventLoop().register(channel);
     connections.opened(channel, listener.channel().eventLoop());
@@ -196,7 +197,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       }
       try {
         context.pipeline().remove(this);
-        channel.config().setRecvByteBufAllocator(ONE_RECORD).setAutoRead(true);
+        channel.config().setAutoRead(true);
         ClientConnection connection = guard.attachTo(channel);
         connection.noRoom = admitted ? null : CallGuard.full(connections.limit(), "connections");
         if (framed) {
@@ -214,7 +215,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       } else {
         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
       }
-      channel.pipeline().addLast(new FrameConnection(connection, endpoints));
+      channel.pipeline().addLast(connection.input(), new FrameConnection(connection, endpoints));
     }
 
     private void handshakeOver() {

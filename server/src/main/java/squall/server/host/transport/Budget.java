@@ -38,10 +38,6 @@ public final class Budget {
     used.addAndGet(-bytes);
   }
 
-  boolean isMostlyFree() {
-    return used.get() < limit / 2;
-  }
-
   public static Refusal tooLarge() {
     return Refusal.Kind.TOO_LARGE.because(
         "The request is over the limit of %d bytes. Send it in smaller parts."

@@ -1,6 +1,5 @@
 package squall.server.host.transport;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import io.netty.channel.Channel;
@@ -53,7 +52,6 @@ public final class CallGuard {
   }
 
   /** The state of a connection that has reached its event loop. */
-  @CanIgnoreReturnValue
   public ClientConnection attachTo(Channel channel) {
     ClientConnection known = channel.attr(ClientConnection.KEY).get();
     return known != null ? known : new ClientConnection(channel, loopOf(channel.eventLoop()));

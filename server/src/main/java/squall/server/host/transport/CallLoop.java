@@ -42,7 +42,7 @@ final class CallLoop {
     this.serviceLoops = serviceLoops;
     unsent = new UnsentReplies(unsentBytes);
     for (CallClass callClass : CallClass.values()) {
-      queues.put(callClass, new CallQueue(callClass, guard.budgetOf(callClass)));
+      queues.put(callClass, new CallQueue(callClass));
     }
     var _ =
         thread.scheduleWithFixedDelay(

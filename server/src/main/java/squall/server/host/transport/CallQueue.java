@@ -1,5 +1,7 @@
 package squall.server.host.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -18,8 +20,13 @@ final class CallQueue {
   /** A connection with this many calls waiting is left unread. */
   private static final int CALLS_TO_PAUSE = 32;
 
-  /** In a lasting overload, a connection with this many waiting has more refused at once. */
-  private static final int CALLS_TO_REFUSE = 192;
+  /** In a lasting overload, a connection with this many waiting has some refused at once. */
+  private static final int CALLS_TO_REFUSE = 16;
+
+  /**
+   * Such refusals tell a client to slow down. They are rationed, as each costs a third of a read.
+   */
+  private static final int ANSWERS_FOR_A_REFUSAL = 4;
 
   /** A queue that has not been empty for this long is no mere burst. */
   private static final int LASTING_MS = 500;
@@ -36,7 +43,6 @@ final class CallQueue {
   private static final int PAGES_AT_ONCE = 4;
 
   private final CallClass callClass;
-  private final Budget budget;
   private final PriorityQueue<Flow> flows =
       new PriorityQueue<>(Comparator.comparingLong(flow -> flow.turn));
   private final SequencedSet<Flow> paused = new LinkedHashSet<>();
@@ -44,18 +50,22 @@ final class CallQueue {
   private int waiting;
   private int inProgress;
   private int credit;
+  private int answersSinceRefusal;
   private long emptyMs;
 
-  CallQueue(CallClass callClass, Budget budget) {
+  CallQueue(CallClass callClass) {
     this.callClass = callClass;
-    this.budget = budget;
     renewCredit(0);
   }
 
   /** Whether a connection's next call is to be refused unread. */
   boolean isOverShare(ClientConnection connection) {
-    return flowOf(connection).calls.size() >= CALLS_TO_REFUSE
-        && CallLoop.nowMs() - emptyMs > LASTING_MS;
+    boolean over =
+        answersSinceRefusal >= ANSWERS_FOR_A_REFUSAL
+            && flowOf(connection).calls.size() >= CALLS_TO_REFUSE
+            && CallLoop.nowMs() - emptyMs > LASTING_MS;
+    answersSinceRefusal -= over ? ANSWERS_FOR_A_REFUSAL : 0;
+    return over;
   }
 
   void add(IncomingCall call) {
@@ -74,9 +84,10 @@ final class CallQueue {
     }
   }
 
+  /** Refuses a call for want of memory. Its connection's next would fare no better at once. */
   void refuse(IncomingCall call, ReadyRefusals why) {
     call.fail(why.pick());
-    flowOf(call.connection).pause();
+    flowOf(call.connection).rest();
   }
 
   /** Begins as many calls as there is credit for. */
@@ -93,6 +104,7 @@ final class CallQueue {
       }
       if (call.isWanted()) {
         credit--;
+        answersSinceRefusal = Math.min(answersSinceRefusal + 1, SHORT);
         inProgress++;
         call.begin();
       }
@@ -106,7 +118,7 @@ final class CallQueue {
 
   /** Reads one more connection if there is room for its calls, and says whether it did. */
   boolean resumeOne() {
-    if (paused.isEmpty() || waiting >= SHORT || !budget.isMostlyFree()) {
+    if (paused.isEmpty() || waiting >= SHORT) {
       return false;
     }
     paused.getFirst().resume();
@@ -119,7 +131,8 @@ final class CallQueue {
       while (!flow.calls.isEmpty()
           && nowMs - flow.calls.getFirst().queuedMs > callClass.longestWaitMs) {
         waiting--;
-        refuse(flow.calls.remove(), callClass.tooMany);
+        flow.calls.remove().fail(callClass.tooMany.pick());
+        flow.pause();
       }
     }
     flows.removeIf(flow -> flow.calls.isEmpty());
@@ -160,10 +173,13 @@ final class CallQueue {
     private long turn = CallQueue.this.turn + 1;
 
     private long pausedMs = Long.MIN_VALUE / 2;
+    private final StreamLimit streams;
     private int longestPauseMs;
+    private boolean resting;
 
     private Flow(ClientConnection connection) {
       this.connection = connection;
+      streams = new StreamLimit(connection.channel);
     }
 
     private void pause() {
@@ -174,14 +190,30 @@ final class CallQueue {
                 ? FIRST_PAUSE_MS
                 : Math.min(LONGEST_PAUSE_MS, 2 * longestPauseMs);
         pausedMs = nowMs;
-        connection.channel.config().setAutoRead(false);
+        if (nowMs - emptyMs > LASTING_MS) {
+          streams.lower();
+        }
+        connection.input.pause();
         connection.loop.wake();
       }
     }
 
+    private void rest() {
+      if (connection.mayPauseFor(callClass) && !resting) {
+        resting = true;
+        connection.input.pause();
+        var _ = connection.loop.thread.schedule(this::endRest, FIRST_PAUSE_MS, MILLISECONDS);
+      }
+    }
+
+    private void endRest() {
+      resting = false;
+      connection.input.resume();
+    }
+
     void resume() {
       if (paused.remove(this)) {
-        connection.channel.config().setAutoRead(true);
+        connection.input.resume();
       }
     }
   }

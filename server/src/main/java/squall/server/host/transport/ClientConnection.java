@@ -1,6 +1,7 @@
 package squall.server.host.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
 import java.util.EnumMap;
@@ -26,6 +27,8 @@ public final class ClientConnection {
 
   final Map<CallClass, CallQueue.Flow> flows = new EnumMap<>(CallClass.class);
 
+  final PausableInput input = new PausableInput(this);
+
   long unsentBytes;
 
   /** When it last took a reply, or began to owe one. */
@@ -48,7 +51,16 @@ public final class ClientConnection {
 
   static boolean carriesWorkersCalls(Channel channel) {
     ClientConnection connection = channel.attr(KEY).get();
-    return connection != null && connection.bestRank == CallClass.WORKER.rank;
+    return connection != null && connection.isWorkers();
+  }
+
+  /** For its pipeline, above TLS and below its protocol. */
+  public ChannelHandler input() {
+    return input;
+  }
+
+  boolean isWorkers() {
+    return bestRank == CallClass.WORKER.rank;
   }
 
   void carries(CallClass callClass) {

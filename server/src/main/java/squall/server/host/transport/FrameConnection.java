@@ -17,7 +17,6 @@ import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,9 +50,6 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private final Future<?> idleChecks;
   private @Nullable CompletableFuture<Tokens.Pass> pass;
 
-  /** What has been read while an unknown token is looked up. Nothing more is read meanwhile. */
-  private @Nullable ArrayDeque<Runnable> held;
-
   private boolean usedSinceCheck;
   private boolean flushDue;
 
@@ -67,13 +63,14 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
-    while (held == null && bytes.isReadable()) {
-      // The token is read alone, so that what follows it can wait.
-      reader.read(pass == null ? bytes.readSlice(1) : bytes);
+    while (pass == null && bytes.isReadable()) {
+      // The token is read alone, since what follows must wait while an unknown one is looked up.
+      reader.read(bytes.readSlice(1));
     }
-    if (held != null && bytes.isReadable()) {
-      held.add(() -> channelRead(context, bytes));
+    if (pass != null && !pass.isDone()) {
+      connection.input.putBack(bytes);
     } else {
+      reader.read(bytes);
       bytes.release();
     }
   }
@@ -101,17 +98,8 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
     var lookUp = connection.loop.guard.tokens.recognise("Bearer " + token, channel.eventLoop());
     pass = lookUp;
     if (!lookUp.isDone()) {
-      ArrayDeque<Runnable> waiting = new ArrayDeque<>();
-      held = waiting;
-      channel.config().setAutoRead(false);
-      var _ =
-          lookUp.whenCompleteAsync(
-              (_, _) -> {
-                held = null;
-                channel.config().setAutoRead(true);
-                waiting.forEach(Runnable::run);
-              },
-              channel.eventLoop());
+      connection.input.pause();
+      var _ = lookUp.whenCompleteAsync((_, _) -> connection.input.resume(), channel.eventLoop());
     }
     pong();
   }

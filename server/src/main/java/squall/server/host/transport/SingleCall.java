@@ -30,7 +30,7 @@ final class SingleCall extends IncomingCall {
   @Override
   void opened() {
     if (queue().isOverShare(connection)) {
-      queue().refuse(this, callClass.tooMany);
+      fail(callClass.tooMany.pick());
     } else if (!tryCharge(exchange.overheadBytes() + SMALL_REPLY_BYTES, 0)) {
       queue().refuse(this, Budget.FULL);
     }
@@ -136,14 +136,16 @@ final class SingleCall extends IncomingCall {
   }
 
   private void send(Message answer) {
-    long bytes = (long) answer.getSerializedSize() * exchange.expansion();
-    boolean large = bytes > SMALL_REPLY_BYTES;
+    long replyBytes = (long) answer.getSerializedSize() * exchange.expansion();
+    boolean large = replyBytes > SMALL_REPLY_BYTES;
+    long bytes = replyBytes + exchange.overheadBytes();
     if (large && endpoint.isRead() && !loop.unsent.hasRoomForRead(connection, bytes)) {
       queue().refuse(this, UnsentReplies.FULL);
       answered();
       return;
     }
     if (large) {
+      refund(charged);
       loop.unsent.add(connection, bytes);
     }
     end(Status.Code.OK);

@@ -154,7 +154,8 @@ final class EchoServer implements AutoCloseable {
 
     @Override
     public void getJob(JobRequest request, StreamObserver<Job> caller) {
-      answer(caller, Job.newBuilder().setId(request.getId()).build());
+      String id = request.getId().equals("large") ? "x".repeat(7 << 20) : request.getId();
+      answer(caller, Job.newBuilder().setId(id).build());
     }
 
     @Override

@@ -65,6 +65,12 @@ class GrpcApiTest {
   }
 
   @Test
+  void aCompressedRequestIsUnimplemented() {
+    assertThatThrownBy(() -> jobs(USER).withCompression("gzip").submit(sized("k", 1_000).build()))
+        .hasMessageStartingWith("UNIMPLEMENTED");
+  }
+
+  @Test
   void aRefusalForWantOfMemoryCarriesBothHints() {
     var _ = server.postAsync(USER, "/v1/jobs", "{\"key\":\"hold\"}" + " ".repeat(6 << 20));
     await().until(() -> server.events.contains("held"));

@@ -1,0 +1,109 @@
+package squall.server.host.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static squall.api.Frames.CLIENT_PROTOCOL;
+import static squall.api.Frames.WORKER_PROTOCOL;
+import static squall.server.host.http.EchoServer.USER;
+import static squall.server.host.http.EchoServer.WORKER;
+
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import squall.api.Frames;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.api.LeaseRequest;
+import squall.api.LeasesGrpc;
+import squall.api.Limits;
+import squall.api.SubmitRequest;
+import squall.api.WorkerMessage;
+import squall.server.host.security.TokenTable;
+
+class FramesTest {
+  private static final JobRequest READ = JobRequest.newBuilder().setId("j1-0").build();
+  private static final SubmitRequest SUBMISSION = SubmitRequest.getDefaultInstance();
+
+  @AutoClose private final EchoServer server = new EchoServer(1_000);
+
+  FramesTest() throws IOException {}
+
+  @Test
+  void aCallIsAnsweredHoweverItsBytesAreCut() throws IOException {
+    try (FrameClient client = new FrameClient(server, CLIENT_PROTOCOL, USER)) {
+      var _ = client.open(JobsGrpc.getGetJobMethod(), READ);
+      client.flushByteByByte();
+
+      assertThat(Job.parseFrom(client.read().message()).getId()).isEqualTo("j1-0");
+    }
+  }
+
+  @Test
+  void aBadCallFailsAloneAndSaysWhy() throws IOException {
+    String submit = JobsGrpc.getSubmitMethod().getFullMethodName();
+    var causes =
+        Map.of(
+            "limit of 8388608 bytes",
+            Map.entry(submit, new byte[Limits.REQUEST_BYTES + 1]),
+            "not a valid SubmitRequest",
+            Map.entry(submit, new byte[] {-1}),
+            "no call squall.v1.Jobs/Dance",
+            Map.entry("squall.v1.Jobs/Dance", new byte[3]));
+    try (FrameClient client = new FrameClient(server, CLIENT_PROTOCOL, USER)) {
+      for (var bad : causes.entrySet()) {
+        var _ = client.open(bad.getValue().getKey(), bad.getValue().getValue());
+
+        assertThat(client.read().status().getDescription()).contains(bad.getKey());
+        assertThat(client.call(JobsGrpc.getGetJobMethod(), READ).status()).isEqualTo(Status.OK);
+      }
+    }
+  }
+
+  @Test
+  void tokensAndRolesAreCheckedAsOverHttp() throws IOException {
+    for (String token : new String[] {"guess", TokenTable.newSecret()}) {
+      try (FrameClient stranger = new FrameClient(server, CLIENT_PROTOCOL, token)) {
+        assertThat(stranger.call(JobsGrpc.getGetJobMethod(), READ).status().getCode())
+            .isEqualTo(Status.Code.UNAUTHENTICATED);
+      }
+    }
+    try (FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
+      assertThat(worker.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().getCode())
+          .isEqualTo(Status.Code.PERMISSION_DENIED);
+    }
+  }
+
+  @Test
+  void revokingATokenEndsItsStreamAndRefusesLaterCallsOnItsConnection() throws IOException {
+    try (FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
+      var _ = worker.call(LeasesGrpc.getWorkMethod(), WorkerMessage.getDefaultInstance());
+
+      CompletableFuture.completedFuture("worker")
+          .thenComposeAsync(name -> server.tokens.change(table -> table.without(name)), server.loop)
+          .join();
+      server.api.expelRevoked();
+
+      assertThat(worker.read().status().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
+      assertThat(worker.call(JobsGrpc.getGetJobMethod(), READ).status().getCode())
+          .isEqualTo(Status.Code.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
+  void theServiceHearsOfACancelAndOfAClosedConnection() throws IOException {
+    try (FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
+      int pull = worker.open(LeasesGrpc.getAcquireMethod(), LeaseRequest.getDefaultInstance());
+      var _ = worker.call(LeasesGrpc.getWorkMethod(), WorkerMessage.getDefaultInstance());
+      await().until(() -> server.events.contains("parked"));
+
+      worker.frame(pull, Frames.CLOSE, new byte[0]);
+      worker.flush();
+      await().until(() -> server.events.contains("left"));
+    }
+    await().until(() -> server.events.contains("broken") && server.api.workers() == 0);
+  }
+}

@@ -1,0 +1,144 @@
+package squall.server.host.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+import static squall.api.Frames.CLIENT_PROTOCOL;
+import static squall.api.Frames.WORKER_PROTOCOL;
+import static squall.server.host.http.EchoServer.USER;
+import static squall.server.host.http.EchoServer.WORKER;
+
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import squall.api.JobRequest;
+import squall.api.JobsGrpc;
+import squall.api.LeasesGrpc;
+import squall.api.SubmitRequest;
+import squall.api.WorkerMessage;
+
+/** Overload sheds the least important work, and nothing else notices. */
+class LoadSheddingTest {
+  private static final JobRequest READ = JobRequest.newBuilder().setId("j1-0").build();
+  private static final SubmitRequest SUBMISSION = SubmitRequest.getDefaultInstance();
+  private static final WorkerMessage RENEWAL = WorkerMessage.getDefaultInstance();
+
+  @AutoClose private final EchoServer server = new EchoServer(1_000);
+
+  LoadSheddingTest() throws IOException {}
+
+  @Test
+  void aServerThatIsBehindRefusesReadsWithAHintAndStillServesTheRest() throws IOException {
+    server.loop.execute(server.release::join);
+    try (FrameClient poller = caller();
+        FrameClient submitter = caller();
+        FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
+      List<FrameClient.Answer> answers = poll(poller, 400);
+
+      assertThat(answers).filteredOn(answer -> answer.status().isOk()).hasSizeBetween(1, 200);
+      assertThat(answers)
+          .filteredOn(answer -> !answer.status().isOk())
+          .allMatch(answer -> answer.status().getCode() == Status.Code.RESOURCE_EXHAUSTED)
+          .allMatch(answer -> answer.hintMs() > 0);
+      assertThat(submitter.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()).isTrue();
+      assertThat(worker.call(LeasesGrpc.getWorkMethod(), RENEWAL).status().isOk()).isTrue();
+
+      server.release.complete(true);
+      assertThat(poll(poller, 50)).allMatch(answer -> answer.status().isOk());
+    }
+  }
+
+  @Test
+  void aConnectionThatAlsoSubmitsIsNeverLeftUnreadForItsReads() throws IOException {
+    server.loop.execute(server.release::join);
+    try (FrameClient mixed = caller()) {
+      var _ = mixed.call(JobsGrpc.getSubmitMethod(), SUBMISSION);
+      for (int i = 0; i < 1_000; i++) {
+        var _ = mixed.open(JobsGrpc.getGetJobMethod(), READ);
+      }
+      int submission = mixed.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
+
+      int readsAhead = 0;
+      while (mixed.read().call() != submission) {
+        readsAhead++;
+      }
+      assertThat(readsAhead).isLessThan(900);
+    } finally {
+      server.release.complete(true);
+    }
+  }
+
+  @Test
+  void openCallsAreBoundedAndTheHeaviestConnectionIsRefusedFirst() throws IOException {
+    SubmitRequest held = SubmitRequest.newBuilder().setKey("hold").build();
+    try (FrameClient heavy = caller();
+        FrameClient light = caller()) {
+      for (int i = 0; i < 3_000; i++) {
+        var _ = heavy.open(JobsGrpc.getSubmitMethod(), held);
+      }
+
+      assertThat(heavy.read().status().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+      assertThat(light.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()).isTrue();
+      assertThat(server.events).hasSizeLessThan(3_000);
+    }
+  }
+
+  @Test
+  void repliesThatAreNotTakenAreBoundedAndThenLoseTheirConnection() throws IOException {
+    JobRequest large = JobRequest.newBuilder().setId("large").build();
+    List<FrameClient> stalled = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      stalled.add(caller());
+      var _ = stalled.getLast().open(JobsGrpc.getGetJobMethod(), large);
+      stalled.getLast().flush();
+    }
+    var patiently = await().atMost(Duration.ofSeconds(30));
+
+    try (FrameClient prompt = caller()) {
+      patiently.until(
+          () ->
+              String.valueOf(prompt.call(JobsGrpc.getGetJobMethod(), large).status())
+                  .contains("memory for replies"));
+      assertThat(prompt.call(JobsGrpc.getGetJobMethod(), READ).status().isOk()).isTrue();
+      patiently.until(() -> prompt.call(JobsGrpc.getGetJobMethod(), large).status().isOk());
+    }
+    for (FrameClient client : stalled) {
+      client.close();
+    }
+  }
+
+  @Test
+  void atTheLimitOfConnectionsAWorkerTakesACallersPlace() throws IOException {
+    try (EchoServer small = new EchoServer(1);
+        FrameClient first = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
+      assertThat(first.call(JobsGrpc.getGetJobMethod(), READ).status().isOk()).isTrue();
+
+      try (FrameClient worker = new FrameClient(small, WORKER_PROTOCOL, WORKER);
+          FrameClient late = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
+        assertThat(worker.call(LeasesGrpc.getWorkMethod(), RENEWAL).status().isOk()).isTrue();
+        assertThatIOException().isThrownBy(first::read);
+        assertThat(late.call(JobsGrpc.getGetJobMethod(), READ).status().getDescription())
+            .contains("its limit");
+      }
+    }
+  }
+
+  private FrameClient caller() throws IOException {
+    return new FrameClient(server, CLIENT_PROTOCOL, USER);
+  }
+
+  private static List<FrameClient.Answer> poll(FrameClient client, int reads) throws IOException {
+    for (int i = 0; i < reads; i++) {
+      var _ = client.open(JobsGrpc.getGetJobMethod(), READ);
+    }
+    List<FrameClient.Answer> answers = new ArrayList<>();
+    while (answers.size() < reads) {
+      answers.add(client.read());
+    }
+    return answers;
+  }
+}
