@@ -8,8 +8,6 @@ package squall.server;
  * @param bufferBytes memory for calls that wait for a partition, all kinds together
  * @param heapBytes the whole heap, of which partitions may fill a share
  * @param heavySaveBytesPerSecond the allowance for checkpoints that are large or frequent
- * @param smallQueuesAtOnce acts on a queue skip the first slice, so that a simulation's small
- *     queues are treated as large ones are
  */
 public record FrontConfig(
     int leaseMs,
@@ -17,11 +15,17 @@ public record FrontConfig(
     long bufferBytes,
     long heapBytes,
     long heavySaveBytesPerSecond,
-    boolean smallQueuesAtOnce) {
+    Thresholds thresholds) {
   /** With three replicas each disk writes three times this, which a slow one can still do. */
   public static final long HEAVY_SAVE_BYTES_PER_SECOND = 16 << 20;
 
   public FrontConfig(int leaseMs, long backlogLimit, long bufferBytes) {
-    this(leaseMs, backlogLimit, bufferBytes, Long.MAX_VALUE, HEAVY_SAVE_BYTES_PER_SECOND, false);
+    this(
+        leaseMs,
+        backlogLimit,
+        bufferBytes,
+        Long.MAX_VALUE,
+        HEAVY_SAVE_BYTES_PER_SECOND,
+        Thresholds.DEFAULT);
   }
 }

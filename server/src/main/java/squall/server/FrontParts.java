@@ -27,6 +27,6 @@ public record FrontParts(
         partitions,
         board,
         new HintPoller(board, partitions, loop),
-        new MemoryBudget(board, cluster.partitions(), loop.random()));
+        new MemoryBudget(board, cluster.partitions(), config.thresholds(), loop.random()));
   }
 }

@@ -1,11 +1,15 @@
 package squall.simulation;
 
+import static squall.server.FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import squall.replication.Tuning;
+import squall.server.FrontConfig;
+import squall.server.Thresholds;
 import squall.simulation.cluster.Setup;
 import squall.simulation.fault.Fault;
 
@@ -31,10 +35,11 @@ record Plan(
     boolean caps,
     boolean following,
     boolean lastingFault) {
+  private static final long HEAP_BYTES = 1L << 30;
 
   static Plan of(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split().split();
-    Setup setup = setup(random, seed % 2 == 0);
+    Setup setup = setup(random);
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(faults, random);
     return new Plan(
@@ -43,7 +48,7 @@ record Plan(
         setup.leaseMs() + random.nextInt(2_000, 12_000),
         pick(random, 300, 700, 1_500, 2_500),
         setup.leaseMs() / pick(random, 8, 15, 30),
-        random.nextInt(1, 4),
+        random.nextInt(12) == 0 ? random.nextInt(8, 16) : random.nextInt(1, 4),
         pick(random, 0, 1, 1, 2),
         pick(random, 0, 0, 2, 15) / 100.0,
         random.nextInt(8) == 0,
@@ -53,17 +58,40 @@ record Plan(
         setup.replicas() > 1 && random.nextInt(4) == 0);
   }
 
-  private static Setup setup(RandomGenerator random, boolean smallQueuesAtOnce) {
+  private static Setup setup(RandomGenerator random) {
     int replicas = random.nextInt(5) == 0 ? 5 : random.nextInt(40) == 0 ? 1 : 3;
     return new Setup(
         replicas + pick(random, 0, 0, 0, 1, replicas == 5 ? 0 : 2),
         replicas,
         pick(random, 1, 2, 2, 3, 4),
+        front(random),
+        random.nextInt(10) == 0 ? Tuning.DEFAULT : tinyTuning(random));
+  }
+
+  private static FrontConfig front(RandomGenerator random) {
+    return new FrontConfig(
         random.nextInt(40) == 0 ? 30_000 : 5_000,
         random.nextInt(6) == 0 ? random.nextInt(5, 60) : 0,
         random.nextInt(4) == 0 ? 64 << 10 : 256 << 20,
-        random.nextInt(10) == 0 ? Tuning.DEFAULT : tinyTuning(random),
-        smallQueuesAtOnce);
+        HEAP_BYTES,
+        random.nextInt(3) == 0 ? pick(random, 500, 50_000) : HEAVY_SAVE_BYTES_PER_SECOND,
+        thresholds(random));
+  }
+
+  /** A threshold of 0 is always passed. One of a few is crossed as workers come and go. */
+  private static Thresholds thresholds(RandomGenerator random) {
+    Thresholds usual = Thresholds.DEFAULT;
+    return new Thresholds(
+        pick(random, 0, 0, 1, 2, usual.manyWorkers(), usual.manyWorkers()),
+        pick(random, 0, 8, usual.smallFleetSlots()),
+        pick(random, 1, 4, usual.jobsInFlight(), usual.jobsInFlight()),
+        random.nextInt(2),
+        random.nextInt(6) == 0 ? shareOfHeap(random, 2, 20) : usual.startedShare(),
+        random.nextInt(6) == 0 ? shareOfHeap(random, 40, 80) : usual.lanesShare());
+  }
+
+  private static double shareOfHeap(RandomGenerator random, int leastKib, int mostKib) {
+    return (double) random.nextInt(leastKib << 10, mostKib << 10) / HEAP_BYTES;
   }
 
   /** Saves, cuts of the log, snapshots and replacements then happen all the time. */

@@ -26,10 +26,16 @@ final class SeedsTest {
             "changes of servers",
             "disks lost",
             "grants under a cap",
+            "large settings",
             "leases that ran out",
+            "refusals for the memory of running jobs",
+            "refusals for the memory of waiting jobs",
             "snapshots installed",
             "stale reports refused",
-            "submissions refused");
+            "submissions refused",
+            "workers pointed to a server",
+            "workers told to gather",
+            "workers told to rest a queue");
   }
 
   @Test

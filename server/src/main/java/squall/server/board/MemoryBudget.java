@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.MemoryUse;
+import squall.server.Thresholds;
 import squall.server.call.Refusal;
 import squall.server.proto.Heap;
 
@@ -22,9 +23,6 @@ public final class MemoryBudget {
 
   private static final int WAIT_MS = 3_000;
 
-  private static final double STARTED_SHARE = 0.4;
-  private static final double LANES_SHARE = 0.15;
-
   /** Grants go on at this part of the share, so that they do not stop and start with each job. */
   private static final double RESUME_AT = 0.98;
 
@@ -36,12 +34,14 @@ public final class MemoryBudget {
 
   private final Board board;
   private final int partitions;
+  private final Thresholds thresholds;
   private final RandomGenerator random;
   private final Map<String, Heap> heaps = new TreeMap<>();
   private @Nullable String shortage;
 
-  public MemoryBudget(Board board, int partitions, RandomGenerator random) {
+  public MemoryBudget(Board board, int partitions, Thresholds thresholds, RandomGenerator random) {
     this.random = random;
+    this.thresholds = thresholds;
     this.board = board;
     this.partitions = partitions;
     board.onHints(_ -> review());
@@ -77,7 +77,7 @@ public final class MemoryBudget {
       for (int partition : server.getValue().getPartitionsList()) {
         bytes += board.memory(partition).getLanesBytes();
       }
-      if (bytes > part * LANES_SHARE * server.getValue().getBytes()
+      if (bytes > part * thresholds.lanesShare() * server.getValue().getBytes()
           || largest > part * PARTITION_LANES_BYTES) {
         return ("Server %s is short of memory for jobs that wait in so many queues, or with so many"
                 + " priorities, needs and setups. Submissions wait until some have run or are"
@@ -116,7 +116,7 @@ public final class MemoryBudget {
 
   /** With no job running nothing would ever free memory, so that is never a shortage. */
   private boolean isShort(Heap heap) {
-    double share = STARTED_SHARE * heap.getBytes();
+    double share = thresholds.startedShare() * heap.getBytes();
     long started = 0;
     long requeued = 0;
     for (int i = 0; i < heap.getPartitionsCount(); i++) {

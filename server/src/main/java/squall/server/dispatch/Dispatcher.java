@@ -39,12 +39,6 @@ public final class Dispatcher {
 
   private static final int MAX_JOBS_IN_GRANT = 10_000;
 
-  /**
-   * While this many jobs are being granted, further pulls wait their turn. That keeps a stampede
-   * from delaying renewals, and bounds the leases that a failure can strand on their way.
-   */
-  private static final int MAX_JOBS_IN_FLIGHT = 20_000;
-
   private final Loop loop;
   private final Board board;
   private final Partitions partitions;
@@ -53,6 +47,7 @@ public final class Dispatcher {
   private final Parking parking = new Parking();
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
   private final SequencedSet<ShapeGroup> newWork = new LinkedHashSet<>();
+  private final int maxJobsInFlight;
   private boolean roundQueued;
   private long jobsInFlight;
 
@@ -61,6 +56,7 @@ public final class Dispatcher {
     loop = parts.loop();
     board = parts.board();
     partitions = parts.partitions();
+    maxJobsInFlight = parts.config().thresholds().jobsInFlight();
     chooser = new Chooser(board, loop, machines, () -> parts.cluster().members().size());
     picker = new LanePicker(parts.cluster(), loop);
     board.onNewWork(
@@ -107,7 +103,7 @@ public final class Dispatcher {
   }
 
   private boolean hasRoom() {
-    return jobsInFlight < MAX_JOBS_IN_FLIGHT;
+    return jobsInFlight < maxJobsInFlight;
   }
 
   /** Wakes only as many parked pulls as the work needs, and returns how many. */

@@ -11,7 +11,6 @@ import squall.server.lease.Sessions;
  * Reuses for a moment an answer that takes a walk over many sessions, however many are watching.
  */
 final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
-  private static final int MANY_SESSIONS = 500;
   private static final int KEEP_MS = 1_000;
 
   private final Loop loop;
@@ -27,7 +26,7 @@ final class Recent<Q, A> implements Function<Q, CompletableFuture<A>> {
 
   @Override
   public CompletableFuture<A> apply(Q question) {
-    if (sessions.count() < MANY_SESSIONS) {
+    if (!sessions.areMany()) {
       return CompletableFuture.completedFuture(walk.apply(question));
     }
     if (answers.isEmpty()) {

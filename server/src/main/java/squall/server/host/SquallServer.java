@@ -19,6 +19,7 @@ import squall.platform.real.RealPlatform;
 import squall.replication.Node;
 import squall.server.Front;
 import squall.server.FrontConfig;
+import squall.server.Thresholds;
 import squall.server.host.config.PrivateFiles;
 import squall.server.host.config.ServerConfig;
 import squall.server.host.http.ApiServer;
@@ -58,7 +59,7 @@ public final class SquallServer {
             shareOfHeap(512 << 20),
             Runtime.getRuntime().maxMemory(),
             config.heavySaveBytesPerSecond(),
-            /* smallQueuesAtOnce= */ false);
+            Thresholds.DEFAULT);
     Divergences divergences = new Divergences(config.self().name());
     node =
         Node.start(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Order;
 import squall.platform.Loop;
 import squall.server.FrontParts;
+import squall.server.Thresholds;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Dispatcher;
 import squall.server.route.Partitions;
@@ -22,11 +23,6 @@ public final class Sessions {
 
   /** A small fleet renews this often, which is how soon a job hears that it was cancelled. */
   private static final int BRISK_RENEWAL_MS = 1_000;
-
-  private static final int SMALL_FLEET_SLOTS = 2_000;
-
-  /** From here a server's load is mostly its number of messages, so both ends send fewer. */
-  private static final int MANY_WORKERS = 500;
 
   /** Leaves a second of the three within which a save is to be accepted. */
   private static final int LONGEST_GATHER_MS = 2_000;
@@ -51,6 +47,7 @@ public final class Sessions {
 
   private final Partitions partitions;
   private final int leaseMs;
+  private final Thresholds thresholds;
   private final Map<Long, Session> open = new LinkedHashMap<>();
   private Consumer<Session> onJoin = _ -> {};
   private volatile int count;
@@ -65,6 +62,7 @@ public final class Sessions {
     partitions = parts.partitions();
     mailbox = new Mailbox(loop, partitions);
     leaseMs = parts.config().leaseMs();
+    thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size);
     reports = new Reports(parts.partitions());
@@ -101,7 +99,7 @@ public final class Sessions {
 
   int renewEveryMs() {
     int usual = leaseMs / RENEWALS_IN_LEASE;
-    return slots <= SMALL_FLEET_SLOTS ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
+    return slots <= thresholds.smallFleetSlots() ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
   }
 
   /** Under strain, checkpoints get no messages of their own. */
@@ -141,13 +139,17 @@ public final class Sessions {
     return count;
   }
 
+  public boolean areMany() {
+    return count >= thresholds.manyWorkers();
+  }
+
   /** New machines, since this server started. */
   public long joins() {
     return joins;
   }
 
   private void sweep() {
-    partitions.setCrowded(open.size() >= MANY_WORKERS);
+    partitions.setCrowded(areMany());
     strained = partitions.isStrained();
     allowance.forgetIdle(loop.nowMs());
     long silentSinceMs = loop.nowMs() - leaseMs;

@@ -20,6 +20,7 @@ import squall.api.SubmitRequest;
 import squall.api.Verb;
 import squall.server.FrontConfig;
 import squall.server.TestCluster;
+import squall.server.Thresholds;
 import squall.server.call.Refusal;
 
 /** When a server's memory runs short, new work waits, and the work in hand goes on. */
@@ -87,7 +88,12 @@ final class MemoryShortageTest {
 
   private static FrontConfig small() {
     return new FrontConfig(
-        30_000, 0, 256 << 20, HEAP_BYTES, FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND, false);
+        30_000,
+        0,
+        256 << 20,
+        HEAP_BYTES,
+        FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
+        Thresholds.DEFAULT);
   }
 
   private static SubmitRequest.Builder priorities(int first, int count) {

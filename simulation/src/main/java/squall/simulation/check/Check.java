@@ -26,8 +26,6 @@ public enum Check {
   ONE_LOG,
   /** A replica that saved, restarted or took a snapshot holds what one that never did holds. */
   REPLICAS_EQUAL,
-  /** No job is timed out, as none runs for its limit, whatever the wall clocks do. */
-  TIMEOUTS,
   /** What waits in a server for its partitions stays within that server's memory for it. */
   BOUNDED,
   /** No server halts, logs an error or gives an answer that its interface does not list. */

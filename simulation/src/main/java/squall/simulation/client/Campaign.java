@@ -9,6 +9,7 @@ import squall.api.StageRowsReply;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
+import squall.server.FrontConfig;
 import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Stage;
@@ -21,17 +22,24 @@ public final class Campaign {
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
 
-  /** Longer than any job or pause, and shorter than most jumps of a wall clock. */
-  private static final int TIMEOUT_MS = 300_000;
+  /** Past every size at which a worker, a front or a partition treats something as large. */
+  private static final int LARGE_BYTES = 80 << 10;
 
   private final Stage stage;
   private final Wire wire;
   private final Submitter submitter;
+  private final boolean hasLargeJobs;
 
   public Campaign(Stage stage, Wire wire, Submitter submitter) {
     this.stage = stage;
     this.wire = wire;
     this.submitter = submitter;
+    // No real server has so little memory, or so small an allowance, that one command fills it.
+    FrontConfig front = stage.setup().front();
+    hasLargeJobs =
+        front.bufferBytes() > 100L * LARGE_BYTES
+            && front.heavySaveBytesPerSecond() > LARGE_BYTES / 2
+            && stage.oneIn(5);
   }
 
   public void submitAny() {
@@ -93,7 +101,11 @@ public final class Campaign {
   private Script anyScript() {
     int runMs = stage.anyScale(20, 4_000);
     int saveEveryMs = stage.oneIn(2) ? 1 + runMs / stage.between(2, 6) : 0;
-    return new Script(runMs, saveEveryMs, stage.oneIn(4) ? 40 : 0);
+    int checkpointBytes =
+        hasLargeJobs && stage.oneIn(4)
+            ? stage.anyScale(LARGE_BYTES / 8, LARGE_BYTES)
+            : Script.SMALL_CHECKPOINT_BYTES;
+    return new Script(runMs, saveEveryMs, stage.oneIn(4) ? 40 : 0, checkpointBytes);
   }
 
   private JobSpec anySettings() {
@@ -102,8 +114,11 @@ public final class Campaign {
             .setQueue(stage.any(QUEUES))
             .setSlots(stage.oneIn(10) ? 2 : 1)
             .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
-            .setKeepCheckpoint(stage.oneIn(4))
-            .setTimeoutMs(TIMEOUT_MS);
+            .setKeepCheckpoint(stage.oneIn(4));
+    if (hasLargeJobs && stage.oneIn(4)) {
+      stage.trace().count("large settings", 1);
+      spec.putEnv("PADDING", "x".repeat(stage.anyScale(500, LARGE_BYTES / 4)));
+    }
     if (stage.oneIn(15) && !submitter.receipts().isEmpty()) {
       Receipt before = stage.any(submitter.receipts());
       spec.setAfter(before.sweep().isEmpty() ? stage.any(before.ids()) : before.sweep());

@@ -6,8 +6,6 @@ import squall.rig.check.Evidence;
 
 /** How far one attempt at a {@link Script} has come, from the checkpoint in its lease. */
 final class Progress {
-  private static final int CHECKPOINT_BYTES = 120;
-
   final Lease lease;
   private final Script script;
   private int doneMs;
@@ -30,7 +28,8 @@ final class Progress {
   }
 
   ByteString checkpoint() {
-    return Evidence.checkpoint(lease.getJobId(), lease.getEpoch(), doneMs, CHECKPOINT_BYTES);
+    return Evidence.checkpoint(
+        lease.getJobId(), lease.getEpoch(), doneMs, script.checkpointBytes());
   }
 
   int exitCode() {

@@ -13,8 +13,13 @@ import squall.rig.history.Granted;
  * @param saveEveryMs 0 for no checkpoints
  * @param failPercent the chance that an attempt fails
  */
-public record Script(int runMs, int saveEveryMs, int failPercent) {
+public record Script(int runMs, int saveEveryMs, int failPercent, int checkpointBytes) {
+  static final int SMALL_CHECKPOINT_BYTES = 120;
   private static final String PROGRAM = "script";
+
+  public Script(int runMs, int saveEveryMs, int failPercent) {
+    this(runMs, saveEveryMs, failPercent, SMALL_CHECKPOINT_BYTES);
+  }
 
   /** A job that succeeds and saves nothing. */
   public static Script lasting(int runMs) {
@@ -26,11 +31,18 @@ public record Script(int runMs, int saveEveryMs, int failPercent) {
     return JobSpec.newBuilder()
         .addAllCommand(
             List.of(
-                PROGRAM, "" + submission, index, "" + runMs, "" + saveEveryMs, "" + failPercent));
+                PROGRAM,
+                "" + submission,
+                index,
+                "" + runMs,
+                "" + saveEveryMs,
+                "" + failPercent,
+                "" + checkpointBytes));
   }
 
   static Script of(Lease lease) {
-    return new Script(argument(lease, 3), argument(lease, 4), argument(lease, 5));
+    return new Script(
+        argument(lease, 3), argument(lease, 4), argument(lease, 5), argument(lease, 6));
   }
 
   static long token(int submission, int index) {

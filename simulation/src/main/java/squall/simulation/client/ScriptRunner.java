@@ -26,10 +26,6 @@ final class ScriptRunner implements Runner {
     running++;
     Copy copy = new Copy(new Progress(lease), events);
     copy.work();
-    long timeoutMs = lease.getSpec().getTimeoutMs();
-    if (timeoutMs > 0) {
-      scheduler.schedule(timeoutMs, () -> copy.end(Ending.of(Outcome.OUTCOME_TIMEOUT, KILLED, "")));
-    }
     return copy;
   }
 

@@ -13,7 +13,6 @@ import squall.replication.Machine;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
 import squall.server.Front;
-import squall.server.FrontConfig;
 import squall.simulation.check.Check;
 
 /** One life of a server: the real node and the real front, with no transport. */
@@ -41,15 +40,7 @@ public final class ServerProcess {
             setup.partitions(), this::isDiskShort, stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
-    FrontConfig limits =
-        new FrontConfig(
-            setup.leaseMs(),
-            setup.backlogLimit(),
-            setup.bufferBytes(),
-            /* heapBytes= */ Long.MAX_VALUE,
-            FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND,
-            setup.smallQueuesAtOnce());
-    front = Front.start(platform.newLoop("front"), node, limits);
+    front = Front.start(platform.newLoop("front"), node, setup.front());
     transport = platform.newLoop("transport");
   }
 

@@ -1,58 +1,62 @@
 package squall.simulation.cluster;
 
 import squall.replication.Tuning;
+import squall.server.FrontConfig;
 
-/**
- * How a simulated cluster is founded.
- *
- * @param backlogLimit 0 for none
- * @param bufferBytes each server's memory for calls that wait
- * @param smallQueuesAtOnce acts on any queue take the path that is meant for large ones
- */
-public record Setup(
-    int servers,
-    int replicas,
-    int partitions,
-    int leaseMs,
-    long backlogLimit,
-    long bufferBytes,
-    Tuning tuning,
-    boolean smallQueuesAtOnce) {
+/** How a simulated cluster is founded. */
+public record Setup(int servers, int replicas, int partitions, FrontConfig front, Tuning tuning) {
 
-  /** Three servers with the product's own lease and timers. */
+  /** Three servers with the product's own lease, timers and thresholds. */
   public static Setup standard(int partitions) {
-    return new Setup(3, 3, partitions, 30_000, 0, 256 << 20, Tuning.DEFAULT, false);
+    return new Setup(3, 3, partitions, new FrontConfig(30_000, 0, 256 << 20), Tuning.DEFAULT);
+  }
+
+  public int leaseMs() {
+    return front.leaseMs();
+  }
+
+  public long backlogLimit() {
+    return front.backlogLimit();
+  }
+
+  public long bufferBytes() {
+    return front.bufferBytes();
+  }
+
+  /** Whether acts on any queue take the path that is meant for large ones. */
+  public boolean smallQueuesAtOnce() {
+    return front.thresholds().smallQueueSlices() == 0;
   }
 
   public Setup withServers(int count) {
-    return new Setup(
-        count, replicas, partitions, leaseMs, backlogLimit, bufferBytes, tuning, smallQueuesAtOnce);
+    return new Setup(count, replicas, partitions, front, tuning);
   }
 
   public Setup withLeaseMs(int ms) {
-    return new Setup(
-        servers, replicas, partitions, ms, backlogLimit, bufferBytes, tuning, smallQueuesAtOnce);
+    return withFront(ms, backlogLimit(), bufferBytes());
   }
 
   public Setup withBacklogLimit(long jobs) {
-    return new Setup(
-        servers, replicas, partitions, leaseMs, jobs, bufferBytes, tuning, smallQueuesAtOnce);
+    return withFront(leaseMs(), jobs, bufferBytes());
   }
 
   public Setup withBufferBytes(long bytes) {
-    return new Setup(
-        servers, replicas, partitions, leaseMs, backlogLimit, bytes, tuning, smallQueuesAtOnce);
+    return withFront(leaseMs(), backlogLimit(), bytes);
   }
 
   public Setup withTuning(Tuning other) {
-    return new Setup(
-        servers,
-        replicas,
-        partitions,
-        leaseMs,
-        backlogLimit,
-        bufferBytes,
-        other,
-        smallQueuesAtOnce);
+    return new Setup(servers, replicas, partitions, front, other);
+  }
+
+  private Setup withFront(int leaseMs, long backlogLimit, long bufferBytes) {
+    FrontConfig other =
+        new FrontConfig(
+            leaseMs,
+            backlogLimit,
+            bufferBytes,
+            front.heapBytes(),
+            front.heavySaveBytesPerSecond(),
+            front.thresholds());
+    return new Setup(servers, replicas, partitions, other, tuning);
   }
 }

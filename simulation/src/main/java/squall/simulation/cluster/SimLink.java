@@ -13,6 +13,7 @@ import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.core.EncodedLeases;
 import squall.rig.check.WorkerTap;
+import squall.simulation.check.Trace;
 import squall.worker.Link;
 
 /** A worker's streams, over a {@link Wire}. Like TCP, a stream keeps its order or breaks. */
@@ -72,6 +73,14 @@ public final class SimLink implements Link {
     if (connection != null) {
       worker.execute(() -> connection.broken(Status.UNAVAILABLE));
     }
+  }
+
+  /** Shows that seeds reach what a server does only for a large fleet. */
+  private void countModes(ServerMessage message) {
+    Trace trace = stage.trace();
+    trace.count("workers told to gather", message.getGatherMs() > 0 ? 1 : 0);
+    trace.count("workers told to rest a queue", message.getRestsCount());
+    trace.count("workers pointed to a server", message.getEmptierServer().isEmpty() ? 0 : 1);
   }
 
   /** One direction of a stream. */
@@ -174,6 +183,7 @@ public final class SimLink implements Link {
     private void hear(ServerMessage message) {
       if (!closed) {
         tap.received(message, stage.nowMs());
+        countModes(message);
         listener.onMessage(message);
       }
     }

@@ -99,6 +99,13 @@ public final class Wire {
     return stage.between(0, MAX_DELAY_MS);
   }
 
+  private void countShortage(String refusal) {
+    if (refusal.contains("short of memory")) {
+      String what = refusal.contains("running jobs") ? "running" : "waiting";
+      stage.trace().count("refusals for the memory of " + what + " jobs", 1);
+    }
+  }
+
   private void carry(Gate gate, Runnable arrival) {
     if (mishapChance == 0 || stage.random().nextDouble() >= mishapChance) {
       stage.after(drawDelayMs(), () -> gate.pass(arrival));
@@ -143,6 +150,7 @@ public final class Wire {
         case RESOURCE_EXHAUSTED -> {
           boolean hinted = new Reply<>(null, end, sentMs).hasHint();
           stage.trace().require(hinted, Check.REQUEUE_AND_REFUSE, "No hint came with %s", end);
+          countShortage(String.valueOf(end.getStatus().getDescription()));
         }
         default -> stage.trace().fail(Check.NO_SERVER_ERROR, "A good call got " + end, end);
       }

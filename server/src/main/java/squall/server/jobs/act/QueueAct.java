@@ -118,7 +118,8 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
   /** A step has the same key whether or not it asks for all the rest, so a repeat may differ. */
   private CompletableFuture<ActOnQueue.Builder> slice(int partition, long fromBatch) {
     boolean whole = deed.target().isWhole() && deed.act().getVerb() != Verb.VERB_DELETE;
-    boolean atOnce = whole && (fromBatch != 0 || parts.config().smallQueuesAtOnce());
+    boolean atOnce =
+        whole && (fromBatch != 0 || parts.config().thresholds().smallQueueSlices() == 0);
     ActOnQueue.Builder slice =
         ActOnQueue.newBuilder().setQueue(queue()).setFromBatch(fromBatch).setAct(deed.act());
     if (!atOnce) {
