@@ -333,6 +333,29 @@ class CounterexamplesTest {
     assertSilentAndWaitingFor(c, a, () -> List.of(a, d).forEach(Box::start));
   }
 
+  @Test
+  void aLearnerThatMissedAMoveVouchesForNoOldMarkOnceItIsAVoter() {
+    Box heir = cluster.newBox("");
+    wires.block(sent -> sent.from(heir) && sent.message().hasAck());
+    heir.start();
+    cluster.add(a, heir);
+    cluster.remove(a, c, false);
+    cluster.world.runFor(5000);
+    Runnable rollBack = moveAway(b);
+    cluster.world.network().cut(b.host, heir.host);
+    b.start();
+    wires.await(sent -> sent.from(b) && sent.message().hasAck());
+    wires.open();
+    cluster.within(10_000, () -> !a.view().partitions().getFirst().voters().contains(c.name));
+    cluster.world.runFor(500);
+
+    a.losePower();
+    rollBack.run();
+    cluster.world.network().heal();
+
+    assertSilentAndWaitingFor(b, a, a::start);
+  }
+
   /** Leaves it down. What it returns starts it on the first machine again, as it was on leaving. */
   private static Runnable moveAway(Box box) {
     box.kill();

@@ -3,6 +3,7 @@ package squall.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,21 +51,22 @@ class MajorityTest {
 
   @Test
   void aGroupWithTooFewVotersCountsItsAbsentMembersAtOnce() {
-    use(3, 5);
-    Wires wires = new Wires(cluster.world);
-    wires.block(sent -> sent.message().hasPollAnswer());
-    List<Box> late = List.of(cluster.newBox(""), cluster.newBox(""));
-    for (Box box : late) {
-      box.start();
-      cluster.add(a, box);
-    }
-    cluster.within(10_000, () -> a.view().partitions().getFirst().catchingUp().size() == 2);
-    late.forEach(Box::losePower);
-    cluster.world.runFor(3000);
+    placeFiveReplicasWithVoters(3);
 
     isolate("c");
 
     assertAnswersNothing(a);
+  }
+
+  @Test
+  void twoVotersThatStandForFiveReplicasAnswerNothingUntilAThirdReturns() {
+    placeFiveReplicasWithVoters(2);
+    assertAnswersNothing(a);
+
+    c.start();
+
+    cluster.world.runFor(5000);
+    cluster.write(a, 1);
   }
 
   @ParameterizedTest
@@ -240,10 +242,30 @@ class MajorityTest {
     cluster.remove(a, c, true);
     assertServes(a);
 
+    isolate("a");
+    cluster.world.after(800, cluster.world.network()::heal);
     b.start();
     c.start();
 
     assertThat(cluster.world.runUntil(() -> cluster.leaders(0).size() > 1, 10_000)).isFalse();
+  }
+
+  /** As earlier releases left a group whose other members had been away. Those stay down. */
+  private void placeFiveReplicasWithVoters(int voters) {
+    cluster = SimCluster.of(voters, 1, 5);
+    a = cluster.box("a");
+    Wires wires = new Wires(cluster.world);
+    wires.block(sent -> sent.message().hasPollAnswer());
+    List<Box> late = IntStream.range(voters, 5).mapToObj(_ -> cluster.newBox("")).toList();
+    for (Box box : late) {
+      box.start();
+      cluster.add(a, box);
+    }
+    cluster.world.runFor(5000);
+    late.forEach(Box::losePower);
+    wires.open();
+    cluster.world.runFor(3000);
+    c = cluster.box("c");
   }
 
   private void use(int servers, int replicas) {

@@ -187,13 +187,14 @@ final class Leader implements Applier.Audience {
     if (closed) {
       return;
     }
+    boolean mayAnswer = ready && !steering.hearsAMinority();
     if (handover.underWay()) {
       handover.advance(proposals.allAnswered());
-    } else if (ready) {
+    } else if (mayAnswer) {
       proposals.append();
     }
     feeds.pump();
-    if (ready) {
+    if (mayAnswer) {
       reads.advance();
     }
     changed.run();

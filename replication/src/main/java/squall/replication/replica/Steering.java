@@ -58,10 +58,23 @@ final class Steering {
                 Change.ADD_LEARNER, placed, owed.or(roster::prompt).and(s -> missing(now, s))));
   }
 
+  /**
+   * Whether a majority of its voters is none of its replicas, as in data of earlier releases, and
+   * it hears too few to make up for that. It may then change the members, but answer nothing. A
+   * sole voter is exempt, as its cluster is growing or has lost most copies.
+   */
+  boolean hearsAMinority() {
+    int voters = log.membership().getVotersCount();
+    int placed = seat.placement().getServersCount();
+    return voters > 1
+        && voters / 2 < placed / 2
+        && log.era() == 0
+        && !heardAreMajorityOf(Math.min(placed, roster.wantedVoters(seat.group)));
+  }
+
   /** A change that is sent but never committed would leave the others waiting for this leader. */
   private boolean heardAreMajorityOf(int voters) {
-    return 2 * (1 + feeds.voters().stream().map(Feed::server).filter(roster::prompt).count())
-        > voters;
+    return 2 * (1 + feeds.voters().stream().filter(Feed::keepingUp).count()) > voters;
   }
 
   private boolean missing(Membership now, String server) {
