@@ -12,7 +12,10 @@ rules, log, front and worker together, and the promises are about the whole.
 | Whose checker? | The rig's, for the five promises | One statement of the rules for simulated and real runs. It knows no retries, so a failure that uses one is passed to it as a release |
 | Only what clients see? | No: also a reference copy of each partition | A lost entry or a bad save shows at the step where it happens, and not only if a client later looks there |
 | All faults in every run? | No: each seed draws from one kind to all | A few kinds that meet again and again reach deeper than many that seldom do |
-| How to plant bugs? | Patches, compiled into a scratch folder | Nothing in the product, and anyone can read or add one. The price is that a patch goes stale with the line that it changes |
+| How to plant bugs? | An old and a new text, compiled into a scratch folder | Nothing in the product, and anyone can read or add one. Patches came first, and went stale whenever a file moved or a nearby line changed |
+| Which failure counts as a catch? | Only one of the check that the bug names | When any failure counted, five of 16 checks had never been seen to fail |
+| How to reach a large fleet's modes? | The seed lowers the thresholds | Seeds with 500 workers would be too slow to run by the thousand. The first 100,000 runs had at most three, and so never entered the mode that large fleets run in |
+| Simulate job timeouts? | No longer | The timer belongs to the code that runs processes, which the simulation replaces. Its check tested only the replacement |
 
 ## What it found
 

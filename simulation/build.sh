@@ -7,16 +7,21 @@ source "$root/tools/launch.sh"
 find_jdk
 
 built=$root/simulation/target/built
-if [[ ! -f $built || -n $(find "$root"/*/src/main -newer "$built" -print -quit) ]]; then
-  echo "Building, which takes a minute or so..." >&2
-  (cd "$root" && mvn --quiet --threads 1C --projects simulation --also-make package \
-    -Dmaven.test.skip -Dexec.skip </dev/null >&2)
-  touch "$built"
+if [[ -d $root/simulation/lib ]]; then # A folder that simulation/pack made.
+  classpath=$(printf '%s:' "$root"/simulation/lib/*)
+  classpath=${classpath%:}
+else
+  if [[ ! -f $built || -n $(find "$root"/*/src/main -newer "$built" -print -quit) ]]; then
+    echo "Building, which takes a minute or so..." >&2
+    (cd "$root" && mvn --quiet --threads 1C --projects simulation --also-make package \
+      -Dmaven.test.skip -Dexec.skip </dev/null >&2)
+    touch "$built"
+  fi
+  classpath=$root/simulation/target/classes:$(<"$root/simulation/target/classpath")
 fi
-classpath=$root/simulation/target/classes:$(<"$root/simulation/target/classpath")
 
-# $1 is a class path, and the rest are the simulator's arguments.
-simulate() {
-  "$jdk/bin/java" -XX:+UseParallelGC -Xms1g --sun-misc-unsafe-memory-access=allow \
-    -cp "$1" squall.simulation.Simulator "${@:2}"
+# $1 is a main class of the simulation, and the rest are its arguments.
+start() {
+  exec "$jdk/bin/java" -XX:+UseParallelGC -Xms1g --sun-misc-unsafe-memory-access=allow \
+    "-Dsquall.checkout=$root" -cp "$classpath" "squall.simulation.$1" "${@:2}"
 }

@@ -34,7 +34,9 @@ record Plan(
     boolean steering,
     boolean caps,
     boolean following,
+    boolean floods,
     boolean lastingFault) {
+  private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final long HEAP_BYTES = 1L << 30;
 
   static Plan of(long seed) {
@@ -55,6 +57,7 @@ record Plan(
         random.nextBoolean(),
         random.nextInt(4) == 0,
         random.nextInt(4) == 0,
+        setup.bufferBytes() == SMALL_BUFFER_BYTES && random.nextInt(3) == 0,
         setup.replicas() > 1 && random.nextInt(4) == 0);
   }
 
@@ -72,7 +75,7 @@ record Plan(
     return new FrontConfig(
         random.nextInt(40) == 0 ? 30_000 : 5_000,
         random.nextInt(6) == 0 ? random.nextInt(5, 60) : 0,
-        random.nextInt(4) == 0 ? 64 << 10 : 256 << 20,
+        random.nextInt(4) == 0 ? SMALL_BUFFER_BYTES : 256 << 20,
         HEAP_BYTES,
         random.nextInt(3) == 0 ? pick(random, 500, 50_000) : HEAVY_SAVE_BYTES_PER_SECOND,
         thresholds(random));

@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulation/run",
     sortOptions = false,
+    footer = "With --variant FILE first, it runs the product with the edits of that file.",
     description = "Runs whole clusters on simulated time, under faults that a seed decides.")
 public final class Simulator implements Callable<Integer> {
   @Option(names = "--from", description = "The first seed. Default: ${DEFAULT-VALUE}.")

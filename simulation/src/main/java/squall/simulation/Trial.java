@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Tuning;
 import squall.simulation.client.Campaign;
+import squall.simulation.client.Flooder;
 import squall.simulation.client.Follower;
 import squall.simulation.client.Reader;
 import squall.simulation.client.SimWorker;
@@ -170,6 +171,10 @@ final class Trial {
     }
     if (plan.steering()) {
       stage.repeat(2 * plan.submitGapMs(), storming, steerer::actOnAny);
+    }
+    if (plan.floods()) {
+      Flooder flooder = new Flooder(stage, simulation.servers(), simulation.submitter());
+      stage.repeat(plan.stormMs() / 3, storming, flooder::flood);
     }
     if (plan.caps()) {
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);

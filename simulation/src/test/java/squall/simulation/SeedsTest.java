@@ -25,6 +25,7 @@ final class SeedsTest {
             "acts at once",
             "changes of servers",
             "disks lost",
+            "floods",
             "grants under a cap",
             "large settings",
             "leases that ran out",
