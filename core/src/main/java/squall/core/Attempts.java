@@ -21,10 +21,10 @@ final class Attempts {
 
   /** Oldest first. */
   List<Attempt> of(Started job) {
-    if (job.attemptCount == 0) {
+    if (job.attemptCount() == 0) {
       return List.of();
     }
-    byte[] bytes = job.attempts != null ? job.attempts : store.get(key(job));
+    byte[] bytes = job.attempts() != null ? job.attempts() : store.get(key(job));
     return decode(Objects.requireNonNull(bytes, "A job's attempts are missing"));
   }
 
@@ -40,8 +40,7 @@ final class Attempts {
     if (stored) {
       store.put(key(job), bytes);
     }
-    job.attempts = stored ? null : bytes;
-    job.attemptCount = (byte) kept.getAttemptsCount();
+    job.setAttempts(kept.getAttemptsCount(), stored ? null : bytes);
   }
 
   /** For a job that ends. */
@@ -60,7 +59,7 @@ final class Attempts {
   }
 
   private static boolean isStored(Started job) {
-    return job.attemptCount > 0 && job.attempts == null;
+    return job.attemptCount() > 0 && job.attempts() == null;
   }
 
   private static byte[] key(Started job) {

@@ -4,10 +4,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -77,6 +74,10 @@ final class Batch {
   /** By partition: the events that {@link Prerequisites} are to tell it of. */
   Map<Integer, RoaringBitmap> awaited = Map.of();
 
+  // Its jobs that have been granted and have not ended. Only StartedJobs changes these two.
+  int firstStarted = SlotIndex.NONE;
+  int startedCount;
+
   int running;
   int ended;
 
@@ -91,16 +92,19 @@ final class Batch {
 
   private final SettingsCache cache;
   private final Traits traits;
-
-  // The jobs that have been granted and have not ended: in a map, unless it has only one job.
-  private @Nullable Int2ObjectMap<Started> started;
-  private @Nullable Started onlyStarted;
+  private final StartedJobs startedJobs;
 
   /** Worked out when first wanted. */
   private @Nullable RoaringBitmap all;
 
   /** It gives its header to the cache, and asks there from then on. */
-  Batch(long id, BatchHeader header, BatchProgress progress, SettingsCache cache) {
+  Batch(
+      long id,
+      BatchHeader header,
+      BatchProgress progress,
+      SettingsCache cache,
+      StartedJobs startedJobs) {
+    this.startedJobs = startedJobs;
     this.id = id;
     this.cache = cache;
     JobSpec spec = cache.add(id, header).header.getSpec();
@@ -262,38 +266,16 @@ final class Batch {
 
   /** Null unless that job has been granted and has not ended. */
   @Nullable Started started(int index) {
-    if (onlyStarted != null) {
-      return onlyStarted.index == index ? onlyStarted : null;
-    }
-    return started == null ? null : started.get(index);
+    return hasStarted() ? startedJobs.find(id, index) : null;
   }
 
   /** All such jobs. Never rely on their order. */
-  Collection<Started> started() {
-    if (onlyStarted != null) {
-      return List.of(onlyStarted);
-    }
-    return started == null ? List.of() : started.values();
+  List<Started> started() {
+    return startedJobs.of(this);
   }
 
   boolean hasStarted() {
-    return onlyStarted != null || (started != null && !started.isEmpty());
-  }
-
-  void addStarted(Started job) {
-    if (total == 1) {
-      onlyStarted = job;
-    } else {
-      started = started == null ? new Int2ObjectOpenHashMap<>(0) : started;
-      started.put(job.index, job);
-    }
-  }
-
-  void removeStarted(Started job) {
-    onlyStarted = null;
-    if (started != null && started.remove(job.index) != null && started.isEmpty()) {
-      started = null; // A map never shrinks by much.
-    }
+    return startedCount > 0;
   }
 
   /** About the heap that it takes, without its settings and its started jobs. */
@@ -342,7 +324,7 @@ final class Batch {
   /** The started jobs among these, by index. It takes time by the smaller of the two sets. */
   List<Started> startedAmong(RoaringBitmap indexes) {
     List<Started> found = new ArrayList<>();
-    if (indexes.cardinalityExceeds(started().size())) {
+    if (indexes.cardinalityExceeds(startedCount)) {
       started().stream().filter(job -> indexes.contains(job.index)).forEach(found::add);
       found.sort(Started.BY_ID);
     } else {
@@ -387,7 +369,9 @@ final class Batch {
     if (pooled < queued) {
       held +=
           (int)
-              started().stream().filter(j -> j.held && j.phase == Phase.PHASE_BACKING_OFF).count();
+              started().stream()
+                  .filter(j -> j.held() && j.phase() == Phase.PHASE_BACKING_OFF)
+                  .count();
     }
     return held;
   }

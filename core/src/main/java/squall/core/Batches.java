@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +42,7 @@ final class Batches {
   private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
   private final List<Batch> dirty = new ArrayList<>();
+  private final StartedJobs started = new StartedJobs();
   private final SettingsCache settings;
   private final long cacheBytes;
   private long activeBytes;
@@ -59,8 +59,11 @@ final class Batches {
   }
 
   @Nullable Started started(long batch, int index) {
-    Batch found = active.get(batch);
-    return found == null ? null : found.started(index);
+    return started.find(batch, index);
+  }
+
+  StartedJobs started() {
+    return started;
   }
 
   /** Do not keep a batch that is not {@link #changed} while finding others: it may be read anew. */
@@ -103,7 +106,7 @@ final class Batches {
   Batch create(long id, BatchHeader header, BatchProgress progress) {
     boolean small = header.getSerializedSize() <= SMALL_HEADER_BYTES;
     BatchProgress first = small ? progress.toBuilder().setHeader(header).build() : progress;
-    Batch batch = new Batch(id, header, first, settings);
+    Batch batch = new Batch(id, header, first, settings, started);
     if (!small) {
       store.put(Keys.header(id), header.toByteArray());
     }
@@ -196,11 +199,6 @@ final class Batches {
     return active.values();
   }
 
-  /** In no particular order. */
-  void forEachStarted(Consumer<Started> visitor) {
-    active.values().forEach(batch -> batch.started().forEach(visitor));
-  }
-
   /** Leaves only the {@link #active} ones in memory. */
   void forgetRecent() {
     recent.clear();
@@ -276,7 +274,7 @@ final class Batches {
             : Codecs.parse(
                 BatchHeader.parser(),
                 Objects.requireNonNull(headers.apply(id), "A batch's header is missing"));
-    Batch batch = new Batch(id, header, progress, settings);
+    Batch batch = new Batch(id, header, progress, settings, started);
     decrees.catchUp(batch);
     batch.tallied = batch.storedCounts();
     batch.countedBytes = batch.footprint();

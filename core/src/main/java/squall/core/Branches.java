@@ -43,17 +43,17 @@ final class Branches {
   /** Raises a job's epoch for a grant. Its first in a branch later than its own skips ahead. */
   static void raiseEpoch(Started job, Branch branch) {
     int number = branch.getNumber();
-    if (job.branch != number && (job.epoch > 0 || job.batch.header().getBranch() != number)) {
-      int most = Math.max(0, SKIPPED_EPOCHS_BELOW - job.epoch) / SKIP_DIVISOR;
+    if (job.branch() != number && (job.epoch() > 0 || job.batch.header().getBranch() != number)) {
+      int most = Math.max(0, SKIPPED_EPOCHS_BELOW - job.epoch()) / SKIP_DIVISOR;
       int skipped =
           most > LEAST_EPOCHS_SKIPPED
               ? LEAST_EPOCHS_SKIPPED + Math.floorMod(branch.getSeed(), most - LEAST_EPOCHS_SKIPPED)
               : 0;
-      job.epoch += skipped;
-      job.skippedEpochs += skipped;
+      job.setEpoch(job.epoch() + skipped);
+      job.setSkippedEpochs(job.skippedEpochs() + skipped);
     }
-    job.branch = number;
-    job.epoch++;
+    job.setBranch(number);
+    job.setEpoch(job.epoch() + 1);
   }
 
   /** Tells a branch from others in few digits. It is 0 for the first. */

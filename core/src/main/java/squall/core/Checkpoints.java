@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import squall.api.Checkpoint;
-import squall.core.proto.Save;
 
 /**
  * Where checkpoints' bytes live. They stay in the log entry that brought them, and most are
@@ -14,27 +13,22 @@ import squall.core.proto.Save;
 final class Checkpoints {
   private final Store store;
   private final Now now;
+  private final StartedJobs started;
 
-  Checkpoints(Store store, Now now) {
+  /** No job's checkpoint is in an entry up to this one. */
+  private long movedThrough;
+
+  Checkpoints(Store store, Now now, StartedJobs started) {
+    this.started = started;
     this.store = store;
     this.now = now;
   }
 
-  /** The data is at this offset of the entry that is being applied. */
-  void accept(Started job, Save save, int offset) {
-    job.checkpointSequence = save.getSequence();
-    job.checkpointSize = save.getSize();
-    job.checkpointCrc = save.getCrc32C();
-    job.checkpointWallMs = now.wallMs;
-    job.checkpointEntry = now.index;
-    job.checkpointOffset = offset;
-  }
-
   /** The job must have one. */
   Checkpoint read(Started job) {
-    return job.checkpointEntry == 0
-        ? readStored(job.batch.id, job.index, job.checkpointSequence)
-        : checkpoint(job.checkpointSequence, inLog(job).get());
+    return job.checkpointEntry() == 0
+        ? readStored(job.batch.id, job.index, job.checkpointSequence())
+        : checkpoint(job.checkpointSequence(), inLog(job).get());
   }
 
   Checkpoint readStored(long batch, int index, long sequence) {
@@ -46,25 +40,33 @@ final class Checkpoints {
     move(job, (key, data) -> store.put(key, data.get()));
   }
 
-  /** In a save: copies the job's checkpoint to the store if it is in an entry up to this one. */
-  void moveToStore(Started job, long throughEntry) {
-    if (job.checkpointEntry <= throughEntry) {
-      move(job, store::putLater);
+  /** In a save: copies to the store the checkpoints that are in entries up to this one. */
+  void moveToStore(long throughEntry) {
+    if (throughEntry > movedThrough) {
+      started.forEachWithin(
+          Column.CHECKPOINT_ENTRY, 1, throughEntry, job -> move(job, store::putLater));
+      movedThrough = Math.min(throughEntry, now.index);
     }
   }
 
-  /** If the job's checkpoint is in the log, gives it to a store and notes that it is there. */
-  void move(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
-    if (job.checkpointEntry != 0) {
-      put.accept(Keys.checkpoint(job.batch.id, job.index), inLog(job));
-      job.checkpointEntry = 0;
-      job.checkpointOffset = 0;
-      job.checkpointStored = true;
+  /** Gives another store all the checkpoints that are in the log. */
+  void copyAll(BiConsumer<byte[], Supplier<byte[]>> put) {
+    started.forEachWithin(Column.CHECKPOINT_ENTRY, 1, Long.MAX_VALUE, job -> copy(job, put));
+  }
+
+  private void move(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
+    if (job.checkpointEntry() != 0) {
+      copy(job, put);
+      job.noteCheckpointStored();
     }
+  }
+
+  private void copy(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
+    put.accept(Keys.checkpoint(job.batchId(), job.index), inLog(job));
   }
 
   void drop(Started job) {
-    if (job.checkpointStored) {
+    if (job.checkpointStored()) {
       store.delete(Keys.checkpoint(job.batch.id, job.index));
     }
   }
@@ -77,9 +79,9 @@ final class Checkpoints {
   }
 
   private Supplier<byte[]> inLog(Started job) {
-    int offset = job.checkpointOffset;
-    return job.checkpointEntry == now.index && !now.entry.isEmpty()
-        ? now.entry.substring(offset, offset + job.checkpointSize)::toByteArray
-        : store.excerpt(job.checkpointEntry, offset, job.checkpointSize, job.checkpointCrc);
+    int offset = job.checkpointOffset();
+    return job.checkpointEntry() == now.index && !now.entry.isEmpty()
+        ? now.entry.substring(offset, offset + job.checkpointSize())::toByteArray
+        : store.excerpt(job.checkpointEntry(), offset, job.checkpointSize(), job.checkpointCrc());
   }
 }

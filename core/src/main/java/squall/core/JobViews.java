@@ -54,8 +54,8 @@ final class JobViews {
     Settings settings = job.batch.settings();
     return settings.leaseBytesAtMost()
         + (now.format < 3 ? 0 : settings.columnBytes())
-        + job.checkpointSize
-        + (long) ATTEMPT_BYTES * job.attemptCount;
+        + job.checkpointSize()
+        + (long) ATTEMPT_BYTES * job.attemptCount();
   }
 
   /** A serialized Lease. Two messages end to end are read as one, so neighbours share a part. */
@@ -65,17 +65,17 @@ final class JobViews {
     Lease.Builder own =
         Lease.newBuilder()
             .setJobId(new JobId(batch.id, job.index).toString())
-            .setEpoch(job.epoch)
-            .setAttempt(job.epoch - job.skippedEpochs)
+            .setEpoch(job.epoch())
+            .setAttempt(job.epoch() - job.skippedEpochs())
             .setTtlMs(now.leaseMs)
-            .setLosses(job.losses);
+            .setLosses(job.losses());
     attempts.of(job).forEach(own::addAttempts);
     if (batch.header().hasSweep()) {
       own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));
     } else {
       rows.command(batch, job.index).forEach(own::addCommandBytes);
     }
-    if (job.checkpointSequence != 0) {
+    if (job.checkpointSequence() != 0) {
       own.setCheckpoint(checkpoints.read(job));
     }
     return own.build().toByteString().concat(sharedPart(job, params));
@@ -85,12 +85,12 @@ final class JobViews {
     Batch batch = job.batch;
     boolean alike =
         batch.spec().getTimeoutColumn().isEmpty() && batch.spec().getPerJobEnvCount() == 0;
-    if (!alike || shared.batch != batch.id || shared.priority != job.priority) {
+    if (!alike || shared.batch != batch.id || shared.priority != job.priority()) {
       Lease.Builder lease =
           Lease.newBuilder()
-              .setSpec(settings(batch, job.index, job.priority, params))
+              .setSpec(settings(batch, job.index, job.priority(), params))
               .setSetupKey(batch.settings().shape().getSetupKey());
-      shared = new SharedPart(batch.id, job.priority, lease.build().toByteString());
+      shared = new SharedPart(batch.id, job.priority(), lease.build().toByteString());
     }
     return shared.bytes;
   }
@@ -106,7 +106,7 @@ final class JobViews {
     int priority;
     if (started != null) {
       describe(job, started);
-      priority = started.priority;
+      priority = started.priority();
     } else if (pool != null) {
       job.setState(JobState.JOB_STATE_QUEUED).setHeld(pool.kind().held());
       priority = pool.kind().priority();
@@ -146,13 +146,13 @@ final class JobViews {
   }
 
   private void describe(Job.Builder job, Started started) {
-    job.setEpoch(started.epoch).addAllAttempts(attempts.of(started));
+    job.setEpoch(started.epoch()).addAllAttempts(attempts.of(started));
     if (started.isRunning()) {
       job.setState(JobState.JOB_STATE_RUNNING).addAttempts(started.attempt());
     } else {
-      job.setState(JobState.JOB_STATE_QUEUED).setHeld(started.held);
+      job.setState(JobState.JOB_STATE_QUEUED).setHeld(started.held());
     }
-    if (started.checkpointSequence != 0) {
+    if (started.checkpointSequence() != 0) {
       job.setCheckpoint(started.checkpointInfo());
     }
   }

@@ -56,7 +56,7 @@ final class Leases {
   /** The fence. Returns the job if that is its lease, and otherwise null. */
   private @Nullable Started holder(long batch, int index, int epoch) {
     Started job = batches.started(batch, index);
-    return job != null && job.isRunning() && job.epoch == epoch ? job : null;
+    return job != null && job.isRunning() && job.epoch() == epoch ? job : null;
   }
 
   Ruling renew(long batch, int index, int epoch) {
@@ -64,8 +64,7 @@ final class Leases {
     if (job == null) {
       return Ruling.RULING_STALE;
     }
-    job.confirmed = true;
-    job.shipment = 0;
+    job.confirm();
     ledger.extendLease(job);
     return Ruling.RULING_ACCEPTED;
   }
@@ -76,10 +75,9 @@ final class Leases {
     if (job == null) {
       return Ruling.RULING_STALE;
     }
-    if (save.getSequence() > job.checkpointSequence) {
-      checkpoints.accept(job, save, dataOffset);
-      job.progressed = true;
-      job.losses = 0;
+    if (save.getSequence() > job.checkpointSequence()) {
+      job.acceptCheckpoint(save, now, dataOffset);
+      job.setLosses(0);
       return Ruling.RULING_ACCEPTED;
     }
     return answering && isRepeat(job, save, dataOffset)
@@ -88,9 +86,9 @@ final class Leases {
   }
 
   private boolean isRepeat(Started job, Save save, int dataOffset) {
-    return job.checkpointSequence != 0
-        && save.getSequence() == job.checkpointSequence
-        && save.getCrc32C() == job.checkpointCrc
+    return job.checkpointSequence() != 0
+        && save.getSequence() == job.checkpointSequence()
+        && save.getCrc32C() == job.checkpointCrc()
         && now.entry
             .substring(dataOffset, dataOffset + save.getSize())
             .equals(checkpoints.read(job).getData());
@@ -105,7 +103,7 @@ final class Leases {
     if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
-      job.losses = 0;
+      job.setLosses(0);
       long endedMs = now.wallMs - ledger.withheldMs(job, verdict);
       ledger.requeue(job, attempt(job, verdict).setEndedMs(endedMs), pauseMs(job));
     } else {
@@ -139,12 +137,10 @@ final class Leases {
   /** Requeues, uncharged, the jobs whose leases went astray with a shipment's answer. */
   void recall(long shipment) {
     List<Started> astray = new ArrayList<>();
-    batches.forEachStarted(
-        job -> {
-          if (job.isRunning() && job.shipment == shipment && shipment != 0) {
-            astray.add(job);
-          }
-        });
+    if (shipment != 0) {
+      batches.started().forEachWithin(Column.SHIPMENT, shipment, shipment, astray::add);
+    }
+    astray.removeIf(job -> !job.isRunning());
     astray.sort(Started.BY_ID);
     for (Started job : astray) {
       Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_RELEASED);
@@ -171,8 +167,8 @@ final class Leases {
 
   /** A suspect is started only after a renewal, so without one it cannot have killed anything. */
   private void expire(Started job) {
-    if (!job.progressed && (job.confirmed || !job.isSuspect())) {
-      job.losses++;
+    if (!job.progressed() && (job.confirmed() || !job.isSuspect())) {
+      job.setLosses(job.losses() + 1);
     }
     ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_LOST), 0);
   }
@@ -205,12 +201,12 @@ final class Leases {
     int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
     boolean excusable =
         outcome == Outcome.OUTCOME_FAILED && spec.getRetryOnList().contains(verdict.getExitCode());
-    if (excusable && job.excuses < excuses) {
-      job.excuses++;
+    if (excusable && job.excuses() < excuses) {
+      job.setExcuses(job.excuses() + 1);
       return true;
     }
-    if (job.failures < spec.getRetries()) {
-      job.failures++;
+    if (job.failures() < spec.getRetries()) {
+      job.setFailures(job.failures() + 1);
       return true;
     }
     return false;
@@ -218,7 +214,7 @@ final class Leases {
 
   /** Doubles with each try, and differs between jobs so that they do not all return at once. */
   private static long pauseMs(Started job) {
-    int doublings = Math.min(16, job.failures + job.excuses - 1);
+    int doublings = Math.min(16, job.failures() + job.excuses() - 1);
     long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << doublings);
     return pauseMs - pauseMs * Math.floorMod(job.batch.id / 4_096 * 7 + job.index * 13L, 32) / 128;
   }

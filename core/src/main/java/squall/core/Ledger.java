@@ -7,6 +7,7 @@ import squall.api.Attempt;
 import squall.api.Outcome;
 import squall.core.proto.Ended;
 import squall.core.proto.Phase;
+import squall.core.proto.StoredStarted;
 import squall.core.proto.Totals;
 import squall.core.proto.Verdict;
 
@@ -31,9 +32,6 @@ final class Ledger {
 
   /** Jobs that are running or backing off. */
   private int timed;
-
-  /** Jobs that have been granted and have not ended. */
-  private int started;
 
   /** The sum of the hashes of the jobs that were granted, renewed or halted since it was taken. */
   private long moves;
@@ -66,7 +64,7 @@ final class Ledger {
   }
 
   int started() {
-    return started;
+    return batches.started().size();
   }
 
   long takeMoves() {
@@ -80,10 +78,10 @@ final class Ledger {
   }
 
   /** Puts back a job that was saved with the partition. */
-  void restore(Started job) {
-    job.batch.addStarted(job);
-    started++;
-    timed += job.phase == Phase.PHASE_WAITING ? 0 : 1;
+  void restore(StoredStarted stored) {
+    Started job = batches.started().add(batches.pin(stored.getBatch()), stored.getIndex());
+    job.restore(stored);
+    timed += job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
       countRunning(job.batch, 1);
     }
@@ -124,19 +122,11 @@ final class Ledger {
     batches.changed(batch);
     Started job = batch.started(index);
     if (job == null) {
-      job = new Started(batch, index);
-      batch.addStarted(job);
-      started++;
+      job = batches.started().add(batch, index);
     }
-    job.phase = Phase.PHASE_RUNNING;
     Branches.raiseEpoch(job, now.branch);
-    job.priority = pool.kind().priority();
-    job.worker = Started.WORKERS.intern(worker);
-    job.startedWallMs = now.wallMs;
-    job.startedClockMs = now.clockMs;
-    job.confirmed = false;
-    job.shipment = now.shipment;
-    job.progressed = false;
+    job.setPriority(pool.kind().priority());
+    job.beginAttempt(worker, now);
     timed++;
     extendLease(job);
     Permits permits = countRunning(batch, 1).permits;
@@ -161,7 +151,7 @@ final class Ledger {
     attempts.add(job, attempt.build());
     halt(job);
     if (pauseMs > 0) {
-      job.phase = Phase.PHASE_BACKING_OFF;
+      job.setPhase(Phase.PHASE_BACKING_OFF);
       timed++;
       timers.set(job, now.clockMs + pauseMs);
     } else {
@@ -182,7 +172,7 @@ final class Ledger {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      batch.addSucceeded(job.index, job.failures > 0);
+      batch.addSucceeded(job.index, job.failures() > 0);
     } else {
       batch.addFailed(job.index);
     }
@@ -226,9 +216,9 @@ final class Ledger {
     }
     for (Started job : batch.startedAmong(chosen)) {
       Pool.Kind kind = change.apply(job.poolKind());
-      changed += job.phase != Phase.PHASE_WAITING && !kind.equals(job.poolKind()) ? 1 : 0;
-      job.priority = kind.priority();
-      job.held = kind.held();
+      changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.poolKind()) ? 1 : 0;
+      job.setPriority(kind.priority());
+      job.setHeld(kind.held());
     }
     return changed;
   }
@@ -236,32 +226,32 @@ final class Ledger {
   /** Stops its timer, and if it is running, its lease. From here on its epoch is stale. */
   private void halt(Started job) {
     moves += StateHashes.ofMove(job);
-    timed -= job.phase == Phase.PHASE_WAITING ? 0 : 1;
+    timed -= job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
-      job.heldBeforeMs = job.heldMs(now.clockMs);
+      job.setHeldBeforeMs(job.heldMs(now.clockMs));
       Permits permits = countRunning(job.batch, -1).permits;
       if (permits != null) {
         permits.giveBack();
       }
       updateRoom(job.batch);
     }
-    job.phase = Phase.PHASE_WAITING;
+    job.setPhase(Phase.PHASE_WAITING);
   }
 
   /** Turns a started job into its record. Only a running one has a verdict. */
   private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
     Ended.Builder record =
-        Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch).setPriority(job.priority);
+        Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
     if (verdict != null) {
       record
           .setVerdict(verdict)
-          .setWorker(job.worker)
-          .setStartedMs(job.startedWallMs)
-          .setTookMs(now.wallMs - job.startedWallMs - withheldMs(job, verdict));
+          .setWorker(job.worker())
+          .setStartedMs(job.startedWallMs())
+          .setTookMs(now.wallMs - job.startedWallMs() - withheldMs(job, verdict));
     }
-    if (keepCheckpoint && job.checkpointSequence != 0) {
+    if (keepCheckpoint && job.checkpointSequence() != 0) {
       checkpoints.keep(job);
       record.setCheckpoint(job.checkpointInfo());
     } else {
@@ -269,14 +259,13 @@ final class Ledger {
     }
     records.add(job.batch.id, record.build());
     halt(job);
-    job.batch.removeStarted(job);
-    started--;
+    batches.started().remove(job);
   }
 
   /** The time between an attempt's end and its report, which is at most the whole attempt. */
   long withheldMs(Started job, Verdict verdict) {
     return Math.clamp(
-        now.wallMs - job.startedWallMs, 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
+        now.wallMs - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
   }
 
   private void countEnded(Batch batch, int jobs) {

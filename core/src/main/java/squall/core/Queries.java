@@ -168,7 +168,7 @@ final class Queries {
         reply.getMissing() || job != null
             ? null
             : state.records.find(ref.getBatch(), ref.getIndex());
-    if (job != null && job.checkpointSequence != 0) {
+    if (job != null && job.checkpointSequence() != 0) {
       reply.setCheckpoint(state.checkpoints.read(job));
     } else if (record != null && record.hasCheckpoint()) {
       long sequence = record.getCheckpoint().getSequence();
@@ -201,8 +201,8 @@ final class Queries {
       place.setLane(batch.laneKey(pool.kind()));
     }
     Started job = batch.started(ref.getIndex());
-    if (job != null && job.phase == Phase.PHASE_BACKING_OFF) {
-      place.setBackoffMs(Math.max(1, job.deadlineMs - state.now.clockMs));
+    if (job != null && job.phase() == Phase.PHASE_BACKING_OFF) {
+      place.setBackoffMs(Math.max(1, job.deadlineMs() - state.now.clockMs));
     }
   }
 }

@@ -117,7 +117,7 @@ final class Scans {
     Selection selection = state.selection(scope.getFilter());
     reply.setMissing(scope.getBatch() != 0 && state.batches.find(scope.getBatch()) == null);
     Comparator<Started> firstStarted =
-        Comparator.comparingLong((Started job) -> job.startedWallMs).thenComparing(Started.BY_ID);
+        Comparator.comparingLong((Started job) -> job.startedWallMs()).thenComparing(Started.BY_ID);
     List<Started> oldest =
         state.batches.active().stream()
             .filter(batch -> batch.running > 0 && covers(scope, batch))

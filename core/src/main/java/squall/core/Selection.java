@@ -130,7 +130,8 @@ public final class Selection {
   }
 
   private static RoaringBitmap queued(Batch batch, RoaringBitmap among, boolean heldOnly) {
-    RoaringBitmap found = started(batch, among, job -> !job.isRunning() && (job.held || !heldOnly));
+    RoaringBitmap found =
+        started(batch, among, job -> !job.isRunning() && (job.held() || !heldOnly));
     batch.pools.stream()
         .filter(pool -> pool.kind().held() || !heldOnly)
         .forEach(pool -> found.or(RoaringBitmap.and(among, pool.jobs())));

@@ -69,10 +69,10 @@ final class State {
     batches =
         new Batches(store, tallies, decrees, Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions));
     queues = new Queues(store, now, image);
-    timers = new Timers(batches, now);
+    timers = new Timers(batches.started(), now);
     records = new Records(store);
     journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
-    checkpoints = new Checkpoints(store, now);
+    checkpoints = new Checkpoints(store, now, batches.started());
     Attempts attempts = new Attempts(store);
     outbox = new Outbox(store, now, queues, image.getOutbox());
     prerequisites = new Prerequisites(store, now, batches, outbox);
@@ -89,7 +89,7 @@ final class State {
 
     policies = new Policies(now, queues, outbox);
     views = new JobViews(now, queues, rows, records, checkpoints, attempts);
-    started = new StartedImage(store, batches, checkpoints, image.getChunks());
+    started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
     started.restore(ledger);
   }
 

@@ -45,17 +45,17 @@ final class StateHashes {
 
   /** What a job adds to the sum of moves. It is on the path of every renewal. */
   static long ofMove(Started job) {
-    long hash = HashCommon.murmurHash3(job.batch.id + job.index);
+    long hash = HashCommon.murmurHash3(job.batchId() + job.index);
     hash = hash * 31 + job.index;
-    hash = hash * 31 + job.epoch;
-    hash = hash * 31 + job.priority;
-    hash = hash * 31 + job.losses;
-    hash = hash * 31 + job.failures;
-    hash = hash * 31 + job.excuses;
-    hash = hash * 31 + job.heldBeforeMs;
-    hash = hash * 31 + job.startedClockMs;
-    hash = hash * 31 + job.checkpointSequence;
-    hash = hash * 31 + job.checkpointCrc;
+    hash = hash * 31 + job.epoch();
+    hash = hash * 31 + job.priority();
+    hash = hash * 31 + job.losses();
+    hash = hash * 31 + job.failures();
+    hash = hash * 31 + job.excuses();
+    hash = hash * 31 + job.heldBeforeMs();
+    hash = hash * 31 + job.startedClockMs();
+    hash = hash * 31 + job.checkpointSequence();
+    hash = hash * 31 + job.checkpointCrc();
     return HashCommon.murmurHash3(hash);
   }
 

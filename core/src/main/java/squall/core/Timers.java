@@ -13,26 +13,28 @@ import squall.core.proto.Phase;
 final class Timers {
   private static final int MIN_LOOK_AHEAD_MS = 1_000;
 
-  private record Due(long atMs, Started job) {}
+  private record Due(long atMs, long batch, int index) {}
 
-  private final Batches batches;
+  private final StartedJobs started;
   private final Now now;
   private final PriorityQueue<Due> soon =
       new PriorityQueue<>(
-          Comparator.comparingLong(Due::atMs).thenComparing(Due::job, Started.BY_ID));
+          Comparator.comparingLong(Due::atMs)
+              .thenComparingLong(Due::batch)
+              .thenComparingInt(Due::index));
 
   /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
   private long horizonMs = -1;
 
   private int lookAheadMs = MIN_LOOK_AHEAD_MS;
 
-  Timers(Batches batches, Now now) {
-    this.batches = batches;
+  Timers(StartedJobs started, Now now) {
+    this.started = started;
     this.now = now;
   }
 
   void set(Started job, long deadlineMs) {
-    job.deadlineMs = deadlineMs;
+    job.setDeadlineMs(deadlineMs);
     lookAheadMs = Math.max(MIN_LOOK_AHEAD_MS, now.leaseMs == 0 ? lookAheadMs : now.leaseMs / 3);
     note(job);
   }
@@ -42,12 +44,13 @@ final class Timers {
     if (now.clockMs > horizonMs) {
       horizonMs = now.clockMs + lookAheadMs;
       soon.clear();
-      batches.forEachStarted(this::note);
+      started.forEachDueBy(horizonMs, this::note);
     }
     while (!soon.isEmpty() && soon.element().atMs <= now.clockMs) {
       Due first = soon.element();
-      if (first.job.phase != Phase.PHASE_WAITING && first.job.deadlineMs == first.atMs) {
-        return first.job;
+      Started job = started.find(first.batch, first.index);
+      if (job != null && job.phase() != Phase.PHASE_WAITING && job.deadlineMs() == first.atMs) {
+        return job;
       }
       soon.remove();
     }
@@ -55,8 +58,8 @@ final class Timers {
   }
 
   private void note(Started job) {
-    if (job.deadlineMs <= horizonMs && job.phase != Phase.PHASE_WAITING) {
-      soon.add(new Due(job.deadlineMs, job));
+    if (job.deadlineMs() <= horizonMs && job.phase() != Phase.PHASE_WAITING) {
+      soon.add(new Due(job.deadlineMs(), job.batchId(), job.index));
     }
   }
 }
