@@ -68,7 +68,7 @@ final class Renewals {
 
   /** Brings the next renewal forward into a message that goes anyway, if it is that near. */
   void joinIfWithin(long ms) {
-    if (beat.ringsWithin(ms)) {
+    if (beat.ringsWithin(Math.min(ms, periodMs / 2))) {
       due = true;
       beat.setIn(periodMs);
     }

@@ -23,6 +23,9 @@ import squall.rig.part.Script;
 
 /** Reads many jobs for the referee, two pages at a time through each server. */
 final class BulkReader implements AutoCloseable {
+  /** An overloaded server takes a second over a page of any size, and orphans come in zones. */
+  private static final int PAGE_JOBS = 5_000;
+
   private final boolean readBack;
   private final RunClock clock;
   private final BlockingQueue<Delivery> deliveries;
@@ -43,7 +46,7 @@ final class BulkReader implements AutoCloseable {
     this.deliveries = deliveries;
     channels = new Channels(script.cluster(), 2);
     ClientOptions options =
-        ClientOptions.defaults().withGiveUpAfter(Duration.ofSeconds(readBack ? 120 : 4));
+        ClientOptions.defaults().withGiveUpAfter(Duration.ofSeconds(readBack ? 120 : 10));
     clients =
         IntStream.range(0, 2 * script.cluster().servers().size())
             .mapToObj(server -> SquallClient.connect(channels, options.withFirstServer(server)))
@@ -51,7 +54,7 @@ final class BulkReader implements AutoCloseable {
   }
 
   void start(Iterator<String> ids) {
-    Iterator<List<String>> pages = Iterators.partition(ids, readBack ? 5000 : 1000);
+    Iterator<List<String>> pages = Iterators.partition(ids, PAGE_JOBS);
     reading = clients.stream().map(client -> threads.submit(readPages(client, pages))).toList();
   }
 

@@ -18,7 +18,6 @@ public final class HintPoller {
   /** Hints that are younger than this need no question. */
   private static final int FRESH_MS = 25;
 
-  private static final int CROWDED_FRESH_MS = 150;
   private static final int RETRY_MS = 100;
 
   private final Board board;
@@ -58,7 +57,7 @@ public final class HintPoller {
   }
 
   private void poll(int partition) {
-    int freshMs = partitions.isCrowded() ? CROWDED_FRESH_MS : FRESH_MS;
+    int freshMs = Math.max(FRESH_MS, partitions.beat().reportsMs() * 3 / 2);
     long freshForMs = board.heardMs(partition) + freshMs - loop.nowMs();
     if (freshForMs > 0) {
       loop.schedule(freshForMs, () -> poll(partition));

@@ -25,14 +25,13 @@ final class Answers {
   private static final int BUSY_REPORTS = 64;
 
   private static final int BUSY_GATHER_MS = 5;
-  private static final int GATHER_MS = 150;
 
   private final Loop loop;
   private final StreamObserver<ServerMessage> worker;
   private final BooleanSupplier awaitsGrants;
 
-  /** Whether an answer may wait for those from other partitions. */
-  boolean gathers;
+  /** How long an answer may wait for those from other partitions. */
+  int gatherMs;
 
   private ServerMessage.@Nullable Builder unsent;
   private List<ByteString> leases = new ArrayList<>();
@@ -91,12 +90,12 @@ final class Answers {
   /** The message for an expected answer. Unless it is urgent, it waits a little for the others. */
   ServerMessage.Builder answer(boolean urgent) {
     awaited--;
-    if (urgent || !gathers || (awaited == 0 && !awaitsGrants.getAsBoolean())) {
+    if (urgent || gatherMs == 0 || (awaited == 0 && !awaitsGrants.getAsBoolean())) {
       return soon();
     }
     if (!gathering) {
       gathering = true;
-      loop.schedule(GATHER_MS, this::gathered);
+      loop.schedule(gatherMs, this::gathered);
     }
     return next();
   }

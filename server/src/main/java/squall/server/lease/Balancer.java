@@ -8,7 +8,7 @@ import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
 
 /**
- * Points workers from a crowded server to emptier ones. Workers pick a server at random, but stay
+ * Points workers from a full server to emptier ones. Workers pick a server at random, but stay
  * wherever a failure or a slow start has driven them. The front's loop owns it.
  */
 public final class Balancer {
@@ -35,7 +35,7 @@ public final class Balancer {
     double mean = workers.values().stream().mapToInt(count -> count).average().orElse(0);
     int own = workers.getOrDefault(parts.cluster().self(), 0);
     if (own <= mean * TOLERATED
-        || !parts.partitions().isCrowded()
+        || !sessions.areMany()
         || parts.partitions().wasSlowWithin(CALM_MS)) {
       return;
     }

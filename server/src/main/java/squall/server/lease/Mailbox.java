@@ -9,7 +9,7 @@ import squall.server.route.Partitions;
 
 /**
  * Takes what workers say to the front's loop, in order. It is handled a slice at a time, so that a
- * flood holds up no partition's answer, and on a crowded server in one wake-up for each beat.
+ * flood holds up no partition's answer, and in one wake-up for each beat.
  */
 final class Mailbox implements Executor {
   private static final int TASKS_IN_SLICE = 128;

@@ -131,10 +131,13 @@ public final class Session implements Pull.Taker {
 
   private void tellPace() {
     if (sessions.renewEveryMs() != renewEveryMs || sessions.gatherMs() != gatherMs) {
+      boolean renewEveryChanged = sessions.renewEveryMs() != renewEveryMs;
       renewEveryMs = sessions.renewEveryMs();
       gatherMs = sessions.gatherMs();
-      answers.gathers = gatherMs > 0;
-      answers.soon().setRenewEveryMs(renewEveryMs).setGatherMs(gatherMs);
+      answers.gatherMs = sessions.answersGatherMs();
+      (renewEveryChanged ? answers.soon() : answers.next())
+          .setRenewEveryMs(renewEveryMs)
+          .setGatherMs(gatherMs);
     }
   }
 

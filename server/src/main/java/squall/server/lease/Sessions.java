@@ -24,8 +24,8 @@ public final class Sessions {
   /** A small fleet renews this often, which is how soon a job hears that it was cancelled. */
   private static final int BRISK_RENEWAL_MS = 1_000;
 
-  /** Leaves a second of the three within which a save is to be accepted. */
-  private static final int LONGEST_GATHER_MS = 2_000;
+  /** A worker is told of each change, so its wait to share a message grows in steps. */
+  private static final int GATHER_STEP_MS = 500;
 
   private static final int SWEEP_MS = 1_000;
 
@@ -102,12 +102,18 @@ public final class Sessions {
     return slots <= thresholds.smallFleetSlots() ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
   }
 
-  /** Under strain, checkpoints get no messages of their own. */
+  /**
+   * How long a checkpoint may wait to share a message. It grows with the workers, until each sends
+   * only when it renews, as it does under strain.
+   */
   int gatherMs() {
-    if (!partitions.isCrowded()) {
-      return 0;
-    }
-    return strained ? renewEveryMs() : Math.min(LONGEST_GATHER_MS, leaseMs / 15);
+    long steps = 2L * count / Math.max(1, thresholds.manyWorkers());
+    return strained ? renewEveryMs() : (int) Math.min(renewEveryMs(), steps * GATHER_STEP_MS);
+  }
+
+  /** How long an answer may wait for those of other partitions. */
+  int answersGatherMs() {
+    return areMany() ? partitions.beat().reportsMs() * 3 / 2 : 0;
   }
 
   /** Sends every worker to another server, now and from now on. */
@@ -149,7 +155,7 @@ public final class Sessions {
   }
 
   private void sweep() {
-    partitions.setCrowded(areMany());
+    partitions.beat().setWorkers(count);
     strained = partitions.isStrained();
     allowance.forgetIdle(loop.nowMs());
     long silentSinceMs = loop.nowMs() - leaseMs;

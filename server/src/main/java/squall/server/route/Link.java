@@ -18,15 +18,10 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
 /**
- * Gathers one server's commands for one partition into log entries. A lone command leaves at once;
- * the busier the link, the longer commands wait for company. The front's loop owns it.
+ * Gathers one server's commands for one partition into log entries, on the server's {@link Beat}.
+ * The front's loop owns it.
  */
 final class Link {
-  private static final int MAX_IN_FLIGHT = 2;
-
-  /** The beat already gathers commands, so a submission need not wait for earlier answers too. */
-  private static final int CROWDED_MAX_IN_FLIGHT = 6;
-
   private static final int ENTRY_TIMEOUT_MS = 3_000;
 
   /** Long enough to outlast an election. A command that has waited this long is not sent. */
@@ -45,23 +40,18 @@ final class Link {
   private static final int SAVES_REST_MS = 4_000;
 
   private static final int RETRY_PAUSE_MS = 20;
-  private static final int LINGER_MS_PER_COMMAND = 3;
 
   /** With this much waiting, an entry is worth sending at once. */
-  private static final int WORTHWHILE_BYTES = 256 << 10;
-
-  private static final int CROWDED_WORTHWHILE_BYTES = 512 << 10;
+  private static final int WORTHWHILE_BYTES = 512 << 10;
 
   private final int partition;
   private final Cluster cluster;
   private final Loop loop;
   private final FrontConfig config;
+  private final Beat beat;
   private final HintListener hints;
   private final List<Waitlist> lines;
   private final List<Shipment> inFlight = new ArrayList<>();
-
-  /** See {@link Partitions#setCrowded}. */
-  boolean crowded;
 
   long slowAtMs = Long.MIN_VALUE;
 
@@ -70,12 +60,18 @@ final class Link {
 
   private long strainedUntilMs = Long.MIN_VALUE;
   private long lastSentMs;
-  private int lastCount;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
   private Loop.@Nullable Timer sendTimer;
 
-  Link(int partition, Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
+  Link(
+      int partition,
+      Cluster cluster,
+      Loop loop,
+      FrontConfig config,
+      Beat beat,
+      HintListener hints) {
+    this.beat = beat;
     this.partition = partition;
     this.cluster = cluster;
     this.loop = loop;
@@ -179,11 +175,11 @@ final class Link {
 
   /** Makes sure that an entry leaves no later than this line wants one to. */
   private void plan(Waitlist line, long now) {
-    if (!line.canSend() || inFlight.size() >= (crowded ? CROWDED_MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
+    if (!line.canSend() || inFlight.size() >= beat.entriesInFlight()) {
       return;
     }
-    int worthwhileBytes = crowded ? CROWDED_WORTHWHILE_BYTES : WORTHWHILE_BYTES;
-    long dueMs = line.bytes() >= worthwhileBytes ? now : withCompanyMs(line.traffic, now);
+    long dueMs =
+        line.bytes() >= WORTHWHILE_BYTES ? now : beat.nextFor(line.traffic, lastSentMs, now);
     long atMs = Math.max(dueMs, pausedUntilMs);
     if (atMs < sendAtMs) {
       if (sendTimer != null) {
@@ -192,14 +188,6 @@ final class Link {
       sendAtMs = atMs;
       sendTimer = loop.schedule(sendAtMs - now, this::ship);
     }
-  }
-
-  private long withCompanyMs(Traffic traffic, long now) {
-    if (crowded) {
-      return Beat.nextFor(traffic, cluster.partitions(), Math.max(now, lastSentMs + 1));
-    }
-    long lingerMs = Math.min(traffic.lingerMs, (lastCount - 1L) * LINGER_MS_PER_COMMAND);
-    return Math.max(now, lastSentMs + lingerMs);
   }
 
   private void planAll() {
@@ -217,7 +205,6 @@ final class Link {
       return;
     }
     lastSentMs = shipment.sentMs;
-    lastCount = shipment.contents.size();
     inFlight.add(shipment);
     Commands.Builder commands =
         Commands.newBuilder()

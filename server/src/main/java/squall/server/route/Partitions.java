@@ -31,15 +31,17 @@ public final class Partitions {
 
   private final Cluster cluster;
   private final Loop loop;
+  private final Beat beat;
   private final List<Link> links;
   private int queries;
 
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     this.cluster = cluster;
     this.loop = loop;
+    beat = new Beat(cluster.partitions(), config.thresholds().manyWorkers());
     links =
         IntStream.range(0, cluster.partitions())
-            .mapToObj(partition -> new Link(partition, cluster, loop, config, hints))
+            .mapToObj(partition -> new Link(partition, cluster, loop, config, beat, hints))
             .toList();
     loop.execute(this::review);
   }
@@ -49,16 +51,8 @@ public final class Partitions {
     return links.size();
   }
 
-  /**
-   * An entry costs about the same whatever its size. With many workers, none of which gains much
-   * from a quicker answer, a server sends fewer and fuller ones.
-   */
-  public void setCrowded(boolean crowded) {
-    links.forEach(link -> link.crowded = crowded);
-  }
-
-  public boolean isCrowded() {
-    return links.getFirst().crowded;
+  public Beat beat() {
+    return beat;
   }
 
   /** Whether some partition is too slow to take all the checkpoints that it is sent. */
@@ -112,13 +106,12 @@ public final class Partitions {
     return reply;
   }
 
-  /** Runs a task now, or if this server is crowded, on its next beat. */
   public void onBeat(Runnable task) {
-    if (isCrowded()) {
-      long now = loop.nowMs();
-      loop.schedule(Beat.next(now) - now, task);
-    } else {
+    long now = loop.nowMs();
+    if (beat.next(now) == now) {
       task.run();
+    } else {
+      loop.schedule(beat.next(now) - now, task);
     }
   }
 

@@ -1,6 +1,8 @@
 package squall.server.host.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -34,7 +36,12 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int TLS_HEADER_BYTES = 5;
   private static final int TLS_HANDSHAKE = 22;
   private static final int FIRST_BYTES = 16 << 10;
-  private static final int HANDSHAKES_PER_LOOP = 4;
+  private static final int WORKERS_AT_ONCE_PER_LOOP = 4;
+
+  /** A caller's handshake is followed by this many times as long for the loop's other work. */
+  private static final int CALLERS_REST = 2;
+
+  private static final long LONGEST_REST_NANOS = 5_000_000;
   private static final int RUSH_MS = 250;
   private static final int SILENT_S = 90;
 
@@ -64,8 +71,8 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     this.guard = guard;
     this.endpoints = endpoints;
     this.tls = tls;
-    this.workers = new Line(workers);
-    this.callers = new Line(callers);
+    this.workers = new Line(workers, WORKERS_AT_ONCE_PER_LOOP, 0);
+    this.callers = new Line(callers, 1, CALLERS_REST);
   }
 
   @Override
@@ -85,11 +92,13 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final class Line {
     final EventLoopGroup loops;
     final SequencedSet<Arrival> waiting = new LinkedHashSet<>();
+    final int rest;
     int free;
 
-    Line(Loops loops) {
+    Line(Loops loops, int atOncePerLoop, int rest) {
+      this.rest = rest;
       this.loops = loops.group();
-      free = HANDSHAKES_PER_LOOP * loops.count();
+      free = atOncePerLoop * loops.count();
     }
 
     void advance() {
@@ -195,6 +204,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       if (!moved) {
         return;
       }
+      long beganNanos = System.nanoTime();
       try {
         context.pipeline().remove(this);
         channel.config().setAutoRead(true);
@@ -205,7 +215,12 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         }
         channel.pipeline().fireChannelRegistered().fireChannelRead(first).fireChannelReadComplete();
       } finally {
-        listener.executor().execute(this::handshakeOver);
+        long restNanos = requireNonNull(line).rest * (System.nanoTime() - beganNanos);
+        var _ =
+            listener
+                .executor()
+                .schedule(
+                    this::handshakeOver, Math.min(restNanos, LONGEST_REST_NANOS), NANOSECONDS);
       }
     }
 

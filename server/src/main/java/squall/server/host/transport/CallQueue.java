@@ -15,6 +15,9 @@ import java.util.SequencedSet;
  *
  * <p>Even a refusal costs something. So a connection that sends more than its share is left unread
  * until the queue is short again, unless it also carries calls that matter more.
+ *
+ * <p>Only a window of calls is in progress, so that a flood waits here, where others can pass it,
+ * and not in a partition, where they cannot.
  */
 final class CallQueue {
   /** A connection with this many calls waiting is left unread. */
@@ -39,16 +42,17 @@ final class CallQueue {
 
   private static final int LONGEST_PAUSE_MS = 8_000;
 
-  /** Each may hold megabytes. */
-  private static final int PAGES_AT_ONCE = 4;
+  /** A call that takes longer is waiting, for a leader or for a job, and leaves the window. */
+  private static final int IN_WINDOW_MS = 200;
 
   private final CallClass callClass;
   private final PriorityQueue<Flow> flows =
       new PriorityQueue<>(Comparator.comparingLong(flow -> flow.turn));
   private final SequencedSet<Flow> paused = new LinkedHashSet<>();
+  private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
   private long turn;
   private int waiting;
-  private int inProgress;
+  private int inWindow;
   private int credit;
   private int answersSinceRefusal;
   private long emptyMs;
@@ -90,11 +94,13 @@ final class CallQueue {
     flowOf(call.connection).rest();
   }
 
-  /** Begins as many calls as there is credit for. */
+  /** Begins as many calls as there are credit and room in the window for. */
   void dispatch() {
-    while (credit > 0
-        && !flows.isEmpty()
-        && (callClass != CallClass.PAGE || inProgress < PAGES_AT_ONCE)) {
+    long nowMs = CallLoop.nowMs();
+    while (!begun.isEmpty() && !staysInWindow(begun.getFirst(), nowMs)) {
+      leaveWindow(begun.remove());
+    }
+    while (credit > 0 && !flows.isEmpty() && inWindow < callClass.window) {
       Flow flow = flows.remove();
       IncomingCall call = flow.calls.remove();
       waiting--;
@@ -105,15 +111,35 @@ final class CallQueue {
       if (call.isWanted()) {
         credit--;
         answersSinceRefusal = Math.min(answersSinceRefusal + 1, SHORT);
-        inProgress++;
+        enterWindow(call, nowMs);
         call.begin();
       }
     }
   }
 
-  /** A call that was begun has its answer. Returns whether that lets another begin. */
-  boolean answered() {
-    return inProgress-- == PAGES_AT_ONCE && !flows.isEmpty();
+  /** A call that was begun has its answer. */
+  void answered(IncomingCall call) {
+    leaveWindow(call);
+    if (!flows.isEmpty()) {
+      call.loop.wake();
+    }
+  }
+
+  private void enterWindow(IncomingCall call, long nowMs) {
+    call.inWindow = true;
+    call.begunMs = nowMs;
+    inWindow++;
+    begun.add(call);
+  }
+
+  /** A page holds megabytes for as long as it takes. */
+  private boolean staysInWindow(IncomingCall call, long nowMs) {
+    return call.inWindow && (callClass == CallClass.PAGE || nowMs - call.begunMs < IN_WINDOW_MS);
+  }
+
+  private void leaveWindow(IncomingCall call) {
+    inWindow -= call.inWindow ? 1 : 0;
+    call.inWindow = false;
   }
 
   /** Reads one more connection if there is room for its calls, and says whether it did. */

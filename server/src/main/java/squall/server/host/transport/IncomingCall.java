@@ -32,6 +32,8 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   final CallLoop loop;
   CallClass callClass = CallClass.READ;
   long queuedMs;
+  long begunMs;
+  boolean inWindow;
   long charged;
 
   /** The protocol has been given its last words, or the client has left. */

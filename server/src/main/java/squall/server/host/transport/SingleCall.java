@@ -16,12 +16,14 @@ final class SingleCall extends IncomingCall {
   /** A smaller reply fits in the room that its call already has. */
   private static final int SMALL_REPLY_BYTES = 2 << 10;
 
+  /** A page is not begun unless there is room for a reply of this size. */
+  private static final int PAGE_BYTES = 4 << 20;
+
   private byte @Nullable [] request;
   private @Nullable Message reply;
   private boolean received;
   private boolean lateAtCheck;
   private boolean parsing;
-  private boolean inProgress;
 
   SingleCall(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
     super(endpoint, connection, exchange);
@@ -72,7 +74,11 @@ final class SingleCall extends IncomingCall {
   void begin() {
     byte[] bytes = requireNonNull(request);
     request = null;
-    inProgress = true;
+    if (callClass == CallClass.PAGE && !loop.unsent.hasRoomForRead(connection, PAGE_BYTES)) {
+      queue().refuse(this, UnsentReplies.FULL);
+      answered();
+      return;
+    }
     parsing = true;
     Calls.whenDone(
         CompletableFuture.completedFuture(bytes).thenCompose(_ -> exchange.parse(endpoint, bytes)),
@@ -160,12 +166,7 @@ final class SingleCall extends IncomingCall {
   }
 
   private void answered() {
-    if (inProgress) {
-      inProgress = false;
-      if (queue().answered()) {
-        loop.wake();
-      }
-    }
+    queue().answered(this);
   }
 
   private CallQueue queue() {
