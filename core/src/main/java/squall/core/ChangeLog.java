@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 
 /** Which keys changed last, so that a server can be told only what is new. It is not replicated. */
 final class ChangeLog<K> {
+  /** Beyond as many as there are keys, so that all are told again only if that is shorter. */
   private static final int KEPT = 8_192;
 
   private final SequencedMap<K, Long> versions = new LinkedHashMap<>();
@@ -17,9 +18,9 @@ final class ChangeLog<K> {
     floor = version;
   }
 
-  void touch(K key, long version) {
+  void touch(K key, long version, int keys) {
     versions.putLast(key, version);
-    if (versions.size() > KEPT) {
+    while (versions.size() > KEPT + keys) {
       floor = versions.pollFirstEntry().getValue();
     }
   }

@@ -25,6 +25,9 @@ final class Lane {
   /** How many more jobs its sweep's cap lets start. */
   int room;
 
+  /** The entry in which it was last noted as changed. */
+  long notedAt;
+
   private final Store store;
   private final ArrayDeque<LaneEntry> near;
 

@@ -1,8 +1,6 @@
 package squall.core;
 
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import squall.api.SetQueueRequest;
 import squall.core.proto.LendPermits;
 import squall.core.proto.Notice;
@@ -18,17 +16,11 @@ final class Policies {
   private final Now now;
   private final Queues queues;
   private final Outbox outbox;
-  private final Set<String> capped = new TreeSet<>();
 
   Policies(Now now, Queues queues, Outbox outbox) {
     this.now = now;
     this.queues = queues;
     this.outbox = outbox;
-    for (QueueState queue : queues.all()) {
-      if (queue.permits != null) {
-        capped.add(queue.name);
-      }
-    }
   }
 
   /** Returns the notice that tells the others. */
@@ -54,10 +46,8 @@ final class Policies {
     QueueState queue = queues.change(policy.getName());
     if (policy.getMaxRunning() == 0) {
       queue.permits = null;
-      capped.remove(queue.name);
     } else if (policy.getGeneration() != policyOf(queue.name).getGeneration()) {
       queue.permits = Permits.underNewCap(now.partition, queue.running);
-      capped.add(queue.name);
     }
     boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();
     queue.policy = plain ? null : policy;
@@ -73,7 +63,7 @@ final class Policies {
   }
 
   void lend(LendPermits loan) {
-    if (capped.contains(loan.getQueue()) && loan.getTo() != now.partition) {
+    if (isCapped(loan.getQueue()) && loan.getTo() != now.partition) {
       int running = queues.change(loan.getQueue()).running;
       permits(loan.getQueue()).lend(loan.getTo(), loan.getCount(), running);
     }
@@ -87,23 +77,34 @@ final class Policies {
 
   /** Posts the permits that have left since the last entry. */
   void sendPermits() {
-    for (String name : capped) {
-      Permits permits = Objects.requireNonNull(Objects.requireNonNull(queues.find(name)).permits);
-      if (!permits.outgoing.isEmpty() && (now.format >= 3 || outbox.size() < SHORT_OUTBOX)) {
-        PermitTransfer.Builder transfer =
-            PermitTransfer.newBuilder()
-                .setQueue(name)
-                .setGeneration(policyOf(name).getGeneration());
-        permits.outgoing.forEach(
-            (to, count) ->
-                outbox.post(Notice.newBuilder().setTo(to).setPermits(transfer.setCount(count))));
-        permits.outgoing.clear();
-      }
+    queues.changedCapped().removeIf(this::send);
+  }
+
+  /** Returns whether the queue has none left to send. */
+  private boolean send(String name) {
+    QueueState queue = queues.find(name);
+    if (queue == null || queue.permits == null || queue.permits.outgoing.isEmpty()) {
+      return true;
     }
+    if (now.format < 3 && outbox.size() >= SHORT_OUTBOX) {
+      return false;
+    }
+    PermitTransfer.Builder transfer =
+        PermitTransfer.newBuilder().setQueue(name).setGeneration(policyOf(name).getGeneration());
+    queue.permits.outgoing.forEach(
+        (to, count) ->
+            outbox.post(Notice.newBuilder().setTo(to).setPermits(transfer.setCount(count))));
+    queue.permits.outgoing.clear();
+    return true;
+  }
+
+  private boolean isCapped(String name) {
+    QueueState queue = queues.find(name);
+    return queue != null && queue.permits != null;
   }
 
   private boolean isCurrent(String queue, long generation) {
-    return capped.contains(queue) && policyOf(queue).getGeneration() == generation;
+    return isCapped(queue) && policyOf(queue).getGeneration() == generation;
   }
 
   private Permits permits(String cappedQueue) {

@@ -4,8 +4,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Hints;
 import squall.core.proto.Image;
@@ -25,7 +29,12 @@ final class Queues {
   private final Map<LaneKey, Lane> lanesByKey = new HashMap<>();
   private final ChangeLog<String> queueChanges = new ChangeLog<>();
   private final ChangeLog<Long> laneChanges = new ChangeLog<>();
+  private final Map<String, Set<Lane>> lanesByQueue = new HashMap<>();
   private final Totals.Builder totals;
+
+  /** Capped queues that have changed, and so may have permits to send, by name. */
+  private final SortedSet<String> changedCapped = new TreeSet<>();
+
   private long lastLane;
   private long changedAt;
   private long laneBytes;
@@ -40,6 +49,9 @@ final class Queues {
     laneChanges.startAt(now.index);
     for (StoredQueue stored : image.getQueuesList()) {
       queues.put(stored.getName(), new QueueState(stored));
+      if (stored.hasPermits()) {
+        changedCapped.add(stored.getName());
+      }
     }
     image.getLanesList().forEach(this::add);
   }
@@ -76,6 +88,11 @@ final class Queues {
     return queues.values();
   }
 
+  /** The caller removes those that it has dealt with. */
+  SortedSet<String> changedCapped() {
+    return changedCapped;
+  }
+
   @Nullable QueueState find(String name) {
     return queues.get(name);
   }
@@ -91,7 +108,10 @@ final class Queues {
     if (queue.notedAt != now.index) {
       queue.notedAt = now.index;
       changedAt = now.index;
-      queueChanges.touch(name, now.index);
+      queueChanges.touch(name, now.index, queues.size());
+    }
+    if (queue.permits != null) {
+      changedCapped.add(name);
     }
     return queue;
   }
@@ -111,7 +131,7 @@ final class Queues {
   }
 
   List<Lane> lanesOf(String queue) {
-    return lanes.values().stream().filter(lane -> lane.key.getQueue().equals(queue)).toList();
+    return List.copyOf(lanesByQueue.getOrDefault(queue, Set.of()));
   }
 
   @Nullable Lane lane(long id) {
@@ -130,7 +150,10 @@ final class Queues {
 
   void changed(Lane lane) {
     changedAt = now.index;
-    laneChanges.touch(lane.id, now.index);
+    if (lane.notedAt != now.index) {
+      lane.notedAt = now.index;
+      laneChanges.touch(lane.id, now.index, lanes.size());
+    }
   }
 
   void dropIfEmpty(Lane lane) {
@@ -138,6 +161,8 @@ final class Queues {
       lane.discard();
       lanes.remove(lane.id);
       laneBytes -= lanesByKey.remove(lane.key) == null ? 0 : Footprints.of(lane.key);
+      lanesByQueue.computeIfPresent(
+          lane.key.getQueue(), (_, own) -> own.remove(lane) && own.isEmpty() ? null : own);
     }
   }
 
@@ -174,6 +199,7 @@ final class Queues {
     Lane lane = new Lane(store, stored);
     lanes.put(lane.id, lane);
     lanesByKey.put(lane.key, lane);
+    lanesByQueue.computeIfAbsent(lane.key.getQueue(), _ -> new LinkedHashSet<>(2)).add(lane);
     laneBytes += Footprints.of(lane.key);
     return lane;
   }
