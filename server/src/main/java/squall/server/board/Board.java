@@ -1,13 +1,15 @@
 package squall.server.board;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -18,7 +20,6 @@ import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
 import squall.core.proto.MemoryUse;
 import squall.core.proto.QueueHint;
-import squall.core.proto.Shape;
 import squall.core.proto.Totals;
 import squall.platform.Loop;
 import squall.server.route.HintListener;
@@ -26,7 +27,8 @@ import squall.server.route.HintListener;
 /**
  * One server's picture of the work that waits in all partitions, made from their hints. It is some
  * milliseconds old, so it only steers: every partition checks what it is asked for. Its size
- * follows the active queues, not their jobs. The front's loop owns it.
+ * follows the active lanes, not their jobs, and a hint or a grant touches only the lanes that it
+ * names. The front's loop owns it.
  */
 public final class Board implements HintListener {
   /** The partition that keeps queues' settings and the brake, and tells the others. */
@@ -36,12 +38,10 @@ public final class Board implements HintListener {
   private final List<PartitionView> partitions;
   private final Map<String, QueueView> queues = new LinkedHashMap<>();
   private final Map<LaneKey, Line> lines = new HashMap<>();
-  private final Map<Shape, ShapeGroup> groups = new HashMap<>();
-  private final Set<ShapeGroup> withWork = new LinkedHashSet<>();
-  private final Set<QueueView> capped = new LinkedHashSet<>();
-  private final Set<QueueView> changed = new LinkedHashSet<>();
+  private final ShapeGroups groups = new ShapeGroups();
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
-  private Consumer<ShapeGroup> workListener = _ -> {};
+  private Consumer<Line> workListener = _ -> {};
+  private Consumer<QueueView> cappedListener = _ -> {};
 
   private long lastLine;
   private long grants;
@@ -59,9 +59,14 @@ public final class Board implements HintListener {
     partitionListeners.add(listener);
   }
 
-  /** Is told when a shape that had no jobs to give has some. */
-  public void onNewWork(Consumer<ShapeGroup> listener) {
+  /** Is told when a line may have jobs to give that it had not. It must not call the board. */
+  public void onNewWork(Consumer<Line> listener) {
     workListener = listener;
+  }
+
+  /** Is told when a capped queue's lanes or permits change. It must not call the board. */
+  public void onCappedChange(Consumer<QueueView> listener) {
+    cappedListener = listener;
   }
 
   @Override
@@ -75,26 +80,29 @@ public final class Board implements HintListener {
     view.heardMs = loop.nowMs();
     view.diskShort = hints.getDiskShort();
     view.memory = hints.getMemory();
-    setStalled(view, false);
+    boolean granted = view.grants();
+    view.stalled = false;
     // A full picture is taken even if it seems old: after a loss of data, versions start again.
     boolean rewound = hints.getFull() && hints.getSince() > hints.getVersion();
     if (hints.getVersion() > view.version || rewound) {
       apply(view, hints);
     }
-    rerank();
+    rerankIfTurned(view, granted);
     partitionListeners.forEach(listener -> listener.accept(partition));
   }
 
   @Override
   public void stalled(int partition) {
-    setStalled(partitions.get(partition), true);
-    rerank();
+    PartitionView view = partitions.get(partition);
+    boolean granted = view.grants();
+    view.stalled = true;
+    rerankIfTurned(view, granted);
   }
 
   /** Counts a grant that is on its way, so that the same jobs are not asked for twice. */
   public void asked(LaneView lane, int jobs) {
     Line line = lane.line;
-    QueueView queue = line.queue;
+    QueueView queue = line.queue();
     turn = Math.max(turn, queue.turn);
     queue.turn = turn + (double) jobs * line.key.getShape().getSlots() / queue.weight();
     line.served = ++grants;
@@ -114,18 +122,19 @@ public final class Board implements HintListener {
     return grants - Math.max(line.served, line.seenGrants);
   }
 
-  /** The shapes that have jobs to give. */
-  public Collection<ShapeGroup> work() {
-    return Collections.unmodifiableSet(withWork);
+  /** All the groups that such a machine can run, and perhaps some others. */
+  public List<ShapeGroup> groupsFor(List<String> traits, int slots) {
+    return groups.candidates(traits, slots);
+  }
+
+  /** Whether any line has jobs to give. */
+  public boolean hasWork() {
+    return groups.hasWork();
   }
 
   /** Those with unfinished jobs or with settings. */
   public Collection<QueueView> queues() {
     return Collections.unmodifiableCollection(queues.values());
-  }
-
-  public Collection<QueueView> cappedQueues() {
-    return Collections.unmodifiableSet(capped);
   }
 
   public @Nullable QueueView queue(String name) {
@@ -164,9 +173,11 @@ public final class Board implements HintListener {
 
   /** While grants are paused, no lane has jobs to give. */
   void pauseGrants(boolean paused) {
-    partitions.forEach(view -> view.paused = paused);
-    changed.addAll(queues.values());
-    rerank();
+    for (PartitionView view : partitions) {
+      boolean granted = view.grants();
+      view.paused = paused;
+      rerankIfTurned(view, granted);
+    }
   }
 
   MemoryUse memory(int partition) {
@@ -177,104 +188,147 @@ public final class Board implements HintListener {
     return partitions.get(partition).heardMs;
   }
 
+  /** The lane, and even its queue, may be gone by the time that a grant is answered. */
   private void addPending(LaneView lane, int jobs) {
     lane.pending += jobs;
-    lane.line.queue.pendingSlots += (long) jobs * lane.line.key.getShape().getSlots();
-    changed.add(lane.line.queue);
-    rerank();
+    lane.part.pending += jobs;
+    QueueView queue = lane.line.queue();
+    queue.pendingSlots += (long) jobs * lane.line.key.getShape().getSlots();
+    rerank(lane.line);
+    changed(queue, lane.partition);
   }
 
-  private void setStalled(PartitionView view, boolean stalled) {
-    if (view.stalled != stalled) {
-      view.stalled = stalled;
-      view.lanes.values().forEach(lane -> changed.add(lane.line.queue));
+  /** For when a whole partition may have stopped or resumed its grants. */
+  private void rerankIfTurned(PartitionView view, boolean granted) {
+    if (view.grants() != granted) {
+      for (LaneView lane : view.lanes.values()) {
+        rerank(lane.line);
+        noteIfCapped(lane.line.queue());
+      }
     }
   }
 
   private void apply(PartitionView view, Hints hints) {
-    if (hints.getFull()) {
-      List.copyOf(view.lanes.values()).forEach(this::remove);
-      for (QueueView queue : queues.values()) {
-        queue.update(view.number, QueueHint.getDefaultInstance(), view.heardMs);
-        changed.add(queue);
-      }
-    } else if (hints.getTotals().getBraked() != view.totals.getBraked()) {
-      changed.addAll(queues.values());
-    }
     view.version = hints.getVersion();
     view.totals = hints.getTotals();
-    for (QueueHint hint : hints.getQueuesList()) {
-      touch(hint.getName()).update(view.number, hint, view.heardMs);
+    if (hints.getFull()) {
+      dropAllBut(view, hints);
     }
-    hints.getLanesList().forEach(hint -> apply(view, hint));
+    for (QueueHint hint : hints.getQueuesList()) {
+      update(queues.computeIfAbsent(hint.getName(), QueueView::new), view, hint);
+    }
+    for (LaneHint hint : hints.getLanesList()) {
+      apply(view, hint);
+    }
+  }
+
+  /** After a loss of data, an ID may come back with another key. */
+  private void dropAllBut(PartitionView view, Hints full) {
+    Map<Long, LaneKey> keys = new HashMap<>();
+    full.getLanesList().forEach(hint -> keys.put(hint.getId(), hint.getKey()));
+    for (LaneView lane : List.copyOf(view.lanes.values())) {
+      if (!Objects.equals(lane.line.key, keys.get(lane.id()))) {
+        remove(lane);
+      }
+    }
+    Set<String> names = full.getQueuesList().stream().map(QueueHint::getName).collect(toSet());
+    queues.values().stream()
+        .filter(queue -> queue.parts.containsKey(view.number) && !names.contains(queue.name()))
+        .toList()
+        .forEach(queue -> update(queue, view, QueueHint.getDefaultInstance()));
+  }
+
+  private void update(QueueView queue, PartitionView view, QueueHint hint) {
+    queue.update(queue.part(view), hint, view.heardMs);
+    changed(queue, view);
+    noteIfCapped(queue);
   }
 
   private void apply(PartitionView view, LaneHint hint) {
     LaneView lane = view.lanes.get(hint.getId());
+    if (lane == null && hint.hasKey()) {
+      lane = add(view, hint);
+    }
     if (lane != null && hint.hasKey()) {
-      lane.hint = hint;
-      changed.add(lane.line.queue);
+      lane.line.queue().update(lane, hint.getStartable(), hint.getOldestMs());
+      rerank(lane.line);
+      noteIfCapped(lane.line.queue());
     } else if (lane != null) {
       remove(lane);
-    } else if (hint.hasKey()) {
-      Line line = lines.computeIfAbsent(hint.getKey(), this::newLine);
-      LaneView added = new LaneView(view, line, hint);
-      line.lanes.add(added);
-      view.lanes.put(hint.getId(), added);
-      changed.add(line.queue);
     }
   }
 
+  private LaneView add(PartitionView view, LaneHint hint) {
+    Line line = lines.computeIfAbsent(hint.getKey(), this::newLine);
+    LaneView lane = new LaneView(view, line.queue().part(view), line, hint.getId());
+    lane.part.lanes++;
+    line.lanes.add(lane);
+    view.lanes.put(lane.id(), lane);
+    return lane;
+  }
+
   private Line newLine(LaneKey key) {
-    ShapeGroup group = groups.computeIfAbsent(key.getShape(), ShapeGroup::new);
-    group.lines++;
-    Line line = new Line(key, touch(key.getQueue()), group, ++lastLine, loop.nowMs(), grants);
-    line.queue.lines.add(line);
+    QueueView queue = queues.computeIfAbsent(key.getQueue(), QueueView::new);
+    ShapeGroup group = groups.of(key.getShape());
+    long id = ++lastLine;
+    Contender contender =
+        queue.contenders.computeIfAbsent(group, _ -> new Contender(queue, group, id));
+    if (contender.lines++ == 0) {
+      group.members++;
+    }
+    Line line = new Line(key, contender, id, loop.nowMs(), grants);
+    queue.lines.add(line);
     return line;
   }
 
   private void remove(LaneView lane) {
-    lane.partition.lanes.remove(lane.hint.getId());
-    lane.line.lanes.remove(lane);
-    changed.add(lane.line.queue);
-  }
-
-  private QueueView touch(String name) {
-    QueueView queue = queues.computeIfAbsent(name, QueueView::new);
-    changed.add(queue);
-    return queue;
-  }
-
-  private void rerank() {
-    for (QueueView queue : changed) {
-      queue.lines.removeIf(line -> !rerank(line));
-      if (queue.policy().getMaxRunning() > 0) {
-        capped.add(queue);
-      } else {
-        capped.remove(queue);
-      }
-      if (queue.isGone()) {
-        queues.remove(queue.name(), queue);
-      }
-    }
-    changed.clear();
-  }
-
-  /** Returns whether the line still has lanes. */
-  private boolean rerank(Line line) {
-    line.rerank();
-    ShapeGroup group = line.group;
-    if (!group.hasWork()) {
-      withWork.remove(group);
-    } else if (withWork.add(group)) {
-      workListener.accept(group);
-    }
+    Line line = lane.line;
+    QueueView queue = line.queue();
+    queue.update(lane, 0, 0);
+    lane.partition.lanes.remove(lane.id());
+    lane.part.lanes--;
+    line.lanes.remove(lane);
+    rerank(line);
     if (line.lanes.isEmpty()) {
-      lines.remove(line.key);
-      if (--group.lines == 0) {
-        groups.remove(group.shape());
+      remove(line);
+    }
+    changed(queue, lane.partition);
+    noteIfCapped(queue);
+  }
+
+  private void remove(Line line) {
+    lines.remove(line.key);
+    line.queue().lines.remove(line);
+    Contender contender = line.contender;
+    ShapeGroup group = contender.group;
+    if (--contender.lines == 0) {
+      contender.rerank();
+      group.stale.remove(contender);
+      line.queue().contenders.remove(group);
+      if (--group.members == 0) {
+        groups.remove(group);
       }
     }
-    return !line.lanes.isEmpty();
+  }
+
+  private void rerank(Line line) {
+    if (line.rerank()) {
+      workListener.accept(line);
+    }
+  }
+
+  private void changed(QueueView queue, PartitionView view) {
+    if (queue.changed(view)) {
+      queue.contenders.values().forEach(contender -> contender.announce(view.bit, workListener));
+    }
+    if (queue.parts.isEmpty()) {
+      queues.remove(queue.name(), queue);
+    }
+  }
+
+  private void noteIfCapped(QueueView queue) {
+    if (queue.policy().getMaxRunning() > 0) {
+      cappedListener.accept(queue);
+    }
   }
 }

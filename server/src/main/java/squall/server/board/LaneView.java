@@ -1,44 +1,66 @@
 package squall.server.board;
 
-import squall.core.proto.LaneHint;
-import squall.core.proto.QueueHint;
+import java.util.Comparator;
 
 /** One partition's part of a {@link Line}. */
 public final class LaneView {
+  /** By priority, and then by age. */
+  public static final Comparator<LaneView> NEXT_FIRST =
+      Comparator.comparingInt(LaneView::priority)
+          .reversed()
+          .thenComparingLong(LaneView::oldestMs)
+          .thenComparingLong(LaneView::id);
+
   final PartitionView partition;
+  final QueuePart part;
   final Line line;
-  LaneHint hint;
+  private final long id;
+  long startable;
+  long oldestMs;
 
   /** Jobs in this server's grants that are not yet answered. */
   int pending;
 
-  LaneView(PartitionView partition, Line line, LaneHint hint) {
+  LaneView(PartitionView partition, QueuePart part, Line line, long id) {
     this.partition = partition;
+    this.part = part;
     this.line = line;
-    this.hint = hint;
+    this.id = id;
   }
 
   public int partition() {
     return partition.number;
   }
 
-  public LaneHint hint() {
-    return hint;
+  public QueuePart part() {
+    return part;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public int priority() {
+    return line.key.getPriority();
+  }
+
+  /** Its jobs, or fewer under a sweep's cap. */
+  public long startable() {
+    return startable;
+  }
+
+  /** When its first job was submitted. */
+  public long oldestMs() {
+    return oldestMs;
   }
 
   /** How many more jobs are worth asking it for. */
   public long available() {
-    QueueHint part = line.queue.part(partition.number);
-    if (partition.stalled
-        || partition.paused
-        || partition.totals.getBraked()
-        || part.getPolicy().getHeld()) {
-      return 0;
-    }
-    long startable = hint.getStartable();
-    if (part.getPolicy().getMaxRunning() > 0) {
-      startable = Math.min(startable, part.getSparePermits());
-    }
-    return Math.max(0, startable - pending);
+    return Math.min(unasked(), part.room());
+  }
+
+  /** The same, were it not for its queue's hold or cap. */
+  long unasked() {
+    return partition.grants() ? Math.max(0, startable - pending) : 0;
   }
 }

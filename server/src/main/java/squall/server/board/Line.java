@@ -7,10 +7,9 @@ import org.jspecify.annotations.Nullable;
 import squall.core.proto.LaneKey;
 
 /** The lanes that have one key, in all partitions: jobs that are alike to the dispatcher. */
-public final class Line {
+public final class Line extends Ranking.Member<Line> {
   final LaneKey key;
-  final QueueView queue;
-  final ShapeGroup group;
+  final Contender contender;
   final long id;
   final long seenMs;
   final long seenGrants;
@@ -19,10 +18,13 @@ public final class Line {
   /** When this server last served it, counted in grants; 0 for never. */
   long served;
 
-  /** Its place in its group, which holds it only while it has jobs to give. */
-  @Nullable Rank rank;
+  // Its place among its queue's lines, where it is while it has any `partitions`.
+  private final int priority;
+  private long sweepServed;
+  private long oldestMs;
 
-  long available;
+  /** Its lanes with jobs, which may be more than the bits of its partitions. */
+  private int filledLanes;
 
   /**
    * The order of dispatch: priority, then the queue furthest below its share, then age. Within a
@@ -31,6 +33,10 @@ public final class Line {
   public record Rank(
       Line line, int priority, double share, double queueTurn, long served, long oldestMs)
       implements Comparable<Rank> {
+    public static @Nullable Rank better(@Nullable Rank first, @Nullable Rank second) {
+      return first == null || (second != null && second.compareTo(first) < 0) ? second : first;
+    }
+
     @Override
     public int compareTo(Rank other) {
       int order = Integer.compare(other.priority, priority);
@@ -42,33 +48,65 @@ public final class Line {
     }
   }
 
-  Line(LaneKey key, QueueView queue, ShapeGroup group, long id, long seenMs, long seenGrants) {
+  Line(LaneKey key, Contender contender, long id, long seenMs, long seenGrants) {
+    super(id);
     this.key = key;
-    this.queue = queue;
-    this.group = group;
+    this.contender = contender;
     this.id = id;
     this.seenMs = seenMs;
     this.seenGrants = seenGrants;
+    priority = key.getPriority();
+    memoryMib = Integer.toUnsignedLong(key.getShape().getMemoryMib());
   }
 
-  /** Takes its place anew, after its lanes or its queue have changed. */
-  void rerank() {
-    if (rank != null) {
-      group.ranks.remove(rank);
-      rank = null;
-    }
-    available = 0;
-    long oldestMs = Long.MAX_VALUE;
+  /**
+   * Takes its place anew, after its lanes have changed. Returns whether it has jobs in new ones.
+   */
+  boolean rerank() {
+    long nowIn = 0;
+    int nowFilled = 0;
+    long nowOldestMs = Long.MAX_VALUE;
     for (LaneView lane : lanes) {
-      long jobs = lane.available();
-      available += jobs;
-      oldestMs = jobs > 0 ? Math.min(oldestMs, lane.hint.getOldestMs()) : oldestMs;
+      if (lane.unasked() > 0) {
+        nowIn |= lane.partition.bit;
+        nowFilled++;
+        nowOldestMs = Math.min(nowOldestMs, lane.oldestMs());
+      }
     }
-    if (available > 0) {
-      long lastServed = key.getSweep() == 0 ? queue.sharedLanesServed : served;
-      rank = new Rank(this, key.getPriority(), queue.share(), queue.turn, lastServed, oldestMs);
-      group.ranks.add(rank);
+    long nowServed = key.getSweep() == 0 ? 0 : served;
+    boolean gained = nowFilled > filledLanes || (nowIn & ~partitions) != 0;
+    boolean same = nowIn == partitions && nowFilled == filledLanes;
+    if (same && nowOldestMs == oldestMs && nowServed == sweepServed) {
+      return false;
     }
+    Ranking<Line> ranking = contender.rankingOf(this);
+    if (partitions != 0) {
+      ranking.remove(this);
+    }
+    partitions = nowIn;
+    filledLanes = nowFilled;
+    oldestMs = nowOldestMs;
+    sweepServed = nowServed;
+    if (partitions != 0) {
+      ranking.add(this);
+    }
+    contender.markStale();
+    return gained;
+  }
+
+  Rank rank() {
+    QueueView queue = queue();
+    long lastServed = key.getSweep() == 0 ? queue.sharedLanesServed : sweepServed;
+    return new Rank(this, priority, queue.share(), queue.turn, lastServed, oldestMs);
+  }
+
+  /** The order of {@link Rank}, among lines that take their turns alike. */
+  @Override
+  public int compareTo(Line other) {
+    int order = Integer.compare(other.priority, priority);
+    order = order != 0 ? order : Long.compare(sweepServed, other.sweepServed);
+    order = order != 0 ? order : Long.compare(oldestMs, other.oldestMs);
+    return order != 0 ? order : Long.compare(id, other.id);
   }
 
   public LaneKey key() {
@@ -76,11 +114,22 @@ public final class Line {
   }
 
   public QueueView queue() {
-    return queue;
+    return contender.queue;
   }
 
   public ShapeGroup group() {
-    return group;
+    return contender.group;
+  }
+
+  /** How many lines of its queue and group have jobs, itself included. */
+  public int siblings() {
+    return contender.rankedLines();
+  }
+
+  /** The one of those that is to be served next. */
+  public @Nullable Line nextSibling(Fit fit) {
+    Rank next = contender.best(fit);
+    return next == null ? null : next.line;
   }
 
   public List<LaneView> lanes() {
@@ -89,12 +138,20 @@ public final class Line {
 
   /** Jobs that are worth asking for now. */
   public long available() {
-    return available;
+    long jobs = 0;
+    for (LaneView lane : lanes) {
+      jobs += lane.available();
+    }
+    return jobs;
   }
 
-  /** Jobs in its lanes, whether or not a cap or a hold keeps them there. */
-  public long waiting() {
-    return lanes.stream().mapToLong(lane -> lane.hint.getWaiting()).sum();
+  public boolean hasAvailable() {
+    for (LaneView lane : lanes) {
+      if (lane.available() > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Since when, on this server's monotonic clock, it has had jobs. */

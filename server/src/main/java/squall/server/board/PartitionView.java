@@ -7,7 +7,17 @@ import squall.core.proto.Totals;
 
 /** What was last heard from one partition. */
 final class PartitionView {
+  /** Every {@link #bit}. */
+  static final long ALL = -1;
+
+  /** The bit that all partitions from 63 up have in common. */
+  static final long SHARED_BIT = 1L << 63;
+
   final int number;
+
+  /** It stands for this partition in a set of them. */
+  final long bit;
+
   final Long2ObjectMap<LaneView> lanes = new Long2ObjectLinkedOpenHashMap<>();
   long version;
   long heardMs;
@@ -19,5 +29,11 @@ final class PartitionView {
 
   PartitionView(int number) {
     this.number = number;
+    bit = 1L << Math.min(number, 63);
+  }
+
+  /** Whether it is worth asking for jobs. */
+  boolean grants() {
+    return !stalled && !paused && !totals.getBraked();
   }
 }

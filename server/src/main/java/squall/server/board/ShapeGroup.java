@@ -1,35 +1,72 @@
 package squall.server.board;
 
-import java.util.TreeSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import squall.core.proto.Shape;
+import squall.server.board.Line.Rank;
 
-/** The lines whose jobs need the same of a machine, best first. */
+/**
+ * The lines whose jobs need the same slots, labels and secrets, and memory within a factor of two.
+ * It puts its queues in order only when asked, so a group that no machine can run costs nothing.
+ */
 public final class ShapeGroup {
   private final Shape shape;
-  final TreeSet<Line.Rank> ranks = new TreeSet<>();
+  final long id;
+  final String trait;
+  final Ranking<Contender> ranked = new Ranking<>();
 
-  /** Lines of this shape, with or without jobs to give. */
-  int lines;
+  /** Those whose place in {@link #ranked} may be wrong. */
+  final SequencedSet<Contender> stale = new LinkedHashSet<>();
 
-  ShapeGroup(Shape shape) {
+  /** Its contenders, with or without jobs to give. */
+  int members;
+
+  ShapeGroup(Shape shape, long id, String trait) {
     this.shape = shape;
+    this.id = id;
+    this.trait = trait;
   }
 
+  /** The least that any of its jobs needs. */
   public Shape shape() {
     return shape;
   }
 
-  public boolean hasWork() {
-    return !ranks.isEmpty();
+  /** Of the lines that fit and have jobs to give. */
+  public @Nullable Rank best(Fit fit) {
+    while (!stale.isEmpty()) {
+      stale.removeFirst().rerank();
+    }
+    Search search = new Search(fit);
+    ranked.first(fit.memoryMib(), PartitionView.ALL, search);
+    return search.best;
   }
 
-  /** Only while it has work. */
-  public Line.Rank best() {
-    return ranks.first();
-  }
-
-  /** Lines that have jobs to give. */
+  /** The queues that had jobs to give when {@link #best} last looked. */
   public int contenders() {
-    return ranks.size();
+    return ranked.size();
+  }
+
+  /** A queue is ranked by its best line, which may not fit. So this goes on while one could win. */
+  private static final class Search implements Predicate<Contender> {
+    private final Fit fit;
+    private @Nullable Rank best;
+
+    Search(Fit fit) {
+      this.fit = fit;
+    }
+
+    @Override
+    public boolean test(Contender next) {
+      Rank bound = next.rank();
+      if (best != null && best.compareTo(bound) < 0) {
+        return true;
+      }
+      boolean fits = fit.allows(bound.line());
+      best = fits ? bound : Rank.better(best, next.best(fit));
+      return fits;
+    }
   }
 }

@@ -1,21 +1,26 @@
 package squall.server.chores;
 
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import squall.core.proto.LendPermits;
 import squall.core.proto.Order;
 import squall.core.proto.QueueHint;
 import squall.server.FrontParts;
 import squall.server.board.LaneView;
+import squall.server.board.QueuePart;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 
 /**
  * Moves the permits of capped queues to the partitions whose jobs should start next. Permits are
  * neither made nor lost on the way, so a poor choice here can cost time but never break a cap. Each
- * server looks after the partitions that it leads.
+ * server looks after the partitions that it leads, and reviews a queue when that has changed.
  */
 public final class PermitBroker {
   /** A partition keeps its permits unless another's jobs are more urgent, or older by this. */
@@ -25,17 +30,24 @@ public final class PermitBroker {
   private static final int UNUSED_MS = 500;
 
   private static final int REVIEW_DELAY_MS = 5;
+  private static final int QUEUES_IN_REVIEW = 500;
 
-  private static final Comparator<LaneView> NEXT_FIRST =
-      Comparator.comparingInt((LaneView lane) -> lane.hint().getKey().getPriority())
-          .reversed()
-          .thenComparingLong(lane -> lane.hint().getOldestMs());
+  /** Queues whose permits are not all where they are wanted are looked at again, in turn. */
+  private static final int TURN_MS = 100;
+
+  private static final int ACTIVE_MS = 60_000;
 
   private record Loan(String queue, int from) {}
 
   private final FrontParts parts;
   private final Courier courier;
   private final Set<Loan> inFlight = new HashSet<>();
+  private final SequencedSet<QueueView> changed = new LinkedHashSet<>();
+
+  /** Those that have run jobs lately take their turns apart, so that no crowd delays them. */
+  private final SequencedSet<QueueView> active = new LinkedHashSet<>();
+
+  private final SequencedSet<QueueView> idle = new LinkedHashSet<>();
   private boolean reviewPlanned;
 
   public PermitBroker(FrontParts parts, Courier courier) {
@@ -44,86 +56,145 @@ public final class PermitBroker {
   }
 
   public void start() {
-    parts.board().onHints(_ -> heard());
+    parts.board().onCappedChange(this::reviewSoon);
+    parts.loop().schedule(TURN_MS, this::turn);
   }
 
-  private void heard() {
-    if (parts.board().cappedQueues().isEmpty()) {
-      return;
-    }
+  private void reviewSoon(QueueView queue) {
+    changed.add(queue);
+    planReview();
+  }
 
-    if (!reviewPlanned) {
+  private void planReview() {
+    if (!reviewPlanned && !changed.isEmpty()) {
       reviewPlanned = true;
-      parts.loop().schedule(REVIEW_DELAY_MS, this::review);
+      parts.loop().schedule(REVIEW_DELAY_MS, this::reviewChanged);
     }
   }
 
-  private void review() {
+  private void reviewChanged() {
     reviewPlanned = false;
-    for (QueueView queue : List.copyOf(parts.board().cappedQueues())) {
-      List<LaneView> lanes =
-          queue.lines().stream()
-              .flatMap(line -> line.lanes().stream())
-              .filter(lane -> lane.hint().getStartable() > 0)
-              .filter(lane -> !parts.board().isStalled(lane.partition()))
-              .sorted(NEXT_FIRST)
-              .toList();
-      for (int from = 0; from < parts.partitions().count(); from++) {
-        if (parts.cluster().leadsHere(from)) {
-          review(queue, lanes, from);
+    for (int i = 0; i < QUEUES_IN_REVIEW && !changed.isEmpty(); i++) {
+      review(changed.removeFirst(), false);
+    }
+    planReview();
+  }
+
+  /** With no machine for their jobs, permits would move for ever. So idle queues get few loans. */
+  private void turn() {
+    takeTurns(active, QUEUES_IN_REVIEW);
+    takeTurns(idle, 1);
+    parts.loop().schedule(TURN_MS, this::turn);
+  }
+
+  private void takeTurns(SequencedSet<QueueView> queues, int loans) {
+    int limit = inFlight.size() + loans;
+    int turns = Math.min(queues.size(), QUEUES_IN_REVIEW);
+    for (int i = 0; i < turns && inFlight.size() < limit; i++) {
+      review(queues.removeFirst(), true);
+    }
+  }
+
+  private void review(QueueView queue, boolean moveUnused) {
+    List<LaneView> lacking = new ArrayList<>();
+    for (QueuePart part : queue.parts()) {
+      LaneView lane = parts.board().isStalled(part.partition()) ? null : firstLacking(part);
+      if (lane != null) {
+        lacking.add(lane);
+      }
+    }
+    boolean unsettled = false;
+    for (QueuePart from : List.copyOf(queue.parts())) {
+      QueueHint own = from.hint();
+      if (own.getSparePermits() + own.getRunning() > 0) {
+        List<LaneView> others =
+            lacking.stream().filter(lane -> lane.partition() != from.partition()).toList();
+        unsettled |= !others.isEmpty();
+        if (!others.isEmpty()
+            && own.getPromisedPermits() == 0
+            && parts.cluster().leadsHere(from.partition())) {
+          review(queue, from, others, moveUnused);
         }
       }
     }
+    boolean isActive = queue.ranSince(parts.loop().nowMs() - ACTIVE_MS);
+    keepIf(unsettled && isActive, active, queue);
+    keepIf(unsettled && !isActive, idle, queue);
   }
 
-  private void review(QueueView queue, List<LaneView> lanes, int from) {
-    QueueHint own = queue.part(from);
-    if (own.getPromisedPermits() > 0 || own.getSparePermits() + own.getRunning() == 0) {
-      return;
-    }
-    LaneView next = lanes.stream().filter(l -> l.partition() == from).findFirst().orElse(null);
-    List<LaneView> lacking =
-        lanes.stream().filter(lane -> lane.partition() != from && lack(queue, lane) > 0).toList();
-    if (lacking.isEmpty()) {
-      return;
-    }
-    Loan loan = new Loan(queue.name(), from);
-    boolean unused = parts.loop().nowMs() - queue.changedMs(from) > UNUSED_MS;
-    if (own.getSparePermits() > 0 && unused) {
+  private void review(QueueView queue, QueuePart from, List<LaneView> lacking, boolean moveUnused) {
+    QueueHint own = from.hint();
+    LaneView next = from.cappedLanes().stream().findFirst().orElse(null);
+    LaneView best = Collections.min(lacking, LaneView.NEXT_FIRST);
+    boolean unused = parts.loop().nowMs() - from.changedMs() > UNUSED_MS;
+    if (own.getSparePermits() > 0 && unused && moveUnused) {
       // The jobs here may fit no machine, and so may the next in line: any partition gets a try.
-      lend(
-          loan,
-          queue,
-          lacking.get(parts.loop().random().nextInt(lacking.size())),
-          own.getSparePermits());
-    } else if (next == null || isAhead(lacking.getFirst(), next)) {
-      lend(loan, queue, lacking.getFirst(), own.getSparePermits() + own.getRunning());
+      LaneView any = lacking.get(parts.loop().random().nextInt(lacking.size()));
+      lend(queue, from, any.part(), own.getSparePermits(), null);
+    } else if (isAhead(best, next)) {
+      lend(queue, from, best.part(), own.getSparePermits() + own.getRunning(), next);
     }
   }
 
-  private static long lack(QueueView queue, LaneView lane) {
-    return lane.hint().getStartable() - queue.part(lane.partition()).getSparePermits();
+  /** The first lane that has jobs beyond the partition's spare permits. */
+  private static @Nullable LaneView firstLacking(QueuePart part) {
+    long spare = part.hint().getSparePermits();
+    for (LaneView lane : part.cappedLanes()) {
+      spare -= lane.startable();
+      if (spare < 0) {
+        return lane;
+      }
+    }
+    return null;
   }
 
-  private static boolean isAhead(LaneView first, LaneView second) {
-    int urgency =
-        Integer.compare(first.hint().getKey().getPriority(), second.hint().getKey().getPriority());
-    long olderByMs = second.hint().getOldestMs() - first.hint().getOldestMs();
-    return urgency == 0 ? olderByMs > MUCH_OLDER_MS : urgency > 0;
+  /** How many permits it lacks, up to a limit, for its jobs that are ahead of a rival. */
+  private static int lack(QueuePart part, int limit, @Nullable LaneView rival) {
+    long lack = -part.hint().getSparePermits();
+    for (LaneView lane : part.cappedLanes()) {
+      if (lack >= limit || !isAhead(lane, rival)) {
+        break;
+      }
+      lack += lane.startable();
+    }
+    return (int) Math.min(lack, limit);
   }
 
-  private void lend(Loan loan, QueueView queue, LaneView to, int permits) {
+  private static boolean isAhead(LaneView first, @Nullable LaneView second) {
+    if (second == null) {
+      return true;
+    }
+    int urgency = Integer.compare(first.priority(), second.priority());
+    return urgency == 0 ? second.oldestMs() - first.oldestMs() > MUCH_OLDER_MS : urgency > 0;
+  }
+
+  private void lend(
+      QueueView queue, QueuePart from, QueuePart to, int permits, @Nullable LaneView rival) {
+    Loan loan = new Loan(queue.name(), from.partition());
     if (inFlight.add(loan)) {
-      int count = (int) Math.min(permits, lack(queue, to));
       LendPermits.Builder lend =
-          LendPermits.newBuilder().setQueue(loan.queue).setTo(to.partition()).setCount(count);
+          LendPermits.newBuilder()
+              .setQueue(loan.queue)
+              .setTo(to.partition())
+              .setCount(lack(to, permits, rival));
       Calls.whenDone(
           parts
               .partitions()
               .orderOnce(loan.from, Order.newBuilder().setLend(lend).build())
               .thenCompose(_ -> courier.flushTo(loan.from, to.partition())),
-          _ -> inFlight.remove(loan),
+          _ -> {
+            inFlight.remove(loan);
+            reviewSoon(queue);
+          },
           _ -> inFlight.remove(loan));
+    }
+  }
+
+  private static void keepIf(boolean wanted, Set<QueueView> queues, QueueView queue) {
+    if (wanted) {
+      queues.add(queue);
+    } else {
+      queues.remove(queue);
     }
   }
 }

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import squall.core.proto.Shape;
 import squall.platform.Loop;
 import squall.server.board.Board;
+import squall.server.board.Fit;
 import squall.server.board.Line;
 import squall.server.board.Line.Rank;
 import squall.server.board.ShapeGroup;
@@ -42,37 +42,49 @@ final class Chooser {
     this.servers = servers;
   }
 
+  /** A line, and how many take turns for the pull's room, itself included. */
+  record Choice(Line line, long rivals) {}
+
   /** Null if nothing fits, or if the pull is to keep its room for now. */
-  @Nullable Line choose(Pull pull) {
+  @Nullable Choice choose(Pull pull) {
     Rank fitting = null;
     Rank widest = null;
     Rank tooWide = null;
-    for (ShapeGroup group : board.work()) {
-      Shape shape = group.shape();
-      if (!pull.suits(shape)) {
-        continue;
+    long contenders = 0;
+    Fit ifEmpty = pull.fitIfEmpty();
+    for (ShapeGroup group : board.groupsFor(pull.traits, pull.machine.getSlots())) {
+      Rank rank = pull.suits(group.shape()) ? group.best(ifEmpty) : null;
+      contenders += rank == null ? 0 : group.contenders();
+      if (rank != null && !hasRoom(pull, rank)) {
+        tooWide = pull.oneOff || group.shape().getSuspect() ? tooWide : Rank.better(tooWide, rank);
+        rank = pull.roomFor(group.shape()) > 0 ? group.best(pull.fitNow()) : null;
       }
-      Rank rank = group.best();
-      if (pull.roomFor(shape) > 0) {
-        fitting = better(fitting, rank);
+      if (rank != null) {
+        fitting = Rank.better(fitting, rank);
         widest = widest == null || isWider(rank, widest) ? rank : widest;
-      } else if (!pull.oneOff && !shape.getSuspect()) {
-        tooWide = better(tooWide, rank);
       }
     }
-    ShapeGroup kept = pull.reservedFor;
-    if (kept != null && kept.hasWork() && (fitting == null || !isUrgent(fitting, kept.best()))) {
-      if (pull.roomFor(kept.shape()) == 0) {
+    Rank chosen = decide(pull, fitting, widest, tooWide);
+    return chosen == null
+        ? null
+        : new Choice(chosen.line(), contenders + chosen.line().siblings() - 1);
+  }
+
+  private @Nullable Rank decide(
+      Pull pull, @Nullable Rank fitting, @Nullable Rank widest, @Nullable Rank tooWide) {
+    Rank awaited = pull.awaited();
+    if (awaited != null && (fitting == null || !isUrgent(fitting, awaited))) {
+      if (!hasRoom(pull, awaited)) {
         return null;
       }
       unreserve(pull);
-      return kept.best().line();
+      return awaited;
     }
     unreserve(pull);
     if (fitting == null || widest == null || (tooWide != null && reserve(pull, tooWide, fitting))) {
       return null;
     }
-    return (pull.oneOff || isFarBehind(fitting, widest) ? fitting : widest).line();
+    return pull.oneOff || isFarBehind(fitting, widest) ? fitting : widest;
   }
 
   void unreserve(Pull pull) {
@@ -139,7 +151,7 @@ final class Chooser {
     return rank.line().key().getShape().getSlots();
   }
 
-  private static Rank better(@Nullable Rank first, Rank second) {
-    return first == null || second.compareTo(first) < 0 ? second : first;
+  private static boolean hasRoom(Pull pull, Rank rank) {
+    return pull.roomFor(rank.line().key().getShape()) > 0;
   }
 }

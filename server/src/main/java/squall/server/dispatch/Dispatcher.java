@@ -16,7 +16,6 @@ import squall.server.FrontParts;
 import squall.server.board.Board;
 import squall.server.board.LaneView;
 import squall.server.board.Line;
-import squall.server.board.ShapeGroup;
 import squall.server.call.Refusal;
 import squall.server.route.Command;
 import squall.server.route.Partitions;
@@ -46,7 +45,7 @@ public final class Dispatcher {
   private final LanePicker picker;
   private final Parking parking = new Parking();
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
-  private final SequencedSet<ShapeGroup> newWork = new LinkedHashSet<>();
+  private final SequencedSet<Line> newWork = new LinkedHashSet<>();
   private final int maxJobsInFlight;
   private boolean roundQueued;
   private long jobsInFlight;
@@ -60,9 +59,11 @@ public final class Dispatcher {
     chooser = new Chooser(board, loop, machines, () -> parts.cluster().members().size());
     picker = new LanePicker(parts.cluster(), loop);
     board.onNewWork(
-        group -> {
-          newWork.add(group);
-          queueRound();
+        line -> {
+          if (!parking.isEmpty()) {
+            newWork.add(line);
+            queueRound();
+          }
         });
   }
 
@@ -107,26 +108,27 @@ public final class Dispatcher {
   }
 
   /** Wakes only as many parked pulls as the work needs, and returns how many. */
-  private int wake(ShapeGroup group) {
-    if (!group.hasWork()) {
-      return 0;
-    }
-    int wanted = (int) Math.min(PULLS_IN_ROUND, group.best().line().available());
-    List<Pull> pulls = parking.find(pull -> couldTake(pull, group), wanted);
+  private int wake(Line line) {
+    int wanted = (int) Math.min(PULLS_IN_ROUND, line.available());
+    Shape shape = line.key().getShape();
+    List<Pull> pulls = parking.find(shape, pull -> couldTake(pull, shape), wanted);
     int woken = 0;
-    while (woken < pulls.size() && group.hasWork()) {
+    while (woken < pulls.size() && line.hasAvailable()) {
       serve(pulls.get(woken++));
     }
-    if (pulls.size() == wanted && group.hasWork()) {
-      newWork.add(group);
+    if (woken > 0 && (pulls.size() == wanted || !line.hasAvailable())) {
+      // When a hold or a cap lets many lines go, the board names only the first few.
+      Line next = line.hasAvailable() ? line : line.nextSibling(pulls.getFirst().fitIfEmpty());
+      if (next != null) {
+        newWork.add(next);
+      }
     }
     return woken;
   }
 
   /** A pull that keeps its room for wide jobs looks again at its next renewal or result. */
-  private static boolean couldTake(Pull pull, ShapeGroup group) {
-    boolean kept = pull.reservedFor != null && pull.reservedFor.hasWork();
-    return !kept && pull.roomFor(group.shape()) > 0 && pull.suits(group.shape());
+  private static boolean couldTake(Pull pull, Shape shape) {
+    return pull.roomFor(shape) > 0 && pull.suits(shape) && pull.awaited() == null;
   }
 
   private void serve(Pull pull) {
@@ -134,9 +136,9 @@ public final class Dispatcher {
       close(pull);
     } else {
       long roomAtFirst = pull.slots;
-      Line line;
-      while (pull.slots > 0 && (line = chooser.choose(pull)) != null) {
-        ask(pull, line, roomAtFirst);
+      Chooser.Choice choice;
+      while (pull.slots > 0 && (choice = chooser.choose(pull)) != null) {
+        ask(pull, choice.line(), choice.rivals(), roomAtFirst);
       }
       if (pull.slots > 0) {
         parking.park(pull);
@@ -149,10 +151,9 @@ public final class Dispatcher {
     }
   }
 
-  private void ask(Pull pull, Line line, long roomAtFirst) {
+  private void ask(Pull pull, Line line, long rivals, long roomAtFirst) {
     LaneView lane = picker.pick(line, pull.oneOff);
     Shape shape = line.key().getShape();
-    long rivals = line.group().contenders() + board.work().size() - 1L;
     long biteSlots =
         rivals == 1
             ? roomAtFirst
@@ -165,7 +166,7 @@ public final class Dispatcher {
     board.asked(lane, jobs);
     Grant grant =
         Grant.newBuilder()
-            .setLane(lane.hint().getId())
+            .setLane(lane.id())
             .setCount(jobs)
             .setWorker(pull.machine.getWorker())
             .build();

@@ -56,8 +56,8 @@ final class LanePicker {
   }
 
   private boolean isMuchOlder(LaneView first, LaneView second) {
-    long oldestMs = first.hint().getOldestMs();
-    long olderByMs = second.hint().getOldestMs() - oldestMs;
+    long oldestMs = first.oldestMs();
+    long olderByMs = second.oldestMs() - oldestMs;
     return olderByMs > Math.max(MUCH_OLDER_MS, (loop.wallMs() - oldestMs) / 8);
   }
 
@@ -66,7 +66,7 @@ final class LanePicker {
     if (first == null) {
       return second;
     }
-    long difference = first.hint().getOldestMs() - second.hint().getOldestMs();
+    long difference = first.oldestMs() - second.oldestMs();
     boolean firstWins = difference == 0 ? first.available() >= second.available() : difference < 0;
     return firstWins ? first : second;
   }

@@ -7,7 +7,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.core.proto.Shape;
+import squall.server.board.Fit;
+import squall.server.board.Line.Rank;
 import squall.server.board.ShapeGroup;
+import squall.server.board.Traits;
 
 /** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
 public final class Pull {
@@ -26,6 +29,7 @@ public final class Pull {
   }
 
   final Hello machine;
+  final List<String> traits;
   final Taker taker;
 
   /** A single call, which knows only its free room and gets jobs strictly by age. */
@@ -44,11 +48,12 @@ public final class Pull {
   /** The wide jobs for which it keeps its slots as they come free. */
   @Nullable ShapeGroup reservedFor;
 
-  /** Where it is parked, or -1. */
-  int shelf = -1;
+  /** The room under which it is parked. */
+  Parking.@Nullable Room parked;
 
   private Pull(Hello machine, Taker taker, boolean oneOff) {
     this.machine = machine;
+    traits = Traits.of(machine);
     this.taker = taker;
     this.oneOff = oneOff;
     memoryMib = machine.getMemoryMib() == 0 ? UNLIMITED : 0;
@@ -95,10 +100,27 @@ public final class Pull {
   /** How many jobs of a shape that it {@link #suits} would fit now. */
   long roomFor(Shape shape) {
     long jobs = Math.min(slots, machine.getSlots()) / shape.getSlots();
-    if (shape.getMemoryMib() > 0) {
-      jobs = Math.min(jobs, memoryMib / shape.getMemoryMib());
+    if (shape.getMemoryMib() != 0) {
+      jobs = Math.min(jobs, memoryMib / Integer.toUnsignedLong(shape.getMemoryMib()));
     }
     return Math.max(0, shape.getSuspect() ? Math.min(jobs, suspects) : jobs);
+  }
+
+  Fit fitNow() {
+    return new Fit(Math.clamp(memoryMib, 0, wholeMemoryMib()), failedSetups);
+  }
+
+  Fit fitIfEmpty() {
+    return new Fit(wholeMemoryMib(), failedSetups);
+  }
+
+  private long wholeMemoryMib() {
+    return machine.getMemoryMib() == 0 ? UNLIMITED : Integer.toUnsignedLong(machine.getMemoryMib());
+  }
+
+  /** The wide jobs for which it keeps its room, if any still wait. */
+  @Nullable Rank awaited() {
+    return reservedFor == null ? null : reservedFor.best(fitIfEmpty());
   }
 
   boolean suits(Shape shape) {
@@ -110,8 +132,7 @@ public final class Pull {
     if (shape.getSlots() > machine.getSlots()) {
       return Lack.SLOTS;
     }
-    if (machine.getMemoryMib() != 0
-        && Integer.compareUnsigned(shape.getMemoryMib(), machine.getMemoryMib()) > 0) {
+    if (Integer.toUnsignedLong(shape.getMemoryMib()) > wholeMemoryMib()) {
       return Lack.MEMORY;
     }
     if (shape.getRequireCount() > 0 && !hasLabels(shape.getRequireMap())) {

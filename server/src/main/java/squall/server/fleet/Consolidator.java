@@ -52,13 +52,14 @@ final class Consolidator {
 
   private void round() {
     Board board = parts.board();
-    boolean nothingWaits =
-        board.work().isEmpty()
+    boolean mayPack =
+        isOn()
+            && !board.hasWork()
             && !board.anyStalled()
             && !board.braked()
             && parts.memory().startedShortage() == null;
     CompletableFuture<?> done =
-        isOn() && nothingWaits && parts.cluster().leadsHere(Board.POLICY_HOME)
+        mayPack && parts.cluster().leadsHere(Board.POLICY_HOME)
             ? occupancies.ask(Done.getDefaultInstance()).thenCompose(this::pack)
             : completedFuture(true);
     var _ = done.thenRun(() -> parts.loop().schedule(ROUND_MS, this::round));

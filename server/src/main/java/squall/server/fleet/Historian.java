@@ -80,16 +80,7 @@ final class Historian {
   static long wantedSlots(Board board) {
     long wanted = 0;
     for (QueueView queue : board.queues()) {
-      int cap = queue.policy().getMaxRunning();
-      boolean stopped = board.braked() || queue.policy().getHeld();
-      long room = stopped ? 0 : cap == 0 ? Long.MAX_VALUE : Math.max(0, cap - queue.running());
-      wanted += queue.runningSlots();
-      for (var line : queue.lines()) {
-        long startable = line.lanes().stream().mapToLong(lane -> lane.hint().getStartable()).sum();
-        long jobs = Math.min(room, startable);
-        room -= jobs;
-        wanted += jobs * line.key().getShape().getSlots();
-      }
+      wanted += queue.runningSlots() + (board.braked() ? 0 : queue.startableSlots());
     }
     return wanted;
   }

@@ -188,6 +188,47 @@ class DispatchTest {
   }
 
   @Test
+  void aCapsPermitsFindTheJobsThatFitBesideManyIdleCappedQueues() {
+    for (int queue = 0; queue <= 100; queue++) {
+      set(SetQueueRequest.newBuilder().setName("q" + queue).setMaxRunning(1));
+      for (int i = 0; i < 4; i++) {
+        fleet.submit(job("q" + queue, 1).putRequire("gpu", "yes"), 2);
+      }
+    }
+    fleet.add(3, 4);
+    List<String> ids = new ArrayList<>();
+    IntStream.range(0, 10).forEach(_ -> ids.addAll(fleet.submit(job("q0", 100), 1)));
+    cluster.advance(90_000);
+
+    assertThat(ids).allMatch(id -> fleet.job(id).hasResult());
+  }
+
+  @Test
+  void aRaisedCapWakesEveryMachineThatItsManyLinesNeed() {
+    set(SetQueueRequest.newBuilder().setName("q").setMaxRunning(1));
+    fleet.submit(
+        IntStream.range(0, 300)
+            .mapToObj(i -> job("q", FOR_EVER_MS).setPriority(i).build())
+            .toList());
+    fleet.add(300, 1);
+    set(SetQueueRequest.newBuilder().setName("q").setMaxRunning(0));
+    cluster.advance(300);
+
+    assertThat(fleet.running()).hasSize(300);
+  }
+
+  @Test
+  void aJobThatNeedsMostOfTheMemoryStartsAmongEndlessSmallOnes() {
+    IntStream.range(0, 2).forEach(_ -> submitVaried(job("q", 0).setMemoryMib(1_000), 5_000));
+    fleet.add(hello("only", 16).setMemoryMib(8_000));
+    cluster.advance(10_000);
+    String large = fleet.submit(job("q", FOR_EVER_MS).setMemoryMib(7_000), 1).getFirst();
+    cluster.advance(11_000);
+
+    assertThat(fleet.job(large).getState()).isEqualTo(JOB_STATE_RUNNING);
+  }
+
+  @Test
   void nothingStartsUnderTheBrake() {
     fleet.add(3, 4);
     cluster.call(

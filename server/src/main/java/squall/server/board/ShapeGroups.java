@@ -1,0 +1,75 @@
+package squall.server.board;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import squall.core.proto.Shape;
+
+/**
+ * The groups that have lines. Each is filed under the least used of its {@link Traits}, so a
+ * machine meets few groups that it cannot run, however many there are.
+ */
+final class ShapeGroups {
+  private static final Comparator<ShapeGroup> NARROWEST_FIRST =
+      comparingInt((ShapeGroup group) -> group.shape().getSlots())
+          .thenComparingLong(group -> group.id);
+
+  private final Map<Shape, ShapeGroup> byShape = new HashMap<>();
+  private final Map<String, SortedSet<ShapeGroup>> byTrait = new HashMap<>();
+  private long lastId;
+
+  /** The group for jobs of this shape, made if need be. */
+  ShapeGroup of(Shape shape) {
+    Shape shared =
+        shape.toBuilder()
+            .clearSetupKey()
+            .setMemoryMib(Integer.highestOneBit(shape.getMemoryMib()))
+            .build();
+    return byShape.computeIfAbsent(shared, this::add);
+  }
+
+  void remove(ShapeGroup group) {
+    byShape.remove(group.shape());
+    SortedSet<ShapeGroup> filed = filedUnder(group.trait);
+    filed.remove(group);
+    if (filed.isEmpty()) {
+      byTrait.remove(group.trait);
+    }
+  }
+
+  /** All that such a machine can run, and perhaps some others. */
+  List<ShapeGroup> candidates(List<String> traits, int slots) {
+    List<ShapeGroup> found = new ArrayList<>();
+    for (String trait : traits) {
+      for (ShapeGroup group : filedUnder(trait)) {
+        if (group.shape().getSlots() > slots) {
+          break;
+        }
+        found.add(group);
+      }
+    }
+    return found;
+  }
+
+  boolean hasWork() {
+    return byShape.values().stream().anyMatch(group -> group.best(Fit.ANY) != null);
+  }
+
+  private ShapeGroup add(Shape shape) {
+    String trait = Collections.min(Traits.of(shape), comparingInt(each -> filedUnder(each).size()));
+    ShapeGroup group = new ShapeGroup(shape, ++lastId, trait);
+    byTrait.computeIfAbsent(trait, _ -> new TreeSet<>(NARROWEST_FIRST)).add(group);
+    return group;
+  }
+
+  private SortedSet<ShapeGroup> filedUnder(String trait) {
+    return byTrait.getOrDefault(trait, Collections.emptySortedSet());
+  }
+}

@@ -1,0 +1,126 @@
+package squall.server.board;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Hello;
+import squall.core.proto.Hints;
+import squall.core.proto.LaneHint;
+import squall.core.proto.LaneKey;
+import squall.core.proto.QueueHint;
+import squall.core.proto.QueuePolicy;
+import squall.core.proto.Shape;
+import squall.platform.sim.World;
+import squall.server.board.Line.Rank;
+
+/** The board's indexes, against a search of every line, after random hints and grants. */
+final class BoardTest {
+  /** The last two share a bit. */
+  private static final int[] PARTITIONS = {0, 1, 63, 64};
+
+  private static final Hello MACHINE = Hello.newBuilder().putLabels("rig", "0").build();
+
+  private final Board board = new Board(65, new World(1).newLoop("front"));
+  private final List<LaneView> asked = new ArrayList<>();
+  private final Random random = new Random(1);
+  private long version;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void theLineFoundIsTheBestThatFits(int seed) {
+    random.setSeed(seed);
+    int found = 0;
+    for (int step = 0; step < 3_000; step++) {
+      change();
+      Fit fit = new Fit(1_000 + random.nextInt(4_000), Set.of("s" + random.nextInt(4)));
+      Rank best = null;
+      for (ShapeGroup group : board.groupsFor(Traits.of(MACHINE), 2)) {
+        best = Rank.better(best, group.best(fit));
+      }
+
+      assertThat(best).isEqualTo(bestOfAll(fit));
+      if (best != null) {
+        found++;
+        asked.add(best.line().lanes().stream().filter(l -> l.available() > 0).findFirst().get());
+        board.asked(asked.getLast(), 1);
+      }
+    }
+    assertThat(found).isGreaterThan(1_000);
+
+    for (int partition : PARTITIONS) {
+      board.heard(partition, Hints.newBuilder().setVersion(++version).setFull(true).build());
+    }
+    asked.forEach(lane -> board.settled(lane, 1));
+    assertThat(board.queues()).isEmpty();
+    assertThat(board.groupsFor(Traits.of(MACHINE), 2)).isEmpty();
+  }
+
+  private @Nullable Rank bestOfAll(Fit fit) {
+    return lines()
+        .filter(line -> line.available() > 0 && fit.allows(line))
+        .filter(line -> line.key().getShape().getSlots() <= 2)
+        .filter(line -> line.key().getShape().getRequireOrDefault("rig", "0").equals("0"))
+        .map(Line::rank)
+        .min(Rank::compareTo)
+        .orElse(null);
+  }
+
+  private Stream<Line> lines() {
+    return board.queues().stream().flatMap(queue -> queue.lines().stream());
+  }
+
+  private void change() {
+    while (!asked.isEmpty() && random.nextInt(3) > 0) {
+      board.settled(asked.remove(random.nextInt(asked.size())), 1);
+    }
+    int partition = PARTITIONS[random.nextInt(PARTITIONS.length)];
+    if (random.nextInt(30) == 0) {
+      board.stalled(partition);
+      return;
+    }
+    int id = random.nextInt(200);
+    LaneHint.Builder lane = LaneHint.newBuilder().setId(id);
+    if (random.nextInt(4) > 0) {
+      lane.setKey(key(id)).setWaiting(3).setStartable(random.nextInt(4));
+      lane.setOldestMs(random.nextInt(50));
+    }
+    Hints.Builder hints = Hints.newBuilder().setVersion(++version);
+    board.heard(partition, hints.addLanes(lane).addQueues(queue()).build());
+  }
+
+  private QueueHint.Builder queue() {
+    QueueHint.Builder queue = QueueHint.newBuilder().setName("q" + random.nextInt(4));
+    queue.setUnfinished(random.nextInt(3)).setRunningSlots(random.nextInt(3));
+    return switch (random.nextInt(4)) {
+      case 0 -> queue.setPolicy(QueuePolicy.newBuilder().setHeld(true));
+      case 1 ->
+          queue
+              .setPolicy(QueuePolicy.newBuilder().setMaxRunning(5))
+              .setSparePermits(random.nextInt(3));
+      default -> queue;
+    };
+  }
+
+  /** The same in every partition, and different for each ID. */
+  private static LaneKey key(int id) {
+    Random random = new Random(31L * id * id);
+    Shape.Builder shape = Shape.newBuilder().setSlots(1 + random.nextInt(3));
+    shape.setMemoryMib(1_000 + 20 * id).setSetupKey("s" + random.nextInt(4));
+    if (random.nextInt(3) == 0) {
+      shape.putRequire("rig", "" + random.nextInt(2));
+    }
+    return LaneKey.newBuilder()
+        .setQueue("q" + random.nextInt(4))
+        .setPriority(random.nextInt(3))
+        .setSweep(random.nextInt(3) == 0 ? id + 1 : 0)
+        .setShape(shape)
+        .build();
+  }
+}
