@@ -4,7 +4,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
 import java.io.IOException;
-import java.net.URISyntaxException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -14,8 +13,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
@@ -217,13 +218,11 @@ final class Workspace {
       return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
-    private static String classPath() throws IOException {
-      try {
-        return Path.of(FileTrees.class.getProtectionDomain().getCodeSource().getLocation().toURI())
-            .toString();
-      } catch (URISyntaxException e) {
-        throw new IOException(e);
-      }
+    /** A class that came from the ahead-of-time cache does not reliably know its own jar. */
+    private static String classPath() {
+      return Arrays.stream(System.getProperty("java.class.path").split(":", 0))
+          .map(entry -> Path.of(entry).toAbsolutePath().toString())
+          .collect(Collectors.joining(":"));
     }
 
     void unleash() throws InterruptedException {
