@@ -59,6 +59,18 @@ In an earlier round, at a load of about 50, `--no-confine` took 5.9 to 6.9 s, th
 12.9 to 15.5 s. Root's first mount namespace was then freed while the worker waited; it is now held open until exec. Making
 root's user namespaces ahead of time, on another thread, is the next thing to try.
 
+## Checkpoints that come from /tmp
+
+A job's folder is a mount of its own, so `mv "$(mktemp)" "$SQUALL_CHECKPOINT"` became a copy. The worker took that for a write in
+place: it dropped a save made as the job's last act, and accepted a copy that was cut short if the job lived on.
+
+| Option | |
+|---|---|
+| Point `TMPDIR` into the job's folder | Does nothing for a literal `/tmp`, and the long path leaves little of the 108 bytes that a socket's name may have |
+| Tell `mv`'s steps from inotify's events | Chosen. A write in place that creates the file with mode 600 looks like an unfinished copy, and is passed over |
+
+A bare `rename` from `/tmp`, such as Python's `os.replace`, still fails, and BusyBox's `mv` counts as a write in place.
+
 ## The certificate authority
 
 The manual told people to give `ca.pem` to their browser, and it can sign for any site. Name constraints would not mend

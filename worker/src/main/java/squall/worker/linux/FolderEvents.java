@@ -7,25 +7,37 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Tells when a file is closed after writing, or another is renamed onto it. Java's WatchService
- * reports neither. Lives on an event loop.
+ * Tells what happens to a file. Java's WatchService reports neither a close nor a rename. Lives on
+ * an event loop.
  */
 public final class FolderEvents implements AutoCloseable {
   private static final int ENOSPC = 28;
-  private static final int IN_CLOSE_WRITE = 0x8;
-  private static final int IN_MOVED_TO = 0x80;
   private static final int IN_Q_OVERFLOW = 0x4000;
 
   /** What happened to a file. */
   public enum Event {
-    CLOSED,
-    RENAMED_ONTO
+    CREATED(0x100),
+    WRITTEN(0x2),
+    /** Its times, owner or mode. */
+    ATTRIBUTES_SET(0x4),
+    /** By a process that could write to it. */
+    CLOSED(0x8),
+    RENAMED_ONTO(0x80);
+
+    private final int mask;
+
+    Event(int mask) {
+      this.mask = mask;
+    }
   }
+
+  private static final int ALL = Arrays.stream(Event.values()).mapToInt(event -> event.mask).sum();
 
   private record Watch(String name, Consumer<Event> listener) {}
 
@@ -48,7 +60,7 @@ public final class FolderEvents implements AutoCloseable {
   public Runnable watch(Path file, Consumer<Event> listener) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long folder = arena.allocateFrom(String.valueOf(file.getParent())).address();
-      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), folder, IN_CLOSE_WRITE | IN_MOVED_TO);
+      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), folder, ALL);
       if (id < 0) {
         int errno = Libc.errno();
         throw new IOException(
@@ -83,7 +95,11 @@ public final class FolderEvents implements AutoCloseable {
     if ((mask & IN_Q_OVERFLOW) != 0) {
       watches.values().forEach(each -> each.listener().accept(Event.CLOSED));
     } else if (watch != null && new String(paddedName, UTF_8).startsWith(watch.name() + '\0')) {
-      watch.listener().accept((mask & IN_MOVED_TO) != 0 ? Event.RENAMED_ONTO : Event.CLOSED);
+      for (Event event : Event.values()) {
+        if ((mask & event.mask) != 0) {
+          watch.listener().accept(event);
+        }
+      }
     }
   }
 

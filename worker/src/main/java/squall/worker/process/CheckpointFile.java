@@ -17,13 +17,30 @@ import squall.worker.linux.FolderEvents.Event;
  *
  * <p>A file renamed into place is whole. One written in place is closed either by its writer or by
  * its writer's death, and the kernel reports both alike. So such a save is read at once, but counts
- * only if the job is still alive and undisturbed a moment later. Lives on the event loop.
+ * only if the job is still alive and undisturbed a moment later.
+ *
+ * <p>From another mount, as /tmp is for a confined job, mv cannot rename. It creates a file that
+ * only its owner may use, fills it, sets its times and mode, and closes it. With all those steps
+ * the copy counts as a rename, and without the third it was cut short. Lives on the event loop.
  */
 final class CheckpointFile {
   private static final long LIVES_ON_MS = 300;
 
   /** Spaces out reads of a job that saves in a tight loop. */
   private static final long REST_MS = 100;
+
+  private enum Save {
+    WHOLE,
+    IN_PLACE
+  }
+
+  /** How far a new file has come through the steps of a copy. */
+  private enum Copy {
+    NONE,
+    CREATED,
+    WRITTEN,
+    COMPLETE
+  }
 
   private final Path path;
   private final Supervisor supervisor;
@@ -32,9 +49,11 @@ final class CheckpointFile {
   private final Consumer<ByteString> onSave;
   private final Runnable unwatch;
 
-  /** The last thing that happened to the file, if that has not been read. */
-  private @Nullable Event unread;
+  /** The save that the file holds, if that has not been read. */
+  private @Nullable Save unread;
 
+  private Copy copy = Copy.NONE;
+  private long creations;
   private long closes;
   private boolean busy;
   private boolean dying;
@@ -65,7 +84,7 @@ final class CheckpointFile {
   void finish() {
     dying = true;
     events.catchUp();
-    if (unread == Event.RENAMED_ONTO) {
+    if (unread == Save.WHOLE) {
       ByteString save = read();
       if (save != null) {
         onSave.accept(save);
@@ -76,8 +95,40 @@ final class CheckpointFile {
   }
 
   private void onEvent(Event event) {
-    unread = event;
-    closes += event == Event.CLOSED ? 1 : 0;
+    switch (event) {
+      case CREATED -> {
+        copy = Copy.CREATED;
+        creations++;
+        unread = null;
+      }
+      case WRITTEN -> copy = copy == Copy.NONE ? Copy.NONE : Copy.WRITTEN;
+      case ATTRIBUTES_SET ->
+          copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
+      case RENAMED_ONTO -> onSaved(Save.WHOLE);
+      case CLOSED -> {
+        if (copy == Copy.COMPLETE) {
+          onSaved(Save.WHOLE);
+        } else if (copy == Copy.NONE || isOpenToOthers()) {
+          closes++;
+          onSaved(Save.IN_PLACE);
+        } else {
+          copy = Copy.NONE;
+        }
+      }
+    }
+  }
+
+  private boolean isOpenToOthers() {
+    try {
+      return ((int) Files.getAttribute(path, "unix:mode", LinkOption.NOFOLLOW_LINKS) & 077) != 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void onSaved(Save save) {
+    copy = Copy.NONE;
+    unread = save;
     if (!busy) {
       busy = true;
       supervisor.loop.schedule(0, this::look);
@@ -85,16 +136,21 @@ final class CheckpointFile {
   }
 
   private void look() {
-    if (finished || unread == null || (dying && unread == Event.CLOSED)) {
+    if (finished || unread == null || (dying && unread == Save.IN_PLACE)) {
       busy = false;
       return;
     }
-    boolean renamed = unread == Event.RENAMED_ONTO;
+    boolean whole = unread == Save.WHOLE;
+    long creationsBefore = creations;
     long closesBefore = closes;
     ByteString save = read();
-    // What we read may have been written over since the rename.
+    // What we read may have been replaced or written over since.
     events.catchUp();
-    if (save != null && (!renamed || closes != closesBefore)) {
+    if (creations != creationsBefore) {
+      supervisor.loop.schedule(0, this::look);
+      return;
+    }
+    if (save != null && (!whole || closes != closesBefore)) {
       supervisor.loop.schedule(LIVES_ON_MS, () -> confirm(save));
       return;
     }

@@ -35,6 +35,32 @@ class CheckpointFileTest extends Bench {
   }
 
   @Test
+  void aMoveFromAnotherMountCountsEvenAsAJobsLastAct() throws Exception {
+    Job job =
+        start(
+            script(
+                "for i in $(seq 50); do new=$(mktemp -p $DIR); printf $i > $new;"
+                    + " mv $new $SQUALL_CHECKPOINT; done; kill -9 $$"));
+    job.end();
+    assertThat(job.saves).last().isEqualTo("50");
+    assertThat(job.saves).map(Integer::valueOf).isSorted();
+  }
+
+  /** The limit on a file's size kills mv, or fails its write as a full disk would. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "trap '' XFSZ;"})
+  void aMoveThatWasCutShortIsNeverAcceptedThoughTheJobLivesOn(String trap) throws Exception {
+    Job job =
+        start(
+            script(
+                "head -c 9000 /dev/zero > $DIR/new; (%s ulimit -f 1; mv $DIR/new $SQUALL_CHECKPOINT);"
+                        .formatted(trap)
+                    + " sleep 0.8"));
+    job.end();
+    assertThat(job.saves).map(String::length).isSubsetOf(9000);
+  }
+
+  @Test
   void aFileWrittenInPlaceCountsOnceItIsClosedAndTheJobLivesOn() {
     Job job =
         start(
@@ -101,7 +127,8 @@ class CheckpointFileTest extends Bench {
   @Test
   void theSignalToSaveReachesAProgramBehindAWrapperAndSparesTheRest() throws Exception {
     Files.writeString(
-        dir.resolve("inner"), SAVE + "trap 'save asked' USR1; sleep 60 & echo ready; wait; wait");
+        dir.resolve("inner"),
+        SAVE + "trap 'save asked' USR1; sleep 60 & echo ready; wait; kill $!; wait $!; echo $?");
     Job job =
         start(
                 script("sh $DIR/inner; echo inner ended")
@@ -109,7 +136,7 @@ class CheckpointFileTest extends Bench {
             .saying("ready");
 
     assertThat(job.run.askToSave()).isTrue();
-    eventually(() -> job.saves.contains("asked"));
-    assertThat(job.decided != null).isFalse();
+    assertThat(job.end().output()).as("sleep lived to get TERM").endsWith("143\ninner ended\n");
+    assertThat(job.saves).containsExactly("asked");
   }
 }
