@@ -84,7 +84,7 @@ final class ChildSteps implements AutoCloseable {
   private static final int MAP_PRIVATE_ANONYMOUS = 2 | 0x20;
   private static final long CODE = load(Libc.IS_ARM ? AARCH64 : X86_64);
 
-  /** A step that failed, in a child that is gone. */
+  /** A child could not be made, or is gone because a step failed. */
   static final class Failure extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -183,8 +183,12 @@ final class ChildSteps implements AutoCloseable {
     long usual = arena.allocate(SIGSET_BYTES, 8).address();
     Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, blocked.address(), usual);
     try {
-      return Libc.CLONE.checked(
-          CODE, stack.address() + stack.byteSize(), LIKE_VFORK, table.address());
+      int pid =
+          Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), LIKE_VFORK, table.address());
+      if (pid < 0) {
+        throw new Failure(SystemCall.CLONE, Libc.errno());
+      }
+      return pid;
     } finally {
       Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, usual, 0);
     }

@@ -3,6 +3,7 @@ package squall.worker.linux;
 /** The system calls that prepare a new process, with their numbers on x86-64 and on AArch64. */
 enum SystemCall {
   CHDIR(80, 49),
+  CLONE(56, 220),
   CLOSE(3, 57),
   CLOSE_RANGE(436, 436),
   DUP3(292, 24),
