@@ -3,7 +3,6 @@ package squall.platform.real;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import squall.api.FileTrees;
 import squall.platform.Disk;
 import squall.platform.KeyValueStore;
 import squall.platform.Loop;
@@ -184,9 +184,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   private void deleteDiscarded() {
     try {
-      if (Files.exists(discardedFolder)) {
-        MoreFiles.deleteRecursively(discardedFolder);
-      }
+      FileTrees.delete(discardedFolder);
     } catch (IOException e) {
       throw new StoreException(StoreException.Kind.OTHER, "cannot delete " + discardedFolder, e);
     }

@@ -1,7 +1,6 @@
 package squall.platform.real;
 
 import com.google.common.base.Suppliers;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import squall.api.FileTrees;
 
 /** How RocksDB is set up. Memory is at most three write buffers and the cache: 448 MiB. */
 final class RocksSettings {
@@ -112,7 +112,7 @@ final class RocksSettings {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       } finally {
-        MoreFiles.deleteRecursively(folder);
+        FileTrees.delete(folder);
       }
       return true;
     } catch (IOException e) {

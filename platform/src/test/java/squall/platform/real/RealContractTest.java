@@ -1,5 +1,9 @@
 package squall.platform.real;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -7,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import squall.platform.Platform;
 import squall.platform.PlatformContract;
@@ -18,6 +23,23 @@ class RealContractTest extends PlatformContract {
 
   RealContractTest(@TempDir Path folder) {
     this.folder = folder;
+  }
+
+  @Test
+  void discardingAStoreSparesAFolderMountedInIt() throws Exception {
+    Platform platform = start(0);
+    shell("mkdir -p share server0/store/backups; touch share/kept");
+    assumeTrue(shell("mount --bind share server0/store/backups") == 0, "Mounting needs root.");
+    try {
+      assertThatThrownBy(platform::discardStore).hasStackTraceContaining("unmount it");
+      assertThat(folder.resolve("share/kept")).exists();
+    } finally {
+      shell("umount server0/store*/backups");
+    }
+  }
+
+  private int shell(String script) throws Exception {
+    return new ProcessBuilder("sh", "-c", script).directory(folder.toFile()).start().waitFor();
   }
 
   @Override
