@@ -104,6 +104,7 @@ final class JsonLayout implements Layout {
     json.writeStringField("after", spec.getAfter());
     json.writeBooleanField("afterAny", spec.getAfterAny());
     json.writeStringField("filesDigest", spec.getFilesDigest());
+    list(json, "perJobEnv", spec.getPerJobEnvList());
     json.writeEndObject();
   }
 
