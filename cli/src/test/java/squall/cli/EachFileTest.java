@@ -123,6 +123,7 @@ class EachFileTest {
           test,a,b/boot,1,2/usb,1,2/,,/[Upload],,   | sim {test}             | 5 | a heading
           test,a/boot,1/,/Slow tests,/usb,2         | sim {test}             | 4 | a heading
           test/boot/[Upload]/usb                    | sim {test}             | 3 | a heading
+          test,a/---,:---:/boot,1                   | sim {test}             | 2 | a dividing line
           test/boot/# slow/usb                      | sim {test}             | 3 | a comment
           test,a/#boot,1/usb,2                      | sim {test}             | 2 | a comment
           test/boot/Test/usb                        | sim {test}             | 3 | repeats the header
@@ -152,6 +153,12 @@ class EachFileTest {
     Desk.Run run = dryRun(file, options + " -- sim {test}");
     assertThat(run.err()).isEmpty();
     assertThat(run.out()).contains("2 jobs", "sim boot", "sim a,b");
+  }
+
+  @Test
+  void footerOfATableOfTwoColumnsIsNamed() {
+    assertThat(dryRun("test,fw/boot,4.1/Exported on Monday,", "-- sim {test}").err())
+        .contains("line 3 has only its first value");
   }
 
   @Test

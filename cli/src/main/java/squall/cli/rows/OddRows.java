@@ -25,6 +25,9 @@ final class OddRows {
   private static final Pattern HEADING =
       Pattern.compile("\\s*(\\[\\p{L}[^\\[\\],]*]|\\p{L}[^:]+:|([-=*_`~])\\2\\2.*)\\s*");
 
+  /** A cell of the line under a table's header, as Markdown and databases print it. */
+  private static final Pattern RULE = Pattern.compile("\\s*(:?-{3,}:?|={3,})?\\s*");
+
   private static final Set<String> ERRORS =
       Set.of("#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!");
 
@@ -125,6 +128,9 @@ final class OddRows {
     List<String> cells = row.cells();
     for (int column = 1; column < cells.size(); column++) {
       if (!cells.get(column).isBlank()) {
+        if (isRule(cells)) {
+          throw refusal(row, "a dividing line");
+        }
         return;
       }
     }
@@ -132,10 +138,15 @@ final class OddRows {
     if (setApart || HEADING.matcher(cells.getFirst()).matches()) {
       throw refusal(row, "a heading or a note");
     }
-    if (!anyLone && cells.size() > 2) {
+    boolean isProse = cells.getFirst().strip().contains(" ");
+    if (!anyLone && cells.size() > (isProse ? 1 : 2)) {
       oddValues.put("only its first value, as a heading would", row.number());
     }
     anyLone = true;
+  }
+
+  private static boolean isRule(List<String> cells) {
+    return cells.stream().allMatch(cell -> RULE.matcher(cell).matches());
   }
 
   private boolean startsWithWordsAboveNumbers() {
