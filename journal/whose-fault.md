@@ -48,6 +48,9 @@ It used to be earned when the folder was gone. Now it is earned when the command
 finally script, while daemons are dying, or in the grace period of a timeout erases nothing. A leaving worker also used
 to hand back four or more held failures unexamined. It now judges them as at any other time.
 
+A result is sent once, after the finally script. So a machine that vanishes without warning during that script still takes the
+verdict with it: the attempt is recorded as lost, and the job runs again.
+
 ## Shortages
 
 Before the command starts, the system's error says whose fault it is, and the default is the machine's. The job's own faults

@@ -105,6 +105,14 @@ class PagesTest(InAFolder):
             self.assertEqual(client.logs(job_id), "kept\n")
 
 
+class AdviceTest(unittest.TestCase):
+    def test_no_page_tells_a_browser_to_trust_an_authority_that_can_sign_for_any_site(self) -> None:
+        for page in (LAUNCHER.parent / "docs").glob("*.md"):
+            for sentence in re.split(r"\.\W*\s", page.read_text()):
+                if "browser" in sentence and "ca.pem" in sentence:
+                    self.assertIn("Do not", sentence, page.name)
+
+
 @unittest.skipUnless(shutil.which("jq") and shutil.which("curl"), "needs jq and curl")
 class HttpApiTest(InAFolder):
     def test_curl_submits_steers_and_works(self) -> None:

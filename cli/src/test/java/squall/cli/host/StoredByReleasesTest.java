@@ -62,6 +62,13 @@ class StoredByReleasesTest {
         JsonNode reply = JSON.readTree(response.body());
         if (path.equals("/v1/jobs") && !call.get("body").has("key")) {
           assertThat(reply.get("ids")).as("new IDs").hasSameSizeAs(call.at("/reply/ids"));
+          for (JsonNode id : reply.get("ids")) {
+            assertThat(calls.toString()).as("stored IDs").doesNotContain(id.toString());
+            assertThat(
+                    JSON.readTree(send(path + "/" + id.asText(), JSON.nullNode()).body())
+                        .at("/spec/command"))
+                .isEqualTo(call.at("/body/jobs/0/command"));
+          }
         } else {
           assertHoldsAllOf(call.get("reply"), reply, path);
         }

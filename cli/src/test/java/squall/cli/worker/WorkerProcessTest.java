@@ -93,10 +93,10 @@ class WorkerProcessTest extends OnACluster {
   @Test
   void aJobGetsItsFilesSetupAndFinallyButNeverTheToken() throws Exception {
     Path input = Files.writeString(yard.dir.resolve("input.txt"), "shipped\n");
-    yard.worker("w", "--slots", "2");
+    Process worker = yard.worker("w", "--slots", "2");
     String sweep =
         yard.submit(
-            "cat input.txt $SQUALL_SETUP_DIR/image; env; cat /proc/$PPID/environ || :",
+            "cat input.txt $SQUALL_SETUP_DIR/image; env",
             "--array",
             "1-4",
             "--file",
@@ -114,6 +114,11 @@ class WorkerProcessTest extends OnACluster {
           .isEqualTo("succeeded");
     }
     assertThat(yard.lines("setups")).hasSize(1);
+    // A job that is not confined could read this.
+    assertThat(Path.of("/proc/" + worker.pid(), "environ"))
+        .content()
+        .contains("SQUALL_TOKEN=")
+        .doesNotContain(cluster.file().workerToken());
   }
 
   @Test

@@ -8,6 +8,7 @@ import static squall.server.host.http.EchoServer.WORKER;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.RetryInfo;
+import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.grpc.GrpcClients;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -40,6 +41,7 @@ import squall.server.call.Refusal;
 
 class GrpcApiTest {
   @AutoClose private final EchoServer server = new EchoServer(1_000);
+  @AutoClose private final ClientFactory connections = ClientFactory.builder().build();
 
   GrpcApiTest() throws IOException {}
 
@@ -179,6 +181,15 @@ class GrpcApiTest {
     await().until(() -> server.events.contains("broken") && server.api.workers() == 0);
   }
 
+  @Test
+  void aBrokenConnectionCancelsItsStream() {
+    new Work().exchange(WorkerMessage.newBuilder());
+
+    connections.close();
+
+    await().until(() -> server.events.contains("broken") && server.api.workers() == 0);
+  }
+
   private static WorkerMessage.Builder bulky(int bytes) {
     var checkpoint = CheckpointRequest.newBuilder().setData(ByteString.copyFrom(new byte[bytes]));
     return WorkerMessage.newBuilder().addReports(Report.newBuilder().setCheckpoint(checkpoint));
@@ -203,6 +214,7 @@ class GrpcApiTest {
 
   private <T> T stub(String token, Class<T> type) {
     return GrpcClients.builder("http://127.0.0.1:" + server.port)
+        .factory(connections)
         .addHeader("authorization", "Bearer " + token)
         .maxResponseLength(0)
         .responseTimeoutMillis(0)
