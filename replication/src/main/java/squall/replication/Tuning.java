@@ -8,9 +8,9 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param replaceMs how long a server may be silent before its replicas are rebuilt on other servers
  * @param logKeepMs how long entries stay in the log, for the machine and for replicas that lag
  * @param logFloorBytes the size below which the log is not trimmed
- * @param logCapBytes the size past which it is trimmed whatever its age; a quarter of the disk
- *     takes its place if that is less
- * @param saveBytes how much a keyspace buffers before it is saved
+ * @param logCapBytes the size past which it is trimmed whatever its age; two thirds of the room
+ *     that it has on the disk take its place if that is less
+ * @param saveBytes the least that a keyspace buffers before it is saved
  * @param snapshotBytesPerSecond what one server sends and receives in snapshots, all together
  */
 public record Tuning(
@@ -27,7 +27,7 @@ public record Tuning(
   public static final long LEADER_TIMEOUT_MS = 1000;
 
   public static final Tuning DEFAULT =
-      new Tuning(90_000, 90_000, 64L << 20, 8L << 30, 4 << 20, 32L << 20);
+      new Tuning(90_000, 90_000, 64L << 20, 16L << 30, 4 << 20, 32L << 20);
 
   /** So small that a few commands bring on saves, trimming and snapshots. For simulations. */
   public static final Tuning TINY = new Tuning(12_000, 4_000, 8 << 10, 1 << 20, 4 << 10, 1 << 20);

@@ -256,6 +256,24 @@ class DiskTest {
   }
 
   @Test
+  void theLogUsesMuchOfASmallDiskAndMakesWayWhenRoomShrinks() {
+    var small = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(86_400_000, 1 << 30));
+    Box leader = small.leader(0);
+
+    for (long capacity : new long[] {8 << 20, 6 << 20}) {
+      leader.host.disk().setCapacity(capacity);
+      long largest = 0;
+      for (int i = 0; i < 2000; i++) {
+        Answer answer = small.await(done -> small.propose(leader, 0, 2000, done));
+        assertThat(answer).isInstanceOf(Answer.Value.class);
+        assertThat(leader.node().diskFull()).isFalse();
+        largest = Math.max(largest, leader.node().counters().logBytes());
+      }
+      assertThat(largest).isBetween(capacity / 3, capacity * 3 / 4);
+    }
+  }
+
+  @Test
   void aSnapshotSlowerThanTheLogIsKeptStillArrivesOnce() {
     var slow = SimCluster.of(3, 1, 3, new Tuning(12_000, 1000, 8 << 10, 1 << 20, 4 << 10, 2000));
     Box leader = slow.leader(0);

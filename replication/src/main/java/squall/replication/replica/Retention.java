@@ -53,8 +53,9 @@ public final class Retention {
 
   public void tick() {
     freeBytes = disk.freeBytes();
-    // A round starts past the age or near the cap, and goes well below, so that rounds are few.
-    if (!trimming && lastSegmentPast(1.3, 0.8) > 0) {
+    // A round starts past the age and goes well below it, so that rounds are few. Near the cap
+    // it takes little, since a checkpoint that is trimmed before the next comes is written twice.
+    if (!trimming && lastSegmentPast(1.3, 0.85) > 0) {
       trimming = true;
       release(0, lastSegmentOfRound());
     }
@@ -62,16 +63,17 @@ public final class Retention {
   }
 
   private long lastSegmentOfRound() {
-    return lastSegmentPast(0.7, 0.45);
+    return lastSegmentPast(0.7, 0.7);
   }
 
   /** The newest segment beyond a share of the age or of the cap, or 0. */
   private long lastSegmentPast(double shareOfAge, double shareOfCap) {
     List<Segment> segments = site.log.segments();
     long weight = segments.stream().mapToLong(Segment::weight).sum();
-    long quarter = disk.totalBytes() / 4;
-    long affordable = weight + freeBytes - Math.min(SPARE_BYTES, quarter);
-    long cap = Math.min(Math.min(tuning.logCapBytes(), quarter), affordable);
+    long room = weight + freeBytes;
+    long affordable = room - Math.min(SPARE_BYTES, disk.totalBytes() / 4);
+    // The last third is for the store, which a round gives whatever is still needed of the log.
+    long cap = Math.min(Math.min(tuning.logCapBytes(), room / 3 * 2), affordable);
     long pinned = replicas.stream().mapToLong(Replica::pinnedSegment).min().orElseThrow();
     long last = 0;
     for (Segment segment : segments.subList(0, Math.max(0, segments.size() - 1))) {
