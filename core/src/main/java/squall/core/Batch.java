@@ -31,6 +31,8 @@ final class Batch {
   /** A sweep larger than this has lanes of its own, so that nothing waits behind it. */
   private static final int LARGE_SWEEP = 10_000;
 
+  private static final int HEADER_BYTES_FOR_A_JOB = 16;
+
   private static final Interner<Traits> TRAITS = Interners.newWeakInterner();
 
   // A million running jobs may be a million batches, so what most have in common is shared.
@@ -81,7 +83,7 @@ final class Batch {
   int running;
   int ended;
 
-  /** Its progress has changed since the last save. */
+  /** Its progress has changed since it was last written. */
   boolean dirty;
 
   /** What its stored progress adds to the {@link Tallies}. */
@@ -92,6 +94,10 @@ final class Batch {
 
   private final SettingsCache cache;
   private final Traits traits;
+
+  /** Its header, if that is small for its jobs. Each write of its progress needs it. */
+  final byte @Nullable [] headerBytes;
+
   private final StartedJobs startedJobs;
 
   /** Worked out when first wanted. */
@@ -112,6 +118,8 @@ final class Batch {
     traits = TRAITS.intern(new Traits(spec.getQueue(), Math.max(1, spec.getSlots()), cap));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
+    boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
+    headerBytes = small ? header.toByteArray() : null;
     journalStart = progress.getJournalStart();
     blocked = progress.getBlocked();
     asOf = progress.getAsOf();
@@ -289,6 +297,7 @@ final class Batch {
     }
     // The set of all its jobs may be as large as the rest together.
     long more = total == 1 ? 0 : sets + 2 * Footprints.INDEX_SET;
+    more += headerBytes == null ? 0 : headerBytes.length;
     return Ints.saturatedCast(
         Footprints.BARE_BATCH + sets + more + (usage == null ? 0 : Footprints.USAGE));
   }

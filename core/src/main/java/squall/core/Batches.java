@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,12 @@ import squall.core.proto.BatchProgress;
 final class Batches {
   private static final int RECENT = 256;
 
+  /** Past this many changed batches, the first to have changed is written ahead of the save. */
+  private static final int MAX_DIRTY = 256;
+
+  /** One that takes more memory is too slow to write so often, and waits for the save. */
+  private static final int LARGE_BATCH_BYTES = 16 << 10;
+
   private static final int DIRTY_BATCH_BYTES = 512;
   private static final byte[] OPEN = {0};
   private static final byte[] ENDED = {1};
@@ -41,7 +49,8 @@ final class Batches {
   private final Decrees decrees;
   private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
-  private final List<Batch> dirty = new ArrayList<>();
+  private final Queue<Batch> dirty = new ArrayDeque<>();
+  private final List<Batch> dirtyAndLarge = new ArrayList<>();
   private final StartedJobs started = new StartedJobs();
   private final SettingsCache settings;
   private final long cacheBytes;
@@ -88,7 +97,7 @@ final class Batches {
     return sum;
   }
 
-  /** Keeps a batch in memory until a save finds it with no started jobs. */
+  /** Keeps a batch in memory until it is written with no started jobs. */
   Batch pin(long id) {
     Batch batch = Objects.requireNonNull(find(id), "A started job's batch is missing");
     pin(batch);
@@ -207,7 +216,8 @@ final class Batches {
 
   /** About the memory that a save could free. */
   long unsavedBytes() {
-    return Math.max((long) DIRTY_BATCH_BYTES * dirty.size(), pinnedSinceSaveBytes);
+    long batches = (long) dirty.size() + dirtyAndLarge.size();
+    return Math.max(DIRTY_BATCH_BYTES * batches, pinnedSinceSaveBytes);
   }
 
   /** About the heap that the {@link #active} ones take, without their started jobs. */
@@ -215,23 +225,41 @@ final class Batches {
     return activeBytes;
   }
 
-  void save() {
-    for (Batch batch : dirty) {
-      if (batch.dirty) {
-        batch.dirty = false;
-        decrees.stamp(batch);
-        store.put(Keys.progress(batch.id), batch.progress().toByteArray());
-        tallies.update(batch, batch.storedCounts());
-        if (batch.hasStarted()) {
-          recount(batch);
-        } else {
-          unpin(batch);
-        }
+  /** Only between entries, since batches may leave memory. */
+  void writeOldest() {
+    while (dirty.size() > MAX_DIRTY) {
+      Batch batch = dirty.remove();
+      if (batch.countedBytes >= LARGE_BATCH_BYTES) {
+        dirtyAndLarge.add(batch);
+      } else {
+        write(batch);
+        pinnedSinceSaveBytes = Math.max(0, pinnedSinceSaveBytes - batch.countedBytes);
       }
     }
+  }
+
+  void save() {
+    dirtyAndLarge.forEach(this::write);
+    dirtyAndLarge.clear();
+    dirty.forEach(this::write);
     dirty.clear();
     pinnedSinceSaveBytes = 0;
     tallies.save();
+  }
+
+  /** Unless it has been deleted since it changed. */
+  private void write(Batch batch) {
+    if (batch.dirty) {
+      batch.dirty = false;
+      decrees.stamp(batch);
+      store.put(Keys.progress(batch.id), batch.progress().toByteArray());
+      tallies.update(batch, batch.storedCounts());
+      if (batch.hasStarted()) {
+        recount(batch);
+      } else {
+        unpin(batch);
+      }
+    }
   }
 
   private void pin(Batch batch) {

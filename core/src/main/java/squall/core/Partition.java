@@ -1,8 +1,10 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Commands;
@@ -99,11 +101,16 @@ public final class Partition {
     }
     comparison = commands.hasCheck() ? hashes.check(commands.getCheck()) : null;
     now.entry = ByteString.EMPTY;
+    state.writeAhead();
     return replies;
   }
 
   private void renew(Renewals renewals, boolean answering, Replies.Builder replies) {
-    for (int i = 0; i < renewals.getBatchesCount(); i++) {
+    int count = renewals.getBatchesCount();
+    IntConsumer prefetch =
+        state.batches.started().prefetcher(count, renewals::getBatches, renewals::getIndexes);
+    for (int i = 0; i < count; i++) {
+      prefetch.accept(i);
       long batch = renewals.getBatches(i);
       int index = renewals.getIndexes(i);
       if (leases.renew(batch, index, renewals.getEpochs(i)) == Ruling.RULING_STALE && answering) {
@@ -118,7 +125,15 @@ public final class Partition {
   private void report(
       Commands commands, int dataOffset, boolean answering, Replies.Builder replies) {
     int offset = dataOffset;
-    for (Save save : commands.getSavesList()) {
+    List<Save> saves = commands.getSavesList();
+    IntConsumer prefetch =
+        state
+            .batches
+            .started()
+            .prefetcher(saves.size(), i -> saves.get(i).getBatch(), i -> saves.get(i).getIndex());
+    for (int i = 0; i < saves.size(); i++) {
+      prefetch.accept(i);
+      Save save = saves.get(i);
       Ruling ruling = leases.save(save, offset, answering);
       offset += save.getSize();
       if (answering) {
@@ -187,6 +202,11 @@ public final class Partition {
 
   public boolean wantsSave() {
     return state.wantsSave();
+  }
+
+  /** About what a save writes, however little has changed. */
+  public long imageBytes() {
+    return state.imageBytes();
   }
 
   /** Puts all that it needs into the store, and stops referring to entries up to the one given. */

@@ -3,23 +3,30 @@ package squall.core;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Ended;
 import squall.core.proto.EndedPiece;
 
 /**
- * The records of jobs that were started and have ended. Those that end between two saves are stored
- * as one piece for each 64 indexes, so each is written once and neighbours are read together.
+ * The records of jobs that were started and have ended. Those that end close together in time are
+ * stored as one piece for each 64 indexes, so each is written once and neighbours are read
+ * together.
  */
 final class Records {
   private static final int GROUP_SHIFT = 6;
 
+  /** Past this many, the oldest is written ahead of the save. */
+  private static final int MAX_OPEN_PIECES = 1_024;
+
+  private record Group(long batch, int number) {}
+
   private final Store store;
 
-  /** By batch, then by group. */
-  private final Long2ObjectMap<Int2ObjectMap<OpenPiece>> unsaved = new Long2ObjectOpenHashMap<>();
+  /** Oldest first. */
+  private final SequencedMap<Group, OpenPiece> unsaved = new LinkedHashMap<>();
 
   private long unsavedBytes;
 
@@ -34,16 +41,14 @@ final class Records {
 
   void add(long batch, Ended record) {
     unsaved
-        .computeIfAbsent(batch, _ -> new Int2ObjectOpenHashMap<>(1))
-        .computeIfAbsent(record.getIndex() >> GROUP_SHIFT, _ -> new OpenPiece())
+        .computeIfAbsent(new Group(batch, record.getIndex() >> GROUP_SHIFT), _ -> new OpenPiece())
         .add(record);
-    unsavedBytes += record.getSerializedSize() + 48;
+    unsavedBytes += record.getSerializedSize();
   }
 
   /** Null for a job that has not ended, or was cancelled before it ever started. */
   @Nullable Ended find(long batch, int index) {
-    Int2ObjectMap<OpenPiece> pieces = unsaved.get(batch);
-    OpenPiece piece = pieces == null ? null : pieces.get(index >> GROUP_SHIFT);
+    OpenPiece piece = unsaved.get(new Group(batch, index >> GROUP_SHIFT));
     Ended fresh = piece == null ? null : piece.find(index);
     if (fresh != null) {
       return fresh;
@@ -54,24 +59,36 @@ final class Records {
     return cached.get(index);
   }
 
-  void forget(long batch) {
-    unsaved.remove(batch);
+  /** It looks at the batch's groups or at the open ones, whichever are fewer. */
+  void forget(Batch batch) {
+    int groups = batch.total == 0 ? 0 : (batch.all().last() >> GROUP_SHIFT) + 1;
+    if (groups > unsaved.size()) {
+      unsaved.keySet().removeIf(group -> group.batch == batch.id);
+    } else {
+      IntStream.range(0, groups).forEach(number -> unsaved.remove(new Group(batch.id, number)));
+    }
   }
 
   long unsavedBytes() {
     return unsavedBytes;
   }
 
-  void save() {
-    unsaved.long2ObjectEntrySet().forEach(batch -> save(batch.getLongKey(), batch.getValue()));
-    unsaved.clear();
-    unsavedBytes = 0;
-    cachedBatch = 0;
+  void writeOldest() {
+    writeAllBut(MAX_OPEN_PIECES);
   }
 
-  private void save(long batch, Int2ObjectMap<OpenPiece> pieces) {
-    for (OpenPiece piece : pieces.values()) {
-      store.put(Keys.ended(batch, piece.firstIndex()), piece.toByteArray());
+  void save() {
+    writeAllBut(0);
+    unsavedBytes = 0;
+  }
+
+  private void writeAllBut(int pieces) {
+    while (unsaved.size() > pieces) {
+      var oldest = unsaved.pollFirstEntry();
+      byte[] bytes = oldest.getValue().toByteArray();
+      store.put(Keys.ended(oldest.getKey().batch, oldest.getValue().firstIndex()), bytes);
+      unsavedBytes = Math.max(0, unsavedBytes - bytes.length);
+      cachedBatch = cachedBatch == oldest.getKey().batch ? 0 : cachedBatch;
     }
   }
 

@@ -53,6 +53,9 @@ final class SettingsCache {
   }
 
   private BatchHeader read(Batch batch) {
+    if (batch.headerBytes != null) {
+      return Codecs.parse(BatchHeader.parser(), batch.headerBytes);
+    }
     byte[] key = batch.holdsHeader ? Keys.progress(batch.id) : Keys.header(batch.id);
     byte[] stored = Objects.requireNonNull(store.get(key), "A batch's header is missing");
     return batch.holdsHeader

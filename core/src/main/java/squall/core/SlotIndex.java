@@ -32,6 +32,11 @@ final class SlotIndex {
     return NONE;
   }
 
+  /** Reads the first cell that a search would. */
+  long touch(int hash) {
+    return cells[hash & (cells.length - 1)];
+  }
+
   void add(int hash, int slot) {
     if (++size > cells.length / 4 * 3) {
       resize(cells.length * 2);

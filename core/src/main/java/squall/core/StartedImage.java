@@ -15,7 +15,7 @@ import squall.core.proto.StoredStarted;
  */
 final class StartedImage {
   private static final int PAGES_IN_CHUNK = 32;
-  private static final int BYTES_FOR_A_JOB = 80;
+  private static final int BYTES_FOR_A_JOB = 64;
 
   private final Store store;
   private final StartedJobs started;

@@ -9,6 +9,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StartedJobs {
   private static final int ROWS = StartedPage.ROWS;
+  private static final int FETCHED_AT_ONCE = 64;
 
   /** A page that falls empty is let go. The first free slot is always used first. */
   private final List<@Nullable StartedPage> pages = new ArrayList<>();
@@ -30,6 +34,12 @@ final class StartedJobs {
   private final IntArrayList next = new IntArrayList();
   private final IntArrayList previous = new IntArrayList();
 
+  private final int[] fetching = new int[FETCHED_AT_ONCE];
+
+  /** Keeps the compiler from leaving out reads that are made only to fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   int size() {
     return slots.size();
   }
@@ -38,6 +48,42 @@ final class StartedJobs {
   @Nullable Started find(long batch, int index) {
     int slot = slotOf(batch, index);
     return slot == NONE ? null : job(slot);
+  }
+
+  /**
+   * For finding a list of jobs in turn: tell the result each place in the list beforehand. Finding
+   * one job waits for memory four times over, so this has the processor fetch many side by side.
+   */
+  IntConsumer prefetcher(int count, IntToLongFunction batchAt, IntUnaryOperator indexAt) {
+    return place -> {
+      if (place % FETCHED_AT_ONCE == 0) {
+        int jobs = Math.min(FETCHED_AT_ONCE, count - place);
+        for (int i = 0; i < jobs; i++) {
+          fetching[i] = hash(batchAt.applyAsLong(place + i), indexAt.applyAsInt(place + i));
+        }
+        fetch(jobs);
+      }
+    };
+  }
+
+  /** Turns hashes into likely slots. Each step has its own loop, so that no read awaits another. */
+  private void fetch(int jobs) {
+    long sum = 0;
+    for (int i = 0; i < jobs; i++) {
+      sum += slots.touch(fetching[i]);
+    }
+    int found = 0;
+    for (int i = 0; i < jobs; i++) {
+      fetching[found] = slots.find(fetching[i], _ -> true);
+      found += fetching[found] == NONE ? 0 : 1;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += pageOf(fetching[i]).isFull() ? 1 : 0;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += pageOf(fetching[i]).touch(fetching[i] % ROWS);
+    }
+    touched += sum;
   }
 
   /** The batch must stay in memory until the job is removed. */

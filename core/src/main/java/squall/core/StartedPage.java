@@ -126,6 +126,15 @@ final class StartedPage {
     }
   }
 
+  /** Reads some of all that a renewal or a checkpoint of that row would. */
+  long touch(int row) {
+    return get(row, Column.BATCH)
+        + get(row, Column.HELD_BEFORE_MS)
+        + get(row, Column.CHECKPOINT_SIZE)
+        + deadlinesMs[row]
+        + (batches[row] == null ? 0 : 1);
+  }
+
   long get(int row, Column column) {
     return column.read(words[row * Column.WORDS_IN_ROW + column.word()]);
   }

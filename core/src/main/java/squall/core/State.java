@@ -100,7 +100,20 @@ final class State {
   boolean wantsSave() {
     long unsaved = records.unsavedBytes() + batches.unsavedBytes();
     unsaved += DELETED_JOB_BYTES * deletedSinceSave;
-    return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * (imageBytes + started.bytes()));
+    return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * imageBytes());
+  }
+
+  long imageBytes() {
+    return imageBytes + started.bytes();
+  }
+
+  /**
+   * After an entry: gives the store what has waited longest for a save, so that the save finds
+   * little left to do. It lasts only from that save, like all that the store is given.
+   */
+  void writeAhead() {
+    records.writeOldest();
+    batches.writeOldest();
   }
 
   void save(long releaseThrough) {

@@ -137,7 +137,7 @@ final class Submissions {
     }
     state.prerequisites.deleted(batch);
     state.failureLimits.deleted(batch);
-    state.records.forget(batch.id);
+    state.records.forget(batch);
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {
       state.store.delete(Keys.sweep(batch.id));

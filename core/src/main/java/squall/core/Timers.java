@@ -1,6 +1,5 @@
 package squall.core;
 
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.Phase;
@@ -13,15 +12,21 @@ import squall.core.proto.Phase;
 final class Timers {
   private static final int MIN_LOOK_AHEAD_MS = 1_000;
 
-  private record Due(long atMs, long batch, int index) {}
+  private record Due(long atMs, long batch, int index) implements Comparable<Due> {
+    @Override
+    public int compareTo(Due other) {
+      if (atMs != other.atMs) {
+        return Long.compare(atMs, other.atMs);
+      }
+      return batch != other.batch
+          ? Long.compare(batch, other.batch)
+          : Integer.compare(index, other.index);
+    }
+  }
 
   private final StartedJobs started;
   private final Now now;
-  private final PriorityQueue<Due> soon =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Due::atMs)
-              .thenComparingLong(Due::batch)
-              .thenComparingInt(Due::index));
+  private final PriorityQueue<Due> soon = new PriorityQueue<>();
 
   /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
   private long horizonMs = -1;

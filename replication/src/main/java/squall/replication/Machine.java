@@ -27,6 +27,11 @@ public interface Machine {
   /** Whether enough has changed in memory that a {@link #save} is due. */
   boolean wantsSave();
 
+  /** About what a save writes, however little has changed. As much may gather between saves. */
+  default long imageBytes() {
+    return 0;
+  }
+
   /**
    * Puts into the keyspace whatever a new machine needs to carry on from the last command applied.
    * Afterwards neither this machine nor the saved state may refer to commands up to {@code

@@ -84,11 +84,14 @@ final class Applier implements Machine.CommandLog {
   }
 
   void saveIfDue() {
-    long limit = seat.site.tuning.saveBytes();
-    if (!keyspace.saving() && (keyspace.bufferedBytes() >= limit || machine.wantsSave())) {
-
+    if (!keyspace.saving() && (keyspace.bufferedBytes() >= saveBytes() || machine.wantsSave())) {
       save(0, () -> {});
     }
+  }
+
+  /** With a fixed amount, the cost of saves would grow as the square of the load. */
+  private long saveBytes() {
+    return Math.max(seat.site.tuning.saveBytes(), machine.imageBytes());
   }
 
   /**
@@ -122,7 +125,7 @@ final class Applier implements Machine.CommandLog {
       return 0;
     }
     long usedBytes = 0;
-    long waitAt = (long) seat.site.tuning.saveBytes() * BUFFERS_BEFORE_WAITING;
+    long waitAt = saveBytes() * BUFFERS_BEFORE_WAITING;
     while (applied < log.commit() && !(keyspace.saving() && keyspace.bufferedBytes() >= waitAt)) {
       if (usedBytes >= limitBytes) {
         wake();

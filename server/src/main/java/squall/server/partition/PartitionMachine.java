@@ -150,6 +150,11 @@ public final class PartitionMachine implements Machine {
   }
 
   @Override
+  public long imageBytes() {
+    return partition.imageBytes();
+  }
+
+  @Override
   public void save(long releaseThrough) {
     partition.save(releaseThrough);
   }

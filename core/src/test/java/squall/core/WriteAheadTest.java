@@ -1,0 +1,54 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.core.proto.Commands;
+import squall.core.proto.Scope;
+import squall.core.proto.Verdict;
+
+/** What changes is given to the store as it goes, so that no save has much to do. */
+final class WriteAheadTest {
+  private static final int BATCHES = 3_000;
+
+  private final Shard shard = new Shard();
+
+  @Test
+  void aSaveWritesFewKeysHoweverManyJobsHaveEndedSinceTheLast() {
+    Commands.Builder submit = Commands.newBuilder();
+    IntStream.range(0, BATCHES).forEach(_ -> submit.addOrders(Shard.jobs(spec(), 2)));
+    shard.apply(submit);
+    List<Lease> leases = new ArrayList<>(shard.lease(2 * BATCHES));
+    Collections.shuffle(leases, new Random(1));
+    Verdict.Builder success = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
+    for (List<Lease> some : Lists.partition(leases.subList(0, 5_000), 500)) {
+      Commands.Builder results = Commands.newBuilder();
+      some.forEach(lease -> results.addFinishes(shard.finish(lease, success)));
+      shard.apply(results);
+    }
+    assertThat(shard.count(Scope.newBuilder()).getSucceeded()).isEqualTo(5_000);
+    Map<byte[], byte[]> before = new TreeMap<>(shard.steady.store.keys);
+
+    shard.steady.restart(0);
+
+    assertThat(shard.steady.store.keys.entrySet())
+        .filteredOn(key -> !Arrays.equals(key.getValue(), before.get(key.getKey())))
+        .hasSizeLessThan(1_300);
+    assertThat(shard.jobs())
+        .filteredOn(job -> job.getState() == JobState.JOB_STATE_SUCCEEDED)
+        .hasSize(5_000);
+  }
+}
