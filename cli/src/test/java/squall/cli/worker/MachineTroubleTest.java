@@ -29,7 +29,7 @@ class MachineTroubleTest extends OnACluster {
             "trap 'exit $((SQUALL_INDEX % 2))' TERM; sleep 600 & echo $$ >> $DIR/pids; wait",
             "--array", "1-8");
     eventually(() -> yard.lines("pids").size() == 8);
-    shell("kill $(cat pids); sleep 0.05; kill " + worker.pid());
+    shell("kill -TERM $(sed s/^/-/ pids); sleep 0.3; kill " + worker.pid());
     worker.waitFor();
 
     assertThat(yard.jobs(sweep)).map(Yard::outcomes).containsOnly(List.of(OUTCOME_RELEASED));
