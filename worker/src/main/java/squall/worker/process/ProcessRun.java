@@ -186,6 +186,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private final Health.Before before = machine.health().before();
     private @Nullable Trouble trouble;
     private long decidedAtMs;
+    private long cleaningsBefore;
 
     Launch(JobFolder folder, @Nullable Path setupFolder) {
       this.folder = folder;
@@ -202,6 +203,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       try {
         Descriptor.requireSpare(SPARE_DESCRIPTORS);
         machine.workspace().restore();
+        cleaningsBefore = machine.workspace().cleanings();
         folder.create(lease, files, output, settings.user());
         checkpoint =
             new CheckpointFile(
@@ -302,7 +304,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       if (used != null && !used.isWhole()) {
         return new Trouble("the job's setup folder was removed while it ran", true);
       }
-      return verdict.succeeded() ? null : machine.health().explain(verdict, output.tail(), before);
+      if (verdict.succeeded()) {
+        return null;
+      }
+      Trouble shortage = machine.health().explain(verdict, output.tail(), before);
+      if (shortage == null && machine.workspace().cleanings() != cleaningsBefore) {
+        return new Trouble("files in the worker's folder were removed while the job ran", true);
+      }
+      return shortage;
     }
 
     private void makeRoomIfShort() {

@@ -3,6 +3,7 @@ package squall.worker.process;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -37,6 +38,7 @@ import squall.worker.linux.Spawner;
  */
 final class Workspace {
   private static final String NAME = "squall-worker-";
+  private static final String SEAL = "seal";
   private static final long CLEAR_UP_MS = 10_000;
   private static final int MOST_TRIES = 10;
   private static final Set<PosixFilePermission> PRIVATE =
@@ -66,6 +68,7 @@ final class Workspace {
   private Descriptor lock;
   private Object identity;
   private long made;
+  private long cleanings;
 
   /** Clears up after dead workers in {@code workDir}, and makes a folder there. */
   Workspace(Path workDir, Marks marks, boolean sharedWithJobUser)
@@ -95,6 +98,22 @@ final class Workspace {
       lock = fresh;
       identity = identity();
     }
+  }
+
+  /**
+   * Rises once files have been removed behind our back, which an empty one shows by its absence.
+   */
+  long cleanings() {
+    File seal = folder.resolve(SEAL).toFile();
+    if (!seal.exists()) {
+      cleanings++;
+      try {
+        seal.createNewFile();
+      } catch (IOException _) {
+        // The folder is gone or its disk is full, so doubt remains until the next try.
+      }
+    }
+    return cleanings;
   }
 
   private Object identity() throws IOException {
@@ -176,6 +195,7 @@ final class Workspace {
 
   /** Kills whatever still runs, and removes the folder. */
   void close() throws InterruptedException {
+    folder.resolve(SEAL).toFile().delete();
     watchdog.unleash();
     lock.close();
   }

@@ -42,6 +42,23 @@ class TroubleTest extends Bench {
   }
 
   @Test
+  void aFailureIsInDoubtIfACleanerTookFilesWhileItsJobRan() throws Exception {
+    Job job =
+        start(
+                script(
+                    "touch own; echo ready; while [ -e own ]; do sleep 0.02; done; sleep 0.2;"
+                        + " false"))
+            .saying("ready");
+    new ProcessBuilder("find", "work", "-type", "f", "-delete")
+        .directory(dir.toFile())
+        .start()
+        .waitFor();
+
+    assertThat(job.end().trouble()).isNotNull().asString().contains("were removed");
+    assertThat(run(command("false")).trouble()).isNull();
+  }
+
+  @Test
   void aFolderThatCannotBeMadeIsTheMachinesFault() throws Exception {
     outside("rm -r work; touch work");
     assertThat(run(command("true")).trouble()).matches(it -> it != null && !it.mayBeJobsDoing());
