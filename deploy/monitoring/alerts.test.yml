@@ -121,6 +121,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="SquallReplicasDiffer", instance="a"}', value: 1 }
 
+  - name: memory is short for a moment, and then for long
+    interval: 1m
+    input_series:
+      - series: 'squall_caught_up{instance="a"}'
+        values: 1x90
+      - series: 'squall_memory_short{instance="a", jobs="waiting"}'
+        values: 0x5 1 0x9 1x10
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - { labels: '{alertname="SquallMemoryShort"}', value: 1 }
+
   - name: a disk fills
     interval: 1m
     input_series:

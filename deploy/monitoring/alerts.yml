@@ -87,6 +87,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} will be full within four hours."
           action: Free space, `squall delete` old sweeps, or add servers.
 
+      - alert: SquallMemoryShort
+        # A shortage comes and goes as jobs end, so this asks how much of the time it lasts.
+        expr: max by (jobs) (avg_over_time(squall_memory_short[5m])) > 0.3
+        labels: { severity: critical }
+        annotations:
+          summary: "A server is short of memory for {{ $labels.jobs }} jobs, so new work waits."
+          action: Run `squall cluster status`, which names it. Give it a larger heap, or add servers.
+
       - alert: SquallConnectionsNearLimit
         expr: squall_connections > 0.9 * squall_connections_limit
         for: 5m

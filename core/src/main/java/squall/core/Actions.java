@@ -119,6 +119,9 @@ final class Actions {
 
   private long apply(Act act, Batch batch, RoaringBitmap among, Selection selection) {
     Ledger ledger = state.ledger;
+    if (act.getVerb() == Verb.VERB_RELEASE) {
+      state.dependants.beforeRelease(batch);
+    }
     long changed =
         switch (act.getVerb()) {
           case VERB_CANCEL -> ledger.cancel(batch, selection.pick(batch, among), act.getReason());

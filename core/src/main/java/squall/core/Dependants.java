@@ -18,12 +18,16 @@ import squall.api.Verb;
 import squall.core.proto.Act;
 import squall.core.proto.DueEvents;
 import squall.core.proto.Endings;
+import squall.core.proto.LaneRoom;
 import squall.core.proto.Notice;
 
 /**
  * The batches at home here that wait for their {@code after}. Each is stored under the event that
  * it waits for, and costs nothing until the {@link Prerequisites} of that event's partition say
  * that it has happened. All that they say is final, so hearing it twice is harmless.
+ *
+ * <p>A batch that is freed or released while there is no room for its lanes waits in the same way,
+ * for the event that there is.
  */
 final class Dependants {
   /** Ticks do the bulk, so that callers are not held up while a million dependants are freed. */
@@ -34,21 +38,27 @@ final class Dependants {
   /** In place of a dependant: the partitions in which a spread sweep's event has happened. */
   private static final long PARTS_HEARD = 0;
 
+  /** In place of a prerequisite: its events are the numbers of {@link LaneRoom}. */
+  private static final long ROOM = 0;
+
   private static final byte[] NOTHING = {};
 
   private final Store store;
   private final Now now;
   private final Batches batches;
+  private final Queues queues;
   private final Outbox outbox;
   private final ArrayDeque<DueEvents> due;
 
   /** The events that this entry is to ask about, by partition and batch. */
   private final Map<Integer, Map<Long, RoaringBitmap>> questions = new TreeMap<>();
 
-  Dependants(Store store, Now now, Batches batches, Outbox outbox, List<DueEvents> due) {
+  Dependants(
+      Store store, Now now, Batches batches, Queues queues, Outbox outbox, List<DueEvents> due) {
     this.store = store;
     this.now = now;
     this.batches = batches;
+    this.queues = queues;
     this.outbox = outbox;
     this.due = new ArrayDeque<>(due);
   }
@@ -160,15 +170,21 @@ final class Dependants {
       while (room > 0 && !events.isEmpty()) {
         int event = events.first();
         LongList found = waitingFor(first, event, room);
+        boolean stillNoRoom = false;
         for (long id : found.toLongArray()) {
           store.delete(Keys.dependant(first.getBatch(), event, id));
           Batch dependant = batches.find(id);
           if (dependant != null && dependant.blocked) {
-            act.accept(dependant, verdict(dependant.spec(), first.getProblem()));
+            Act verdict = verdict(dependant.spec(), first.getProblem());
+            if (verdict.getVerb() == Verb.VERB_CANCEL || !waitForRoom(dependant)) {
+              act.accept(dependant, verdict);
+            } else if (first.getBatch() == ROOM) {
+              stillNoRoom |= queues.roomNeeded(dependant).getNumber() == event;
+            }
           }
           first.setLastDependant(id);
         }
-        if (found.size() < room) {
+        if (found.size() < room || stillNoRoom) {
           events.remove(event);
           first.clearLastDependant();
         }
@@ -176,6 +192,36 @@ final class Dependants {
       }
       makeDue(first, events);
     }
+  }
+
+  /** Those that wait for room try again, in order, until one still finds none. */
+  void setRoom(LaneRoom room) {
+    queues.changeTotals().setLaneRoom(room);
+    due.removeIf(events -> events.getBatch() == ROOM);
+    makeDue(
+        DueEvents.newBuilder().setBatch(ROOM),
+        RoaringBitmap.bitmapOfRange(0, LaneRoom.LANE_ROOM_NONE_VALUE));
+  }
+
+  /** Blocks a batch whose queued jobs are all held, if there is no room for their lanes. */
+  void beforeRelease(Batch batch) {
+    if (!batch.blocked
+        && batch.pools.stream().allMatch(pool -> pool.kind().held())
+        && waitForRoom(batch)) {
+      batch.blocked = true;
+      batches.changed(batch);
+    }
+  }
+
+  /** Returns whether it has to. */
+  private boolean waitForRoom(Batch batch) {
+    int room = queues.laneRoom().getNumber();
+    int needed =
+        room == LaneRoom.LANE_ROOM_FOR_ALL_VALUE ? room : queues.roomNeeded(batch).getNumber();
+    if (room > needed) {
+      store.put(Keys.dependant(ROOM, needed, batch.id), NOTHING);
+    }
+    return room > needed;
   }
 
   private LongList waitingFor(DueEvents.Builder events, int event, int limit) {

@@ -1,6 +1,7 @@
 package squall.core;
 
 import java.util.List;
+import squall.core.proto.Act;
 import squall.core.proto.Delivered;
 import squall.core.proto.Notice;
 import squall.core.proto.Order;
@@ -46,9 +47,18 @@ final class Orders {
     if (inTick) {
       state.watches.take().forEach(this::convert);
     }
-    state.dependants.settleSome(inTick, actions::onWhole);
+    state.dependants.settleSome(inTick, this::settle);
     state.dependants.ask();
     state.prerequisites.announce();
+  }
+
+  /** A sweep's part that was released may have waited for room by itself. */
+  private void settle(Batch dependant, Act act) {
+    if (state.now.isHomeOf(dependant.id)) {
+      actions.onWhole(dependant, act);
+    } else {
+      actions.onPart(dependant.id, act);
+    }
   }
 
   /** Whether ticks have some following up to do. */
@@ -88,6 +98,7 @@ final class Orders {
           reply.setChanged(state.outbox.hear(order.getParcel().getNoticesList(), this::heed));
       case DELIVERED -> delivered(order.getDelivered());
       case RECALL -> leases.recall(order.getRecall());
+      case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case LEND -> state.policies.lend(order.getLend());
       case KIND_NOT_SET -> {}
     }

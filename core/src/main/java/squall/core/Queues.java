@@ -15,6 +15,7 @@ import squall.core.proto.Hints;
 import squall.core.proto.Image;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
+import squall.core.proto.LaneRoom;
 import squall.core.proto.QueueHint;
 import squall.core.proto.StoredLane;
 import squall.core.proto.StoredQueue;
@@ -22,6 +23,9 @@ import squall.core.proto.Totals;
 
 /** A partition's active queues and lanes, its totals, and the hints that describe them. */
 final class Queues {
+  /** So many lanes cost little. A partition may always have them, or nothing might ever run. */
+  private static final int FEW_LANES = 100;
+
   private final Store store;
   private final Now now;
   private final Map<String, QueueState> queues = new LinkedHashMap<>();
@@ -73,6 +77,22 @@ final class Queues {
   /** About the heap that the lanes and queues take. */
   long bytes() {
     return laneBytes + (long) Footprints.QUEUE * queues.size();
+  }
+
+  LaneRoom laneRoom() {
+    return totals.getLaneRoom();
+  }
+
+  /** The least room with which a batch's jobs may all join their lanes. */
+  LaneRoom roomNeeded(Batch batch) {
+    if (lanes.size() < FEW_LANES
+        || batch.pools.stream()
+            .allMatch(pool -> lanesByKey.containsKey(batch.laneKey(pool.kind())))) {
+      return LaneRoom.LANE_ROOM_NONE;
+    }
+    return lanesByQueue.getOrDefault(batch.queue(), Set.of()).size() < FEW_LANES
+        ? LaneRoom.LANE_ROOM_FOR_QUEUES_WITH_FEW
+        : LaneRoom.LANE_ROOM_FOR_ALL;
   }
 
   boolean isBraked() {

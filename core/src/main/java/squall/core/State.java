@@ -76,7 +76,7 @@ final class State {
     Attempts attempts = new Attempts(store);
     outbox = new Outbox(store, now, queues, image.getOutbox());
     prerequisites = new Prerequisites(store, now, batches, outbox);
-    dependants = new Dependants(store, now, batches, outbox, image.getDueList());
+    dependants = new Dependants(store, now, batches, queues, outbox, image.getDueList());
     ledger =
         new Ledger(
             now, batches, queues, timers, records, journal, checkpoints, attempts, prerequisites);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import squall.core.proto.LaneRoom;
 import squall.core.proto.MemoryUse;
 import squall.server.Thresholds;
 import squall.server.call.Refusal;
@@ -37,7 +38,8 @@ public final class MemoryBudget {
   private final Thresholds thresholds;
   private final RandomGenerator random;
   private final Map<String, Heap> heaps = new TreeMap<>();
-  private @Nullable String shortage;
+  private volatile @Nullable String shortage;
+  private volatile LaneRoom laneRoom = LaneRoom.LANE_ROOM_FOR_ALL;
 
   public MemoryBudget(Board board, int partitions, Thresholds thresholds, RandomGenerator random) {
     this.random = random;
@@ -54,7 +56,7 @@ public final class MemoryBudget {
     review();
   }
 
-  /** Why no job is granted and no submission taken, or null if they are. */
+  /** Why no job is granted and no submission taken, or null if they are. Any thread may ask. */
   public @Nullable String startedShortage() {
     return shortage;
   }
@@ -66,6 +68,22 @@ public final class MemoryBudget {
    * @param part how much of their share they may fill
    */
   public @Nullable String lanesShortage(long comingBytes, double part) {
+    String server = shortOfLanes(comingBytes, part);
+    return server == null
+        ? null
+        : ("Server %s is short of memory for jobs that wait in so many queues, or with so many"
+                + " priorities, needs and setups. Submissions wait until some have run or are"
+                + " cancelled.")
+            .formatted(server);
+  }
+
+  /** As of the last hints. Any thread may ask. */
+  public LaneRoom laneRoom() {
+    return laneRoom;
+  }
+
+  /** The first server that is, or null. */
+  private @Nullable String shortOfLanes(long comingBytes, double part) {
     long onBoard = comingBytes;
     long largest = 0;
     for (int partition = 0; partition < partitions; partition++) {
@@ -79,10 +97,7 @@ public final class MemoryBudget {
       }
       if (bytes > part * thresholds.lanesShare() * server.getValue().getBytes()
           || largest > part * PARTITION_LANES_BYTES) {
-        return ("Server %s is short of memory for jobs that wait in so many queues, or with so many"
-                + " priorities, needs and setups. Submissions wait until some have run or are"
-                + " cancelled.")
-            .formatted(server.getKey());
+        return server.getKey();
       }
     }
     return null;
@@ -101,6 +116,12 @@ public final class MemoryBudget {
   }
 
   private void review() {
+    if (shortOfLanes(0, FOR_MANY_LANES) == null) {
+      laneRoom = LaneRoom.LANE_ROOM_FOR_ALL;
+    } else {
+      boolean full = shortOfLanes(0, 1) != null;
+      laneRoom = full ? LaneRoom.LANE_ROOM_NONE : LaneRoom.LANE_ROOM_FOR_QUEUES_WITH_FEW;
+    }
     String found = null;
     for (var server : heaps.entrySet()) {
       if (found == null && isShort(server.getValue())) {

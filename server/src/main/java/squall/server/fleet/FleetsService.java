@@ -21,6 +21,7 @@ import squall.api.Timeline;
 import squall.api.TimelineRequest;
 import squall.api.Token;
 import squall.core.Shapes;
+import squall.core.proto.LaneRoom;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
@@ -59,6 +60,16 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   /** The whole cluster as of a few seconds ago. Any thread may ask. */
   public Sample latestSample() {
     return historian.latest();
+  }
+
+  /** Whether started jobs fill their share of some server's heap. Any thread may ask. */
+  public boolean isShortForStarted() {
+    return parts.memory().startedShortage() != null;
+  }
+
+  /** The same for the queues and lanes of waiting jobs. */
+  public boolean isShortForWaiting() {
+    return parts.memory().laneRoom() != LaneRoom.LANE_ROOM_FOR_ALL;
   }
 
   /** Any thread may ask. */

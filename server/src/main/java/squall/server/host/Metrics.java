@@ -34,6 +34,8 @@ record Metrics(MeterRegistry registry) {
     addDivergences(divergences);
     addFleet(fleets::latestSample);
     addChurn(fleets::tally);
+    addShortage("started", fleets::isShortForStarted);
+    addShortage("waiting", fleets::isShortForWaiting);
     if (tls != null) {
       addCertificate(tls);
     }
@@ -142,6 +144,15 @@ record Metrics(MeterRegistry registry) {
     counter("squall.jobs.submitted", "Jobs that were accepted.", () -> tally.get().submitted());
     counter("squall.jobs.requeued", "Jobs that were queued again.", () -> tally.get().requeues());
     counter("squall.jobs.ended", "Jobs that reached a final state.", () -> tally.get().ended());
+  }
+
+  private void addShortage(String jobs, Supplier<Boolean> isShort) {
+    gauge(
+        "squall.memory.short",
+        "1 while such jobs fill their share of some server's heap.",
+        () -> isShort.get() ? 1 : 0,
+        "jobs",
+        jobs);
   }
 
   private void addCertificate(TlsFiles tls) {

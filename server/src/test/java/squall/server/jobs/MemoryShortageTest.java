@@ -3,6 +3,7 @@ package squall.server.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 
@@ -26,6 +27,9 @@ import squall.server.call.Refusal;
 /** When a server's memory runs short, new work waits, and the work in hand goes on. */
 final class MemoryShortageTest {
   private static final int HEAP_BYTES = 4 << 20;
+
+  /** The small server has room for the lanes of about 250. */
+  private static final int FLOOD = 1_500;
 
   /** Only the last server is small. It leads no partition, so it stands for a follower. */
   private final Desk desk =
@@ -78,6 +82,67 @@ final class MemoryShortageTest {
     desk.act(Verb.VERB_CANCEL, queue("flood"));
     desk.cluster.advance(100);
     assertThat(desk.submit(priorities(220, 1))).hasSize(1);
+  }
+
+  @Test
+  void aFloodOfDependantsGetsItsLanesAsThereIsRoom() {
+    String build = desk.submit(job("build"));
+    SubmitRequest.Builder tests = priorities(0, FLOOD);
+    tests.getJobsBuilderList().forEach(test -> test.setAfter(build));
+    List<String> ids = desk.submit(tests);
+
+    desk.end(desk.lease(1), _ -> "");
+
+    assertFreedAsThereIsRoom(ids);
+  }
+
+  @Test
+  void aFloodOfReleasedJobsGetsItsLanesAsThereIsRoom() {
+    List<String> ids = new ArrayList<>();
+    for (int first = 0; first < FLOOD; first += 100) {
+      List<String> some = desk.submit(priorities(first, 100));
+      some.forEach(job -> desk.act(Verb.VERB_HOLD, id(job)));
+      desk.cluster.advance(100);
+      ids.addAll(some);
+    }
+
+    ids.forEach(job -> desk.act(Verb.VERB_RELEASE, id(job)));
+
+    assertFreedAsThereIsRoom(ids);
+  }
+
+  @Test
+  void dependantsRunEvenIfTheirQueuesAloneFillTheMemory() {
+    String build = desk.submit(job("build"));
+    SubmitRequest.Builder tests = SubmitRequest.newBuilder();
+    IntStream.range(0, 700)
+        .forEach(i -> tests.addJobs(job("test").setQueue("q" + i).setAfter(build)));
+    List<String> ids = desk.submit(tests);
+
+    runAll();
+
+    assertThat(ids).allMatch(job -> desk.get(job).hasResult());
+  }
+
+  private void runAll() {
+    for (int round = 0; round < 30; round++) {
+      desk.end(desk.lease(200), _ -> "");
+      desk.cluster.advance(2_000);
+    }
+  }
+
+  private void assertFreedAsThereIsRoom(List<String> ids) {
+    desk.cluster.advance(5_000);
+    assertThat(desk.cluster.front(0).fleets().isShortForWaiting()).isTrue();
+    assertThat(desk.cluster.front(0).fleets().latestSample().getWantedSlots())
+        .isBetween(100L, 700L);
+    var why = desk.cluster.call(desk.cluster.front(0).jobs()::explain, Desk.request(ids.getLast()));
+    assertThat(why.getReason()).isEqualTo("server_memory");
+
+    runAll();
+
+    assertThat(ids).allMatch(job -> desk.get(job).hasResult());
+    assertThat(desk.cluster.front(0).fleets().isShortForWaiting()).isFalse();
   }
 
   @Test

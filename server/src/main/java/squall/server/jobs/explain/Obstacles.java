@@ -13,6 +13,7 @@ import squall.api.FitReply;
 import squall.api.JobSpec;
 import squall.core.BatchIds;
 import squall.core.Shapes;
+import squall.core.proto.LaneRoom;
 import squall.server.FrontParts;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
@@ -29,7 +30,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
    *
    * @param id what a command would name them by
    * @param held how many of them are held, by themselves or with their queue
-   * @param blocked they wait for their {@code after}
+   * @param blocked they wait for their {@code after}, or for room for their lanes
    * @param atCap their sweep runs as many as it may
    */
   record Waiting(String id, JobSpec spec, long held, boolean blocked, boolean atCap) {}
@@ -81,7 +82,14 @@ public record Obstacles(FrontParts parts, Machines machines) {
       found.add(
           because("held", "%s held. `squall release %s` ends that.".formatted(which, jobs.id)));
     }
-    if (jobs.blocked) {
+    if (jobs.blocked && parts.memory().laneRoom() != LaneRoom.LANE_ROOM_FOR_ALL) {
+      found.add(
+          because(
+              "server_memory",
+              "A server is short of memory for so many queues, priorities, needs and setups. Jobs"
+                  + " that are freed or released may wait until some have run or are cancelled."));
+    }
+    if (jobs.blocked && !jobs.spec.getAfter().isEmpty()) {
       String event = jobs.spec.getAfterAny() ? "end" : "succeed";
       found.add(
           because(
