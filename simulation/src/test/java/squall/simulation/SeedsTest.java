@@ -36,7 +36,7 @@ final class SeedsTest {
             "submissions refused",
             "workers pointed to a server",
             "workers told to gather",
-            "workers told to rest a queue");
+            "credits for heavy saves");
   }
 
   @Test

@@ -59,12 +59,15 @@ final class Claim {
   /** The report that ends the lease. It goes after the checkpoint. */
   @Nullable Report last;
 
-  /** It is queued in the outbox, awaits an answer, or waits to try again. */
-  boolean inOutbox;
+  /** Where it waits in the outbox, if it does. */
+  @Nullable ReportQueue waitsIn;
+
+  /** It has a report that is unanswered, or that waits to be tried again. */
+  boolean reporting;
 
   private long sequence;
 
-  /** When it last sent a save. */
+  /** When it sent the last save that was taken. One that must be sent again is no more frequent. */
   long savedMs = Long.MIN_VALUE / 2;
 
   Claim(Lease lease) {
@@ -89,6 +92,14 @@ final class Claim {
 
   boolean hasSaved() {
     return sequence > 0;
+  }
+
+  boolean hasReport() {
+    return !closed && (checkpoint != null || last != null);
+  }
+
+  int saveBytes() {
+    return checkpoint == null ? 0 : checkpoint.getSerializedSize();
   }
 
   boolean hasHeavySave(long nowMs) {

@@ -178,7 +178,7 @@ public final class Worker {
       connection.send(message.build(), unansweredBytes);
       message.clear();
     }
-    connection.send(message.addAllReports(reports.getReportsList()).build(), unansweredBytes);
+    connection.send(message.mergeFrom(reports.build()).build(), unansweredBytes);
   }
 
   private WorkerStatus status() {
@@ -270,7 +270,7 @@ public final class Worker {
         claims.outbox.onAccepted(message.getAccepted(i));
       }
       message.getRejectedList().forEach(claims.outbox::onRejected);
-      message.getRestsList().forEach(claims.outbox::onRest);
+      message.getCreditsList().forEach(claims.outbox::onCredit);
       // Before the answers to renewals, which say nothing of the age of what came with them.
       message.getLeasesList().forEach(Worker.this::admit);
       for (RenewalAnswer answer : message.getRenewalsList()) {

@@ -79,21 +79,6 @@ class FailoverTest {
   }
 
   @Test
-  void checkpointsThatWereNotAnsweredDoNotFloodTheNextServer() {
-    FakeMachine machine = new FakeMachine(cluster, 25);
-    List<FakeJob> jobs = cluster.sweep(25, HOUR);
-    time.advance(1_000);
-    cluster.health[machine.session().server] = Health.FROZEN;
-    machine.copies.forEach(copy -> copy.save("x".repeat(1_024)));
-    time.advance(7_000);
-
-    List<WorkerMessage> received = machine.session().received;
-    assertThat(received.getFirst().getReportsCount()).isOne();
-    assertThat(received).allMatch(message -> message.getReportsCount() < 10);
-    assertThat(jobs).allMatch(job -> job.checkpoint.getSequence() == 1);
-  }
-
-  @Test
   void everyNewMachineHasWorkWithinASecondThoughAServerIsSilent() {
     cluster.health[0] = Health.FROZEN;
     cluster.sweep(30, HOUR);

@@ -2,15 +2,18 @@ package squall.worker;
 
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
+import squall.api.Credit;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.LeaseRef;
@@ -45,6 +48,10 @@ final class FakeCluster implements Witness {
   int gatherMs;
   long reportDelayMs;
   int reportsToBounce;
+
+  /** The queues that get no credit, with "" for light saves. */
+  final Set<String> paced = new HashSet<>();
+
   private final Map<String, FakeJob> jobs = new LinkedHashMap<>();
 
   FakeCluster(long seed) {
@@ -184,6 +191,12 @@ final class FakeCluster implements Witness {
       }
     }
 
+    void credit(String queue, int bytes) {
+      reply(
+          ServerMessage.newBuilder()
+              .addCredits(Credit.newBuilder().setQueue(queue).setBytes(bytes)));
+    }
+
     void grant(FakeJob job) {
       slotsGranted += Math.max(1, job.spec.getSlots());
       suspectsGranted += job.losses >= 3 ? 1 : 0;
@@ -225,6 +238,12 @@ final class FakeCluster implements Witness {
       answer.setQuiet(message.getOffer().getClosed());
       if (message.hasRenewal()) {
         answer.addRenewals(renew(message.getRenewal()));
+      }
+      for (Credit wanted : message.getWantedList()) {
+        if (!paced.contains(wanted.getQueue())) {
+          answer.addCredits(
+              wanted.getQueue().isEmpty() ? wanted.toBuilder().setBytes(1 << 20).build() : wanted);
+        }
       }
       if (answer.build().getSerializedSize() > 0) {
         reply(answer);

@@ -48,22 +48,17 @@ class GatheringTest {
   }
 
   @Test
-  void oneCheckpointTurnedAwayRestsThemAllButNoResult() {
-    cluster.reportsToBounce = 1;
-    machine.copies.getFirst().save("turned away");
-    while (cluster.reportsToBounce > 0) {
-      time.advance(10);
+  void aQueueThatWaitsForCreditDoesNotHurryOtherSaves() {
+    cluster.paced.add("default");
+    machine.copies.getFirst().save("x".repeat(100_000));
+    time.advance(10_000);
+    int before = machine.messages().size();
+    for (int copy = 1; copy < 25; copy++) {
+      machine.copies.get(copy).save("small");
+      time.advance(50);
     }
-    time.advance(20);
-    machine.copies.get(1).save("rests");
-    machine.copies.get(2).save("last");
-    machine.copies.get(2).endIn(10, Ending.exited(1, "failed"));
-    time.advance(100);
 
-    assertThat(jobs.get(2).state).isEqualTo(JobState.JOB_STATE_FAILED);
-    assertThat(jobs.get(1).checkpoint.getSequence()).isZero();
-    time.advance(5_000);
-    assertThat(jobs.subList(0, 3)).allMatch(job -> job.checkpoint.getSequence() == 1);
+    assertThat(machine.messages().size() - before).isLessThanOrEqualTo(1);
   }
 
   @Test

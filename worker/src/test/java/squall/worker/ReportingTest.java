@@ -7,15 +7,11 @@ import static squall.api.Outcome.OUTCOME_CANCELLED;
 import static squall.api.Outcome.OUTCOME_FAILED;
 import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
 import static squall.api.Outcome.OUTCOME_LOST;
-import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_SETUP_FAILED;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import squall.api.Report;
-import squall.api.Rest;
 import squall.api.ServerMessage;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
@@ -102,56 +98,9 @@ class ReportingTest {
     machine.copies.get(2).endIn(1, Ending.exited(0, ""));
     time.advance(10);
 
-    assertThat(machine.reports()).map(Report::getHeavyInQueue).containsExactly("default", "", "");
-  }
-
-  @Test
-  void aRestingQueueSendsItsNewestSaveLaterAndHoldsUpNoOtherQueue() {
-    List<FakeJob> jobs = cluster.sweep(2, HOUR);
-    jobs.getFirst().spec.setQueue("flood");
-    time.advance(100);
-    rest("flood", 10_000);
-    machine.copies.forEach(copy -> copy.save("x".repeat(100_000)));
-    machine.copies.getFirst().save("y".repeat(100_000));
-
-    time.advance(9_000);
-    assertThat(jobs).map(job -> job.checkpoint.getSequence()).containsExactly(0L, 1L);
-    time.advance(1_100);
-    assertThat(jobs).map(job -> job.checkpoint.getSequence()).containsExactly(2L, 1L);
-    assertThat(machine.reports()).hasSize(2);
-  }
-
-  @Test
-  void aRestDoesNotHoldBackTheSaveOfAJobThatIsHandedBack() {
-    FakeJob job = cluster.submit(HOUR);
-    time.advance(100);
-    rest("default", 60_000);
-    machine.copies.getFirst().save("x".repeat(100_000));
-    machine.worker.leave(Duration.ZERO);
-    time.advance(1_000);
-
-    assertThat(job.checkpoint.getSequence()).isOne();
-    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
-  }
-
-  @Test
-  void smallSavesAreHeavyIfTheyAreFrequent() {
-    cluster.submit(HOUR);
-    for (int gapMs : new int[] {100, 30_000, 500}) {
-      time.advance(gapMs);
-      machine.copies.getFirst().save("x".repeat(1024));
-    }
-    time.advance(100);
-
-    assertThat(machine.reports()).map(Report::getHeavyInQueue).containsExactly("", "", "default");
-  }
-
-  private void rest(String queue, int ms) {
-    cluster
-        .sessions
-        .getLast()
-        .reply(ServerMessage.newBuilder().addRests(Rest.newBuilder().setQueue(queue).setForMs(ms)));
-    time.advance(10);
+    assertThat(machine.reports())
+        .map(it -> it.getCheckpoint().getData().size())
+        .containsExactly(1 << 20, 5, 0);
   }
 
   @Test

@@ -87,6 +87,10 @@ final class Answers {
     awaited++;
   }
 
+  boolean isAwaited() {
+    return awaited > 0;
+  }
+
   /** The message for an expected answer. Unless it is urgent, it waits a little for the others. */
   ServerMessage.Builder answer(boolean urgent) {
     awaited--;

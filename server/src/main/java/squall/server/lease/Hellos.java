@@ -27,9 +27,9 @@ final class Hellos {
   }
 
   static Hello checked(Hello hello) {
-    if (hello.getProtocol() != Limits.WORK_PROTOCOL) {
+    if (hello.getProtocol() < 1 || hello.getProtocol() > Limits.WORK_PROTOCOL) {
       throw INVALID.because(
-          "The worker speaks protocol %d, but this server speaks %d. Run the same version of both."
+          "The worker speaks protocol %d, but this server speaks 1 to %d. Upgrade the servers first."
               .formatted(hello.getProtocol(), Limits.WORK_PROTOCOL));
     }
     if (hello.getSlots() < 1 || hello.getSlots() > Limits.SLOTS) {

@@ -21,6 +21,9 @@ final class Renewer {
   /** A renewal that is older would let a lease last over 45 s after its machine vanished. */
   private static final int LONGEST_STALL_MS = 8_000;
 
+  /** For this long after a slow entry, workers are told not to repeat a slow renewal. */
+  private static final int BUSY_MS = 4_000;
+
   private final Partitions partitions;
   private final Loop loop;
   private final int patienceMs;
@@ -145,7 +148,9 @@ final class Renewer {
       caller = _ -> {};
       boolean unconfirmed = answer.getUnconfirmed() || awaited > 0;
       waiting.accept(
-          answer.setUnconfirmed(unconfirmed).setBusy(unconfirmed && partitions.isStrained()));
+          answer
+              .setUnconfirmed(unconfirmed)
+              .setBusy(unconfirmed && partitions.wasBehindWithin(BUSY_MS)));
     }
 
     private void arrive() {

@@ -6,11 +6,10 @@ import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import squall.api.Credit;
 import squall.api.Hello;
-import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
-import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.SetupFailure;
 import squall.api.Tail;
@@ -25,7 +24,7 @@ import squall.server.jobs.input.Checks;
  * One worker's stream at this server. It holds the worker's pull and what it last said of itself,
  * but no leases: those live in the partitions, and outlast it. The front's loop owns it.
  */
-public final class Session implements Pull.Taker {
+public final class Session implements Pull.Taker, Credits.Asker {
   final Answers answers;
   private final Sessions sessions;
   private final Hello hello;
@@ -74,7 +73,7 @@ public final class Session implements Pull.Taker {
     if (message.hasOffer()) {
       hear(message.getOffer());
     }
-    message.getReportsList().forEach(this::charge);
+    message.getWantedList().forEach(this::ask);
     message.getTailsList().forEach(sessions.tails::answer);
     if (renewal != null || message.hasStatus() || message.hasOffer()) {
       updatePull();
@@ -117,16 +116,23 @@ public final class Session implements Pull.Taker {
     }
   }
 
-  /** A rest rides on the report's answer. */
-  private void charge(Report report) {
-    String queue = report.getHeavyInQueue();
-    if (!queue.isEmpty() && queue.length() <= Limits.NAME_BYTES) {
-      int restMs =
-          sessions.allowance.charge(queue, report.getCheckpoint().getData().size(), heardMs);
-      if (restMs > 0) {
-        answers.next().addRestsBuilder().setQueue(queue).setForMs(restMs);
-      }
+  /** Light saves ask ahead of need, so their credit can ride on an answer. */
+  private void ask(Credit wanted) {
+    Credit credit = sessions.credits.ask(this, wanted);
+    if (credit != null) {
+      boolean rides = wanted.getQueue().isEmpty() && answers.isAwaited();
+      (rides ? answers.next() : answers.soon()).addCredits(credit);
     }
+  }
+
+  @Override
+  public void grant(Credit credit) {
+    answers.soon().addCredits(credit);
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed;
   }
 
   private void tellPace() {

@@ -35,7 +35,7 @@ public final class Sessions {
   final Reports reports;
   final Renewer renewer;
   final Tails tails;
-  final Allowance allowance;
+  final Credits credits;
 
   /** Messages that have been read and wait for the loop. Any thread may change it. */
   final AtomicLong inboxBytes = new AtomicLong();
@@ -54,7 +54,6 @@ public final class Sessions {
   private long lastId;
   private long slots;
   private long joins;
-  private boolean strained;
   private boolean stopping;
 
   public Sessions(FrontParts parts) {
@@ -68,7 +67,11 @@ public final class Sessions {
     reports = new Reports(parts.partitions());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);
-    allowance = new Allowance(parts.config().heavySaveBytesPerSecond());
+    credits =
+        new Credits(
+            loop,
+            parts.config().heavySaveBytesPerSecond(),
+            ms -> partitions.wasBehindWithin(ms) || partitions.mostAreLeaderless());
     loop.execute(this::sweep);
   }
 
@@ -104,11 +107,11 @@ public final class Sessions {
 
   /**
    * How long a checkpoint may wait to share a message. It grows with the workers, until each sends
-   * only when it renews, as it does under strain.
+   * only when it renews.
    */
   int gatherMs() {
     long steps = 2L * count / Math.max(1, thresholds.manyWorkers());
-    return strained ? renewEveryMs() : (int) Math.min(renewEveryMs(), steps * GATHER_STEP_MS);
+    return (int) Math.min(renewEveryMs(), steps * GATHER_STEP_MS);
   }
 
   /** How long an answer may wait for those of other partitions. */
@@ -156,8 +159,6 @@ public final class Sessions {
 
   private void sweep() {
     partitions.beat().setWorkers(count);
-    strained = partitions.isStrained();
-    allowance.forgetIdle(loop.nowMs());
     long silentSinceMs = loop.nowMs() - leaseMs;
     List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();
     for (Session session : silent) {

@@ -96,6 +96,11 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     message
         .getTailsList()
         .forEach(tail -> Reports.requireSize("tail", tail.getSerializedSize(), TAIL_BYTES));
+    message
+        .getWantedList()
+        .forEach(
+            it ->
+                Reports.requireSize("queue's name", it.getQueueBytes().size(), Limits.NAME_BYTES));
     if (items(message) > MANY_ITEMS && sessions.inboxBytes.get() >= sessions.inboxLimitBytes) {
       throw Refusal.overloaded(
           "This server is behind with its workers.", 500, ThreadLocalRandom.current());
@@ -144,6 +149,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     return 1L
         + message.getReportsCount()
         + message.getRenewal().getLeasesCount()
+        + message.getWantedCount()
         + message.getTailsCount();
   }
 

@@ -33,12 +33,6 @@ final class Link {
   /** Submissions that wait this long count as full pressure. */
   private static final int CONGESTED_MS = 1_000;
 
-  /** A checkpoint that is held back goes back to its worker before that takes us for silent. */
-  private static final int HELD_BACK_MS = 1_500;
-
-  /** About how long that worker then keeps its checkpoints. */
-  private static final int SAVES_REST_MS = 4_000;
-
   private static final int RETRY_PAUSE_MS = 20;
 
   /** With this much waiting, an entry is worth sending at once. */
@@ -56,9 +50,8 @@ final class Link {
   long slowAtMs = Long.MIN_VALUE;
 
   /** The last entry found no leader to take it. */
-  private boolean leaderless;
+  boolean leaderless;
 
-  private long strainedUntilMs = Long.MIN_VALUE;
   private long lastSentMs;
   private long pausedUntilMs;
   private long sendAtMs = Long.MAX_VALUE;
@@ -126,27 +119,11 @@ final class Link {
     return lines.stream().mapToLong(Waitlist::bytes).sum();
   }
 
-  /** Whether it has lately had to turn checkpoints away. */
-  boolean isStrained() {
-    return loop.nowMs() < strainedUntilMs;
-  }
-
   private void dropOverdue(long now) {
     for (Waitlist line : lines) {
       for (Waiting late; (late = line.takeIf(first -> isOverdue(first, now))) != null; ) {
         late.giveUp("it has no leader, or is too far behind");
       }
-      if (line.isHeldBack() && !leaderless) {
-        turnAway(line, now);
-      }
-    }
-  }
-
-  private void turnAway(Waitlist line, long now) {
-    String cause = "Partition " + partition + " is too busy for more checkpoints.";
-    for (Waiting late; (late = line.takeIf(w -> now - w.arrivedMs > HELD_BACK_MS)) != null; ) {
-      late.turnAway(cause, SAVES_REST_MS, loop.random());
-      strainedUntilMs = now + 2 * SAVES_REST_MS;
     }
   }
 
@@ -222,7 +199,10 @@ final class Link {
 
   private void arrived(Shipment shipment, Answer answer) {
     inFlight.remove(shipment);
-    adjustWindows(shipment);
+    shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent));
+    if (loop.nowMs() - shipment.sentMs > STALLED_MS) {
+      slowAtMs = loop.nowMs();
+    }
     leaderless = answer instanceof Answer.Refused;
     switch (answer) {
       case Answer.Value(var bytes) -> {
@@ -234,16 +214,6 @@ final class Link {
       case Answer.Unknown(String reason) -> retry(shipment, true, reason);
     }
     planAll();
-  }
-
-  private void adjustWindows(Shipment shipment) {
-    long now = loop.nowMs();
-    boolean prompt = now - shipment.sentMs <= STALLED_MS;
-    if (!prompt) {
-      slowAtMs = now;
-      lines.forEach(line -> line.narrow(shipment.sentMs, now));
-    }
-    shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent, prompt));
   }
 
   private void retry(Shipment shipment, boolean maybeApplied, String reason) {

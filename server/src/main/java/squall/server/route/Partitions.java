@@ -55,9 +55,13 @@ public final class Partitions {
     return beat;
   }
 
-  /** Whether some partition is too slow to take all the checkpoints that it is sent. */
-  public boolean isStrained() {
-    return links.stream().anyMatch(Link::isStrained);
+  /** Whether a partition that has a leader has lately been slow to commit. */
+  public boolean wasBehindWithin(long ms) {
+    return links.stream().anyMatch(link -> !link.leaderless && link.slowAtMs > loop.nowMs() - ms);
+  }
+
+  public boolean mostAreLeaderless() {
+    return links.stream().filter(link -> link.leaderless).count() > links.size() / 2;
   }
 
   /** Whether any entry has lately been slow to commit. */

@@ -24,8 +24,8 @@ public enum Traffic {
     this.memoryPercent = memoryPercent;
   }
 
-  /** Whether it makes way when a partition is slow. A newer checkpoint makes up for a late one. */
-  boolean yields() {
-    return this == CHECKPOINTS || this == LARGE_CHECKPOINTS;
+  /** The most that a link has in flight. Checkpoints get one entry's share, however many fly. */
+  int unansweredBytes() {
+    return this == CHECKPOINTS || this == LARGE_CHECKPOINTS ? entryBytes : Integer.MAX_VALUE;
   }
 }

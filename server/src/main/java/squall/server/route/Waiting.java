@@ -1,6 +1,5 @@
 package squall.server.route;
 
-import java.util.random.RandomGenerator;
 import squall.core.proto.Ruling;
 import squall.server.call.Refusal;
 
@@ -28,15 +27,6 @@ final class Waiting {
     } else {
       reply.answered(ruling);
     }
-  }
-
-  void turnAway(String cause, int meanWaitMs, RandomGenerator random) {
-    command
-        .reply()
-        .failed(
-            maybeApplied
-                ? Refusal.unavailable(cause, meanWaitMs, random)
-                : Refusal.overloaded(cause, meanWaitMs, random));
   }
 
   void giveUp(String reason) {

@@ -1,10 +1,10 @@
 package squall.server.lease;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,20 +12,23 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.CheckpointRequest;
+import squall.api.Credit;
 import squall.api.Done;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
 import squall.api.RenewRequest;
+import squall.api.ServerMessage;
 import squall.api.SubmitRequest;
+import squall.api.WorkerMessage;
 import squall.server.TestCluster;
-import squall.server.call.Refusal;
+import squall.server.ToyMachine;
 
-/** A partition that commits slowly is sent fewer checkpoints, and all else as before. */
+/** Workers that know nothing of credit meet plain bounds, which leave room for all else. */
 final class SlowPartitionTest {
   private static final int JOBS = 100;
-  private static final ByteString DATA = ByteString.copyFrom(new byte[8 << 10]);
+  private static final ByteString DATA = ByteString.copyFrom(new byte[256 << 10]);
 
   private final TestCluster cluster = new TestCluster(1, 1, 1, TestCluster.DEFAULTS);
   private final LeasesService service = cluster.front(0).leases();
@@ -43,28 +46,45 @@ final class SlowPartitionTest {
   }
 
   @Test
-  void checkpointsAreTurnedAwayWithAHintBeforeAWorkerWouldLosePatience() {
-    slowDown();
+  void checkpointsThatASlowPartitionCannotTakeAreRefusedWithinSeconds() {
+    cluster.partition(0).setCommitMs(600);
     List<CompletableFuture<Done>> saves = saveAll();
-    cluster.advance(2_500);
+    cluster.advance(5_000);
 
     assertThat(saves).allMatch(CompletableFuture::isDone);
-    List<Throwable> refusals =
-        saves.stream()
-            .filter(CompletableFuture::isCompletedExceptionally)
-            .map(CompletableFuture::exceptionNow)
-            .toList();
-    assertThat(refusals)
+    assertThat(saves)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
         .hasSizeBetween(JOBS / 2, JOBS - 1)
         .allMatch(
-            refusal ->
-                requireNonNull(Status.trailersFromThrowable(refusal))
-                    .containsKey(Refusal.PUSHBACK_MS));
+            save -> Status.fromThrowable(save.exceptionNow()).getCode() == Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aSlowPartitionMakesWorkersWaitForCredit() {
+    List<Credit> granted = new ArrayList<>();
+    StreamObserver<WorkerMessage> stream = service.work(collecting(granted));
+    stream.onNext(
+        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w2", 1).setProtocol(2)).build());
+    Credit wanted = Credit.newBuilder().setQueue("q").setBytes(1 << 20).build();
+    WorkerMessage asking =
+        WorkerMessage.newBuilder().addAllWanted(Collections.nCopies(8, wanted)).build();
+    stream.onNext(asking);
+    cluster.advance(100);
+    assertThat(granted).hasSize(8).containsOnly(wanted);
+
+    slowDown();
+    stream.onNext(asking);
+    cluster.advance(100);
+    assertThat(granted).hasSize(9);
+
+    cluster.partition(0).setCommitMs(10);
+    cluster.advance(15_000);
+    assertThat(granted).hasSize(16);
   }
 
   @Test
   void renewalsPassTheCheckpointsThatAreHeldBackAndNameWhatIsLost() {
-    slowDown();
+    cluster.partition(0).setCommitMs(600);
     List<CompletableFuture<Done>> saves = saveAll();
     RenewRequest.Builder renewal = RenewRequest.newBuilder();
     leases.forEach(lease -> renewal.addLeasesBuilder().setJobId(lease.getJobId()).setEpoch(1));
@@ -78,10 +98,28 @@ final class SlowPartitionTest {
   void allCheckpointsAreTakenOnceItIsQuickAgain() {
     slowDown();
     cluster.partition(0).setCommitMs(10);
+    cluster.advance(2_500);
     List<CompletableFuture<Done>> saves = saveAll();
     cluster.advance(1_400);
 
     assertThat(saves).allSatisfy(save -> assertThat(save).isCompleted());
+  }
+
+  private static StreamObserver<ServerMessage> collecting(List<Credit> granted) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(ServerMessage message) {
+        granted.addAll(message.getCreditsList());
+      }
+
+      @Override
+      public void onError(Throwable failure) {
+        throw new AssertionError(failure);
+      }
+
+      @Override
+      public void onCompleted() {}
+    };
   }
 
   private void slowDown() {

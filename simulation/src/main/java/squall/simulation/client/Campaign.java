@@ -34,7 +34,7 @@ public final class Campaign {
     this.stage = stage;
     this.wire = wire;
     this.submitter = submitter;
-    // No real server has so little memory, or so small an allowance, that one command fills it.
+    // No real server has so little memory, or so low a rate of credit, that one command fills it.
     FrontConfig front = stage.setup().front();
     hasLargeJobs =
         front.bufferBytes() > 100L * LARGE_BYTES

@@ -79,7 +79,9 @@ public final class SimLink implements Link {
   private void countModes(ServerMessage message) {
     Trace trace = stage.trace();
     trace.count("workers told to gather", message.getGatherMs() > 0 ? 1 : 0);
-    trace.count("workers told to rest a queue", message.getRestsCount());
+    trace.count(
+        "credits for heavy saves",
+        message.getCreditsList().stream().filter(it -> !it.getQueue().isEmpty()).count());
     trace.count("workers pointed to a server", message.getEmptierServer().isEmpty() ? 0 : 1);
   }
 

@@ -1,0 +1,115 @@
+package squall.worker;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import squall.api.WorkerMessage;
+
+/** The leases whose next reports wait for the same credit, and that credit. */
+final class ReportQueue {
+  /**
+   * No report is sent while this many bytes of its window are unanswered. That bounds a message,
+   * and what a renewal can find ahead of it in the socket, to this plus one report for each window.
+   */
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  /** The bytes of one kind, heavy saves or all else, that are unanswered. */
+  static final class Window {
+    long bytes;
+  }
+
+  final Window window;
+
+  /** What its credit is asked for under, or null if it needs none. */
+  private final @Nullable String name;
+
+  private final ArrayDeque<Claim> waiting = new ArrayDeque<>(2);
+  private int creditBytes;
+  private int spentBytes;
+  private boolean asked;
+
+  /** A message has left without some of them, so they wait for no other. */
+  private boolean late;
+
+  ReportQueue(@Nullable String name, Window window) {
+    this.name = name;
+    this.window = window;
+  }
+
+  /** Moves a claim here, unless it already has its place. */
+  void add(Claim claim) {
+    if (!equals(claim.waitsIn)) {
+      if (claim.waitsIn != null) {
+        claim.waitsIn.waiting.remove(claim);
+      }
+      claim.waitsIn = this;
+      waiting.add(claim);
+    }
+  }
+
+  void grant(int bytes) {
+    asked = false;
+    creditBytes = bytes;
+  }
+
+  void forgetCredit() {
+    grant(0);
+  }
+
+  boolean isIdle() {
+    return waiting.isEmpty() && !asked;
+  }
+
+  /** Whether it has a report to send or credit to ask for, and has waited long enough. */
+  boolean isDue(boolean hurried) {
+    return (hurried || late) && hasWaiting() && (maySend() || mustAsk());
+  }
+
+  /** Takes the first claim for the message that is being made, if its report may go. */
+  @Nullable Claim poll() {
+    if (!hasWaiting() || !maySend()) {
+      return null;
+    }
+    Claim claim = waiting.remove();
+    claim.waitsIn = null;
+    spentBytes += claim.saveBytes();
+    return claim;
+  }
+
+  /**
+   * Credit is good for one message, which asks for the next. Light saves ask ahead of need, for as
+   * much as they just took, so that on a healthy cluster they never wait.
+   */
+  void endMessage(WorkerMessage.Builder message) {
+    late = hasWaiting();
+    creditBytes = spentBytes > 0 ? 0 : creditBytes;
+    if (name != null && mustAsk() && (late || name.isEmpty())) {
+      asked = true;
+      message.addWantedBuilder().setQueue(name).setBytes(late ? waitingBytes() : spentBytes);
+    }
+    spentBytes = 0;
+  }
+
+  private boolean hasWaiting() {
+    while (!waiting.isEmpty() && !waiting.getFirst().hasReport()) {
+      waiting.remove().waitsIn = null;
+    }
+    return !waiting.isEmpty();
+  }
+
+  private boolean maySend() {
+    return window.bytes < WINDOW_BYTES && (name == null || spentBytes < creditBytes);
+  }
+
+  private boolean mustAsk() {
+    return name != null && creditBytes == 0 && !asked;
+  }
+
+  /** Of as many saves as one message can take. */
+  private int waitingBytes() {
+    int bytes = 0;
+    for (Claim claim : waiting) {
+      bytes += bytes < WINDOW_BYTES ? claim.saveBytes() : 0;
+    }
+    return bytes;
+  }
+}
