@@ -10,6 +10,9 @@ public final class Limits {
   /** Servers keep replies under this by paging. */
   public static final int REPLY_BYTES = 32 << 20;
 
+  /** Pages and the leases of one call stay under this, which is a stock gRPC client's limit. */
+  public static final int PAGE_BYTES = 4 << 20;
+
   public static final int JOBS_IN_SUBMISSION = 10_000;
   public static final int JOBS_IN_SWEEP = 100_000_000;
 

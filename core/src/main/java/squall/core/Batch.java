@@ -32,6 +32,7 @@ final class Batch {
   private static final int LARGE_SWEEP = 10_000;
 
   private static final int HEADER_BYTES_FOR_A_JOB = 16;
+  private static final int MANY_STARTED = 1_024;
 
   private static final Interner<Traits> TRAITS = Interners.newWeakInterner();
 
@@ -316,6 +317,12 @@ final class Batch {
     return RoaringBitmap.or(cancelledByReason.values().iterator());
   }
 
+  RoaringBitmap cancelledAmong(RoaringBitmap indexes) {
+    RoaringBitmap found = new RoaringBitmap();
+    cancelledByReason.values().forEach(jobs -> found.or(RoaringBitmap.and(indexes, jobs)));
+    return found;
+  }
+
   /** The indexes of all its jobs. Callers must not change it. */
   RoaringBitmap all() {
     if (all == null) {
@@ -328,6 +335,18 @@ final class Batch {
       all = union;
     }
     return all;
+  }
+
+  /** The indexes of its started jobs. It takes time by the smaller of their number and its sets. */
+  RoaringBitmap startedIndexes() {
+    if (startedCount <= MANY_STARTED) {
+      return RoaringBitmap.bitmapOf(started().stream().mapToInt(job -> job.index).toArray());
+    }
+    RoaringBitmap rest = RoaringBitmap.andNot(all(), succeeded);
+    rest.andNot(failed);
+    pools.forEach(pool -> rest.andNot(pool.jobs()));
+    cancelledByReason.values().forEach(rest::andNot);
+    return rest;
   }
 
   /** The started jobs among these, by index. It takes time by the smaller of the two sets. */

@@ -19,6 +19,7 @@ import squall.api.Counts;
 import squall.api.Limits;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
+import squall.core.proto.JobRef;
 
 /**
  * A partition's batches. Those with started jobs or unsaved changes are in memory, and the rest are
@@ -81,6 +82,12 @@ final class Batches {
     return batch != null ? batch : load(id, store.get(Keys.progress(id)), this::storedHeader);
   }
 
+  /** Null unless the batch is here and has that job. */
+  @Nullable Batch holding(JobRef job) {
+    Batch batch = find(job.getBatch());
+    return batch != null && batch.all().contains(job.getIndex()) ? batch : null;
+  }
+
   /** Finds each of a slice's batches in turn, and adds up what the visitor gives. */
   long sum(Slice slice, ToLongFunction<Batch> visitor) {
     if (slice.ids().isEmpty()) {
@@ -136,6 +143,7 @@ final class Batches {
 
   void allEnded(Batch batch) {
     store.put(inQueue(batch), ENDED);
+    SweepLists.ended(store, batch);
   }
 
   void delete(Batch batch) {
@@ -206,6 +214,11 @@ final class Batches {
   /** Those that may have started jobs, in no particular order. */
   Collection<Batch> active() {
     return active.values();
+  }
+
+  /** A copy of their IDs. */
+  LongList activeIds() {
+    return LongList.of(active.keySet().toLongArray());
   }
 
   /** Leaves only the {@link #active} ones in memory. */

@@ -42,6 +42,11 @@ final class Decrees {
         .mapToLong(Decree::getIndex);
   }
 
+  /** The queues that have such a cancel. */
+  List<String> cancelledQueues() {
+    return pending.stream().filter(each -> isCancel(each.getAct())).map(Decree::getQueue).toList();
+  }
+
   /** It overrides an earlier change of priority. {@code inMemory} are the queue's batches there. */
   void issue(String queue, Act act, List<Batch> inMemory) {
     pending.removeIf(earlier -> isFor(earlier, queue) && !isCancel(earlier.getAct()));

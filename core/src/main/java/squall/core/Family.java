@@ -93,9 +93,10 @@ record Family(List<Batch> members) {
     Runs(Batch batch, RoaringBitmap jobs) {
       this.batch = batch;
       this.jobs = jobs;
-      everFailed = RoaringBitmap.or(batch.failed, batch.flaky);
-      cancelled = batch.cancelled();
-      ended = RoaringBitmap.or(cancelled, batch.succeeded, batch.failed);
+      RoaringBitmap failed = RoaringBitmap.and(jobs, batch.failed);
+      everFailed = RoaringBitmap.or(failed, RoaringBitmap.and(jobs, batch.flaky));
+      cancelled = batch.cancelledAmong(jobs);
+      ended = RoaringBitmap.or(cancelled, RoaringBitmap.and(jobs, batch.succeeded), failed);
     }
 
     /** Leaves each of these tests with only the run that stands for it. */

@@ -1,42 +1,79 @@
 package squall.core;
 
-import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.proto.Branch;
 import squall.core.proto.FollowQuery;
-import squall.core.proto.JournalBlock;
 import squall.core.proto.JournalRun;
-import squall.core.proto.QueryReply;
+import squall.core.proto.PlacedRun;
 import squall.core.proto.Scope;
 
 /** One read of the journal: the jobs in a scope that ended from some position on. */
-final class Follower {
-  /** Runs of the journal that one read may look at. */
-  private static final int MAX_RUNS = 20_000;
+final class Follower extends Read {
+  /** Of a long run, this many jobs are put to the filter in one step. */
+  private static final int JOBS_AT_ONCE = 256;
 
-  private static final int MAX_JOBS_OF_RUN = 1 << 18;
+  // A queue within these limits is searched for the first position that its jobs can have.
+  private static final int FEW_BATCHES = 1_024;
+  private static final int FEW_SPREAD_SWEEPS = 16;
 
   private final State state;
   private final Scope scope;
   private final Selection selection;
   private final JobPage page;
+  private final Iterator<PlacedRun> runs;
+  private final long end;
 
   /** Jobs that had ended by this entry of the log are passed over, though listed since. */
   private final long endedAfter;
 
-  private long position;
-  private int runsLeft = MAX_RUNS;
+  /** Jobs that are wanted have ended, and are not yet in the journal. */
+  private final boolean unlisted;
 
-  private Follower(State state, FollowQuery query, QueryReply.Builder reply) {
+  /** Nothing after {@code end} had ended by {@code endedAfter}. */
+  private final boolean passesAllEarlier;
+
+  private long position;
+
+  // The run in hand: its batch, its jobs that the filter has not seen, and the few that it has.
+  private long batchId;
+  private Iterator<Integer> unseen = Iterators.forArray();
+  private Iterator<Integer> seen = Iterators.forArray();
+  private RoaringBitmap picked = new RoaringBitmap();
+
+  Follower(State state, FollowQuery asked) {
+    FollowQuery query = onBranch(asked, state.now.branch);
     this.state = state;
     scope = query.getScope();
     selection = state.selection(scope.getFilter());
     page =
         new JobPage(reply, state.views, query.getLimit(), query.getLimitBytes(), query.getBrief());
-    long end = state.journal.end();
-    boolean fromNow = Long.compareUnsigned(query.getPosition(), end) > 0;
+    boolean fromNow = Long.compareUnsigned(query.getPosition(), state.journal.end()) > 0;
+    boolean given = query.hasRunsEnd() && !fromNow;
+    end = given ? query.getRunsEnd() : state.journal.end();
     position = fromNow ? end : query.getPosition();
     endedAfter = fromNow ? state.now.index : query.getEndedAfter();
+    String queue = scope.getQueue();
+    passesAllEarlier =
+        end == state.journal.end()
+            && state.decrees.cancels(queue).noneMatch(entry -> entry <= endedAfter);
+    if (scope.getBatch() != 0) {
+      Batch batch = state.batches.find(scope.getBatch());
+      reply.setMissing(batch == null);
+      unlisted = !given && batch != null && batch.unlisted != null && wants(batch.unlistedSince);
+      position = Math.clamp(batch == null ? end : batch.journalStart, position, end);
+    } else {
+      unlisted = !given && state.decrees.cancels(queue).anyMatch(entry -> entry > endedAfter);
+      position = position == 0 && !given && !queue.isEmpty() ? firstPosition(queue) : position;
+    }
+    runs = given ? query.getRunsList().iterator() : state.journal.runs(position);
+    reply.setBranchTag(Branches.tag(state.now.branch));
   }
 
   /** What a cursor of another branch has passed since this one began was in a lost history. */
@@ -47,79 +84,88 @@ final class Follower {
     return query.toBuilder()
         .setPosition(Math.min(query.getPosition(), branch.getJournalStart()))
         .setEndedAfter(Math.min(query.getEndedAfter(), branch.getIndex()))
+        .clearRunsEnd()
         .build();
   }
 
-  static void answer(State state, FollowQuery query, QueryReply.Builder reply) {
-    Follower follower = new Follower(state, onBranch(query, state.now.branch), reply);
-    String queue = follower.scope.getQueue();
-    long endedAfter = follower.endedAfter;
-    boolean unlisted = state.decrees.cancels(queue).anyMatch(entry -> entry > endedAfter);
-    if (follower.scope.getBatch() != 0) {
-      Batch batch = state.batches.find(follower.scope.getBatch());
-      reply.setMissing(batch == null);
-      unlisted = batch != null && batch.unlisted != null && follower.wants(batch.unlistedSince);
-      long start = batch == null ? state.journal.end() : batch.journalStart;
-      follower.position = Math.max(follower.position, start);
+  /** No job of a queue is in the journal before this. Only spread sweeps arrive out of order. */
+  private long firstPosition(String queue) {
+    Batches.Slice slice = state.batches.slice(queue, 0, FEW_BATCHES, false);
+    long[] spread = slice.ids().longStream().filter(BatchIds::isSpread).toArray();
+    if (slice.next() != 0 || spread.length > FEW_SPREAD_SWEEPS) {
+      return 0;
     }
-    if (follower.position < state.journal.end()) {
-      state.journal.read(follower.position, follower::read);
+    var first = slice.ids().longStream().filter(id -> !BatchIds.isSpread(id)).limit(1);
+    return LongStream.concat(first, LongStream.of(spread))
+        .map(id -> Objects.requireNonNull(state.batches.find(id)).journalStart)
+        .min()
+        .orElse(end);
+  }
+
+  @Override
+  boolean advance() {
+    if (!seen.hasNext() && !unseen.hasNext()) {
+      if (!runs.hasNext()) {
+        position = end;
+        return !stop();
+      }
+      begin(runs.next());
     }
-    reply.setPosition(follower.position).setBranchTag(Branches.tag(state.now.branch));
-    boolean atEnd = follower.position == state.journal.end();
-    reply.setCaughtUp(atEnd && !unlisted);
-    if (!atEnd || state.decrees.cancels(queue).anyMatch(entry -> entry <= endedAfter)) {
+    return takeNext() || !stop();
+  }
+
+  @Override
+  boolean stop() {
+    reply.setPosition(position).setCaughtUp(position == end && !unlisted);
+    if (position < end || !passesAllEarlier) {
       reply.setEndedAfter(endedAfter);
     }
+    return true;
   }
 
   private boolean wants(long endedAt) {
     return endedAfter == 0 || endedAt > endedAfter;
   }
 
-  /** Returns whether to read on. */
-  private boolean read(JournalBlock block) {
-    long runStart = block.getFirstPosition();
-    for (JournalRun run : block.getRunsList()) {
-      RoaringBitmap many = run.getBitmap().isEmpty() ? null : Codecs.bitmap(run.getBitmap());
-      long runEnd = runStart + (many == null ? run.getIndexesCount() : many.getCardinality());
-      if (position < runEnd && !read(run, many, runStart, runEnd)) {
-        return false;
-      }
-      runStart = runEnd;
-    }
-    return true;
-  }
-
-  /** A run may hold a whole sweep, so its bitmap is never spread out in memory. */
-  private boolean read(JournalRun run, @Nullable RoaringBitmap many, long runStart, long runEnd) {
+  private void begin(PlacedRun placed) {
+    JournalRun run = placed.getRun();
     boolean wanted =
         (scope.getBatch() == 0 || scope.getBatch() == run.getBatch())
             && (run.getEndedAt() == 0 || wants(run.getEndedAt()));
     Batch batch = wanted ? state.batches.find(run.getBatch()) : null;
-    if (batch != null && Scans.covers(scope, batch)) {
-      int[] indexes = indexes(run, many, (int) (position - runStart));
-      RoaringBitmap picked = selection.pick(batch, RoaringBitmap.bitmapOf(indexes));
-      for (int index : indexes) {
+    position = Math.max(position, placed.getPosition());
+    if (batch == null || !Scan.covers(scope, batch)) {
+      position = Math.max(position, placed.getPosition() + placed.getJobs());
+    } else {
+      batchId = batch.id;
+      unseen = state.journal.indexes(placed, position);
+    }
+  }
+
+  /** Goes on to the next job that passes, and returns false if the page has no room for it. */
+  private boolean takeNext() {
+    if (!seen.hasNext() && !unseen.hasNext()) {
+      return true;
+    }
+    Batch batch = state.batches.find(batchId);
+    if (!seen.hasNext()) {
+      List<Integer> some = Lists.newArrayList(Iterators.limit(unseen, JOBS_AT_ONCE));
+      RoaringBitmap among = RoaringBitmap.bitmapOf(Ints.toArray(some));
+      picked = batch == null ? new RoaringBitmap() : selection.pick(batch, among);
+      seen = some.iterator();
+    }
+    while (seen.hasNext()) {
+      int index = seen.next();
+      if (batch != null && picked.contains(index)) {
         if (page.isFull()) {
           return false;
         }
-        if (picked.contains(index)) {
-          page.add(batch, index);
-        }
+        page.add(batch, index);
         position++;
+        return true;
       }
-      return position == runEnd && --runsLeft > 0;
+      position++;
     }
-    position = runEnd;
-    return --runsLeft > 0;
-  }
-
-  /** A run's indexes after the first few, or as many of them as one read may look at. */
-  private static int[] indexes(JournalRun run, @Nullable RoaringBitmap many, int passed) {
-    if (many == null) {
-      return run.getIndexesList().stream().skip(passed).mapToInt(Integer::intValue).toArray();
-    }
-    return many.selectRange(many.select(passed), many.last() + 1L).limit(MAX_JOBS_OF_RUN).toArray();
+    return true;
   }
 }

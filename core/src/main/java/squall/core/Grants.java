@@ -47,7 +47,8 @@ final class Grants {
     queues.changed(lane);
     Pool.Kind kind = lane.poolKind();
     int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room));
-    while (left > 0 && lane.waiting > 0 && bytesLeft > 0 && skipsLeft > 0) {
+    long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
+    while (left > 0 && lane.waiting > 0 && bytesLeft > stopAt && skipsLeft > 0) {
       Batch batch = batches.find(lane.firstBatch());
       Pool pool = batch == null ? null : batch.pool(kind);
       if (batch == null || pool == null) {

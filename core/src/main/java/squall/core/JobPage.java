@@ -4,10 +4,14 @@ import squall.api.Job;
 import squall.api.Limits;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
+import squall.core.proto.ScanQuery;
 
 /** The jobs of one reply, up to a number and about a size. There is always room for the first. */
 final class JobPage {
   private static final int MAX_BYTES = 4 << 20;
+
+  /** What a job takes in a reply beyond its own bytes. */
+  private static final int FRAMING_BYTES = 4;
 
   private final QueryReply.Builder reply;
   private final JobViews views;
@@ -22,6 +26,10 @@ final class JobPage {
     this.brief = brief;
     jobsLeft = jobs > 0 ? Math.min(jobs, Limits.ITEMS_IN_CALL) : Limits.ITEMS_IN_CALL;
     bytesLeft = bytes > 0 ? Math.min(bytes, MAX_BYTES) : MAX_BYTES;
+  }
+
+  JobPage(QueryReply.Builder reply, JobViews views, ScanQuery query) {
+    this(reply, views, query.getLimit(), query.getLimitBytes(), query.getBrief());
   }
 
   boolean isFull() {
@@ -62,6 +70,6 @@ final class JobPage {
 
   private void count(Job job) {
     jobsLeft--;
-    bytesLeft -= job.getSerializedSize();
+    bytesLeft -= job.getSerializedSize() + FRAMING_BYTES;
   }
 }

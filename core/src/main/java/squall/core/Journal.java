@@ -1,9 +1,15 @@
 package squall.core;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.proto.JournalBlock;
 import squall.core.proto.JournalRun;
+import squall.core.proto.PlacedRun;
 
 /**
  * The order in which jobs ended, a few bytes for each, so that a client can follow results from a
@@ -67,13 +73,80 @@ final class Journal {
         new Object() {
           boolean goesOn = true;
         };
-    store.scan(
-        Keys.journal(position + 1),
-        Keys.after(Keys.JOURNAL),
-        (_, block) -> reading.goesOn = visitor.test(Codecs.parse(JournalBlock.parser(), block)));
+    if (position < open.getFirstPosition()) {
+      store.scan(
+          Keys.journal(position + 1),
+          Keys.after(Keys.JOURNAL),
+          (_, block) -> reading.goesOn = visitor.test(Codecs.parse(JournalBlock.parser(), block)));
+    }
     if (reading.goesOn) {
       closeRun();
       var _ = visitor.test(open.build());
+    }
+  }
+
+  /** The runs from the one that holds a position to the present end. Jobs may end meanwhile. */
+  Iterator<PlacedRun> runs(long position) {
+    return new Runs(position, end);
+  }
+
+  /** The jobs of a run from a position on. A run may hold a whole sweep, so they are not copied. */
+  Iterator<Integer> indexes(PlacedRun placed, long position) {
+    JournalRun given = placed.getRun();
+    int passed = (int) Math.min(placed.getJobs(), position - placed.getPosition());
+    if (given.getIndexesCount() > 0 || passed == placed.getJobs()) {
+      return given.getIndexesList().stream().limit(placed.getJobs()).skip(passed).iterator();
+    }
+    if (given.getBitmap().isEmpty()) {
+      // Another replica may have cut its runs elsewhere.
+      Iterator<PlacedRun> own = new Runs(position, placed.getPosition() + placed.getJobs());
+      return Iterators.concat(
+          Iterators.transform(own, run -> indexes(run, Math.max(position, run.getPosition()))));
+    }
+    RoaringBitmap many = Codecs.bitmap(given.getBitmap());
+    many.remove(0L, many.select(passed));
+    return Iterators.limit(many.iterator(), placed.getJobs() - passed);
+  }
+
+  private final class Runs extends AbstractIterator<PlacedRun> {
+    private final long from;
+    private final long to;
+    private Iterator<JournalRun> block = Collections.emptyIterator();
+
+    /** The position of the block's next run. */
+    private long next;
+
+    Runs(long from, long to) {
+      this.from = from;
+      this.to = to;
+      next = from;
+    }
+
+    @Override
+    protected @Nullable PlacedRun computeNext() {
+      long wanted = Math.max(from, next);
+      while (wanted < to) {
+        if (!block.hasNext()) {
+          read(wanted, this::load);
+        }
+        JournalRun found = block.next();
+        long start = next;
+        next +=
+            found.getBitmap().isEmpty()
+                ? found.getIndexesCount()
+                : Codecs.bitmap(found.getBitmap()).getCardinality();
+        if (next > wanted) {
+          int jobs = (int) (Math.min(next, to) - start);
+          return PlacedRun.newBuilder().setPosition(start).setJobs(jobs).setRun(found).build();
+        }
+      }
+      return endOfData();
+    }
+
+    private boolean load(JournalBlock loaded) {
+      block = loaded.getRunsList().iterator();
+      next = loaded.getFirstPosition();
+      return false;
     }
   }
 

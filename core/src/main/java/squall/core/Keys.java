@@ -10,7 +10,6 @@ import java.util.Arrays;
 final class Keys {
   static final byte[] IMAGE = {'I'};
   static final byte[] BATCHES = {'P'};
-  static final byte[] SWEEPS = {'S'};
   static final byte[] WATCHES = {'W'};
   static final byte[] ACTIONS = {'A'};
   static final byte[] JOURNAL = {'J'};
@@ -76,9 +75,21 @@ final class Keys {
     return named('N', queue);
   }
 
-  /** Lists a sweep in its home, newest first. */
-  static byte[] sweep(long batch) {
-    return numbered('S', ~batch);
+  /** The start of one of the {@link SweepLists}: a queue's, or with an empty name that of all. */
+  static byte[] sweeps(ByteString queue, boolean unfinished) {
+    if (queue.isEmpty() && !unfinished) {
+      return new byte[] {'S'};
+    }
+    return table('B', 3 + queue.size())
+        .put((byte) (unfinished ? 1 : 0))
+        .putShort((short) queue.size())
+        .put(queue.toByteArray())
+        .array();
+  }
+
+  /** A sweep's place in such a list, newest first. */
+  static byte[] sweep(byte[] list, long batch) {
+    return ByteBuffer.allocate(list.length + 8).put(list).putLong(~batch).array();
   }
 
   static byte[] watch(long batch) {

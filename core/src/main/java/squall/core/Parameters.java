@@ -5,7 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.IntPredicate;
+import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.Columns;
 import squall.core.proto.SweepDefinition;
@@ -33,35 +34,38 @@ final class Parameters {
   }
 
   /**
-   * Tells by its index whether a job has a value in a column. It is asked millions of times in a
-   * row, so it builds no map of values, and reads a row only if the column is staged.
+   * Those of some jobs that have a value in a column. It builds no map of values, and asks {@code
+   * rows}, with the column's place, only if the column is staged.
    */
-  static IntPredicate has(
+  static RoaringBitmap having(
       SweepDefinition sweep,
       String column,
       String value,
-      BiFunction<Integer, String, IntPredicate> rows) {
+      RoaringBitmap among,
+      BiFunction<Integer, RoaringBitmap, RoaringBitmap> rows) {
     String override = Columns.lookUp(sweep.getOverridesMap(), column);
     if (override != null) {
-      boolean all = override.equals(value);
-      return _ -> all;
+      return override.equals(value) ? among : new RoaringBitmap();
     }
     int stride = 1;
     for (Axis axis : sweep.getProductList().reversed()) {
       if (axis.getName().equalsIgnoreCase(column)) {
-        return onAxis(axis, stride, value);
+        return onAxis(axis, stride, value, among);
       }
       stride *= axis.getValuesCount();
     }
-    return rows.apply(Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase), value);
+    return rows.apply(Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase), among);
   }
 
-  private static IntPredicate onAxis(Axis axis, int stride, String value) {
-    boolean[] wanted = new boolean[axis.getValuesCount()];
-    for (int place = 0; place < wanted.length; place++) {
-      wanted[place] = axis.getValues(place).equals(value);
+  private static RoaringBitmap onAxis(Axis axis, int stride, String value, RoaringBitmap among) {
+    RoaringBitmap found = new RoaringBitmap();
+    for (IntIterator indexes = among.getIntIterator(); indexes.hasNext(); ) {
+      int index = indexes.next();
+      if (axis.getValues((index - 1) / stride % axis.getValuesCount()).equals(value)) {
+        found.add(index);
+      }
     }
-    return index -> wanted[(index - 1) / stride % wanted.length];
+    return found;
   }
 
   /** About the most that a job's values weigh, of those that are in the definition itself. */

@@ -160,8 +160,14 @@ public final class Partition {
     }
   }
 
+  /** Begins to answer a query. */
+  public Read read(Query query) {
+    return queries.read(query);
+  }
+
+  /** Answers one in one go. */
   public QueryReply.Builder query(Query query) {
-    return queries.answer(query);
+    return read(query).finish();
   }
 
   /** Whether a server that has the hints of this version would learn anything from new ones. */

@@ -1,57 +1,60 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import squall.api.Action;
 import squall.api.Checkpoint;
-import squall.api.Job;
-import squall.core.proto.BatchHeader;
 import squall.core.proto.Ended;
 import squall.core.proto.Filter;
 import squall.core.proto.JobRef;
-import squall.core.proto.JobsQuery;
 import squall.core.proto.OrderReply;
-import squall.core.proto.Part;
-import squall.core.proto.PartsQuery;
 import squall.core.proto.Phase;
 import squall.core.proto.Place;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
-import squall.core.proto.SweepsQuery;
 
 /** Answers reads. Nothing here changes what the partition would do next. */
 final class Queries {
   private static final int ACTIONS_IN_REPLY = 1_000;
   private static final int ACTION_BYTES_IN_REPLY = 1 << 20;
-  private static final int SWEEPS_IN_REPLY = 1_000;
 
   private final State state;
-  private final Scans scans;
 
   Queries(State state) {
     this.state = state;
-    scans = new Scans(state);
   }
 
-  QueryReply.Builder answer(Query query) {
-    QueryReply.Builder reply = QueryReply.newBuilder();
+  Read read(Query query) {
+    return switch (query.getKindCase()) {
+      case JOBS -> new JobsRead(state, query.getJobs());
+      case LIST -> new ListScan(state, query.getList());
+      case COUNT -> count(query.getCount());
+      case SELECT -> new IndexScan(state, query.getSelect());
+      case OLDEST -> new OldestScan(state, query.getOldest());
+      case FOLLOW -> new Follower(state, query.getFollow());
+      case TAIL -> new JournalTail(state, query.getTail());
+      case PARTS -> new PartsRead(state, query.getParts());
+      case SWEEPS -> new SweepsRead(state, query.getSweeps());
+      default -> inOneStep(reply -> answer(query, reply));
+    };
+  }
+
+  private static Read inOneStep(Consumer<QueryReply.Builder> answer) {
+    return new Read() {
+      @Override
+      boolean advance() {
+        answer.accept(reply);
+        return false;
+      }
+    };
+  }
+
+  private void answer(Query query, QueryReply.Builder reply) {
     switch (query.getKindCase()) {
       case HINTS -> reply.setHints(state.queues.hints(query.getHints().getSince()));
-      case JOBS -> jobs(query.getJobs(), reply);
-      case LIST -> scans.list(query.getList(), reply);
-      case COUNT -> count(query.getCount(), reply);
-      case SELECT -> scans.select(query.getSelect(), reply);
-      case OLDEST -> scans.oldest(query.getOldest(), reply);
-      case FOLLOW -> Follower.answer(state, query.getFollow(), reply);
-      case PARTS -> parts(query.getParts(), reply);
-      case SWEEPS -> sweeps(query.getSweeps(), reply);
       case KEY -> {
         OrderReply earlier = state.keys.earlierReply(query.getKey());
         if (earlier != null) {
@@ -75,94 +78,29 @@ final class Queries {
           reply.addAllBatches(queue.setAside);
         }
       }
-      case KIND_NOT_SET -> {}
+      default -> {}
     }
-    return reply;
-  }
-
-  /** Null unless the batch is here and has that job. */
-  private @Nullable Batch batchOf(JobRef job) {
-    Batch batch = state.batches.find(job.getBatch());
-    return batch != null && batch.all().contains(job.getIndex()) ? batch : null;
   }
 
   /** A count of whole queues needs no scan, unless it is the rest of one. */
-  private void count(ScanQuery query, QueryReply.Builder reply) {
+  private Read count(ScanQuery query) {
     Scope scope = query.getScope();
     if (state.tallies.areComplete()
         && scope.getBatch() == 0
         && query.getFrom().getBatch() == 0
         && scope.getFilter().equals(Filter.getDefaultInstance())) {
-      reply.setCounts(state.tallies.count(scope.getQueue(), state.batches.active(), state.queues));
-    } else {
-      scans.count(query, reply);
+      return inOneStep(
+          reply ->
+              reply.setCounts(
+                  state.tallies.count(scope.getQueue(), state.batches.active(), state.queues)));
     }
-  }
-
-  private void jobs(JobsQuery query, QueryReply.Builder reply) {
-    JobPage page = new JobPage(reply, state.views, 0, 0, query.getBrief());
-    for (int i = 0; i < query.getJobsCount() && !page.isFull(); i++) {
-      JobRef job = query.getJobs(i);
-      Batch batch = batchOf(job);
-      if (batch == null) {
-        page.add(Job.newBuilder().setId(JobId.of(job).toString()).build());
-      } else {
-        page.add(batch, job.getIndex());
-      }
-    }
-  }
-
-  private void parts(PartsQuery query, QueryReply.Builder reply) {
-    for (long id : query.getBatchesList()) {
-      Batch batch = state.batches.find(id);
-      reply.addParts(
-          batch == null ? Part.newBuilder().setBatch(id).setMissing(true) : part(batch, query));
-    }
-  }
-
-  private Part.Builder part(Batch batch, PartsQuery query) {
-    Part.Builder part =
-        Part.newBuilder()
-            .setBatch(batch.id)
-            .setBlocked(batch.blocked)
-            .setCounts(batch.counts(state.queues.isHeld(batch.queue())));
-    batch.pools.stream()
-        .filter(pool -> batch.isStartable(pool.kind()))
-        .forEach(pool -> part.addLanes(batch.laneKey(pool.kind())));
-    if (query.getHeader() && state.now.isHomeOf(batch.id)) {
-      part.setHeader(batch.header());
-    }
-    part.addAllReruns(batch.reruns);
-    if (query.getDetail() && batch.usage != null) {
-      Histogram heldMs = Codecs.histogram(ByteString.EMPTY);
-      batch.started().forEach(job -> Usage.record(heldMs, job.heldMs(state.now.clockMs)));
-      part.setUsage(batch.usage.encode()).setStartedMs(Codecs.encode(heldMs));
-    }
-    return part;
-  }
-
-  private void sweeps(SweepsQuery query, QueryReply.Builder reply) {
-    int limit =
-        query.getLimit() > 0 ? Math.min(query.getLimit(), SWEEPS_IN_REPLY) : SWEEPS_IN_REPLY;
-    LongList ids = new LongArrayList();
-    state.store.scan(
-        query.getBefore() == 0 ? Keys.SWEEPS : Keys.sweep(query.getBefore() - 1),
-        Keys.after(Keys.SWEEPS),
-        (key, _) -> ids.add(~Keys.lastNumber(key)) && ids.size() < limit);
-    for (long id : ids.toLongArray()) {
-      BatchHeader whole = Objects.requireNonNull(state.batches.find(id)).header();
-      BatchHeader.Builder header = BatchHeader.newBuilder().setSubmittedMs(whole.getSubmittedMs());
-      header.getSpecBuilder().setQueue(whole.getSpec().getQueue());
-      reply
-          .addPartsBuilder()
-          .setBatch(id)
-          .setHeader(header)
-          .setHeaderBytes(whole.getSerializedSize());
-    }
+    return new CountScan(state, query);
   }
 
   private void checkpoint(JobRef ref, QueryReply.Builder reply) {
-    reply.setMissing(batchOf(ref) == null).setCheckpoint(Checkpoint.getDefaultInstance());
+    reply
+        .setMissing(state.batches.holding(ref) == null)
+        .setCheckpoint(Checkpoint.getDefaultInstance());
     Started job = state.batches.started(ref.getBatch(), ref.getIndex());
     Ended record =
         reply.getMissing() || job != null
@@ -190,7 +128,7 @@ final class Queries {
   }
 
   private void place(JobRef ref, QueryReply.Builder reply) {
-    Batch batch = batchOf(ref);
+    Batch batch = state.batches.holding(ref);
     if (batch == null) {
       reply.setMissing(true);
       return;

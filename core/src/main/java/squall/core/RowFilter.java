@@ -7,53 +7,64 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
 import squall.api.Row;
 
 /**
- * Tells by its index whether a sweep's row has a value in a column. An action asks this of millions
- * of rows while its replica does nothing else, so it compares the stored bytes and decodes nothing.
+ * Finds the rows of a sweep that have a value in a column. It reads each page once, and compares
+ * the stored bytes without decoding them.
  */
-final class RowFilter implements IntPredicate {
+final class RowFilter {
   private static final int VALUE_TAG =
       Row.VALUES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-  private final IntFunction<byte[]> pages;
   private final int column;
   private final byte[] value;
-  private final BitSet matches = new BitSet(Limits.ROWS_IN_PAGE);
-  private int pageRead = Integer.MIN_VALUE;
+  private final RoaringBitmap pagesRead = new RoaringBitmap();
+  private final RoaringBitmap matches = new RoaringBitmap();
 
-  RowFilter(IntFunction<byte[]> pages, int column, String value) {
-    this.pages = pages;
+  RowFilter(int column, String value) {
     this.column = column;
     this.value = value.getBytes(UTF_8);
   }
 
-  @Override
-  public boolean test(int index) {
-    if (pageRead != JobId.sweepPage(index)) {
-      pageRead = JobId.sweepPage(index);
-      read(pages.apply(pageRead));
+  /** Those of some indexes whose rows match. A page that is not stored has no bytes. */
+  RoaringBitmap pick(RoaringBitmap among, IntFunction<byte[]> pages) {
+    for (long index = among.nextValue(1); index >= 0; ) {
+      int number = JobId.sweepPage((int) index);
+      if (!pagesRead.contains(number)) {
+        read(number, pages.apply(number));
+      }
+      long next = (number + 1L) * Limits.ROWS_IN_PAGE + 1;
+      index = next > Integer.MAX_VALUE ? -1 : among.nextValue((int) next);
     }
-    return matches.get(Math.floorMod(index - 1, Limits.ROWS_IN_PAGE));
+    return RoaringBitmap.and(among, matches);
   }
 
-  private void read(byte[] page) {
-    matches.clear();
+  /** About the heap that it takes. */
+  long bytes() {
+    long sets = pagesRead.getLongSizeInBytes() + matches.getLongSizeInBytes();
+    return 2L * (Footprints.INDEX_SET + sets + value.length);
+  }
+
+  private void read(int number, byte[] page) {
     CodedInputStream in = CodedInputStream.newInstance(page);
     try {
-      for (int row = 0; in.readTag() != 0; row++) {
+      for (int index = number * Limits.ROWS_IN_PAGE + 1; in.readTag() != 0; index++) {
         int outer = in.pushLimit(in.readRawVarint32());
-        matches.set(row, rowMatches(in, page));
+        if (rowMatches(in, page)) {
+          matches.add(index);
+        }
         in.skipRawBytes(in.getBytesUntilLimit());
         in.popLimit(outer);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    if (page.length > 0) {
+      pagesRead.add(number);
     }
   }
 

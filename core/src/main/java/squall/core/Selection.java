@@ -7,10 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
 import squall.api.Counts;
@@ -24,11 +22,11 @@ public final class Selection {
       List.of("queued", "running", "succeeded", "failed", "cancelled", "held", "flaky");
 
   private final Queues queues;
-  private final Rows rows;
+  private final RowFilters rows;
   private final Map<String, String> where;
   private final @Nullable RoaringBitmap indexes;
 
-  Selection(Queues queues, Rows rows, Filter filter) {
+  Selection(Queues queues, RowFilters rows, Filter filter) {
     this.queues = queues;
     this.rows = rows;
     where = filter.getWhereMap();
@@ -67,11 +65,9 @@ public final class Selection {
     return indexes == null ? among : RoaringBitmap.and(among, indexes);
   }
 
-  Counts count(Batch batch) {
-    if (indexes == null && where.isEmpty()) {
-      return batch.counts(queues.isHeld(batch.queue()));
-    }
-    return count(new Family.Share(batch, pick(batch)));
+  /** The least index from this one on that it may pick, or -1. */
+  long nextIndex(int least) {
+    return indexes == null ? least : indexes.nextValue(least);
   }
 
   /** The states of jobs that have been picked. */
@@ -101,8 +97,8 @@ public final class Selection {
     return withValues(one, same, overrides.entriesOnlyOnRight());
   }
 
-  /** Whether picking from this batch reads its rows. */
-  boolean readsRows(Batch batch) {
+  /** Whether picking from this batch looks at each job's parameters. */
+  boolean asksForColumns(Batch batch) {
     return where.keySet().stream().anyMatch(key -> isColumn(batch.header().getSweep(), key));
   }
 
@@ -121,7 +117,7 @@ public final class Selection {
       case "succeeded" -> RoaringBitmap.and(among, batch.succeeded);
       case "failed" -> RoaringBitmap.and(among, batch.failed);
       case "flaky" -> RoaringBitmap.and(among, share.flaky());
-      case "cancelled" -> RoaringBitmap.and(among, batch.cancelled());
+      case "cancelled" -> batch.cancelledAmong(among);
       case "running" -> started(batch, among, Started::isRunning);
       case "queued" -> queued(batch, among, false);
       case "held" -> queued(batch, among, !queues.isHeld(batch.queue()));
@@ -145,25 +141,16 @@ public final class Selection {
   }
 
   private RoaringBitmap withValues(Batch batch, RoaringBitmap among, Map<String, String> wanted) {
-    if (wanted.isEmpty()) {
-      return among;
-    }
-    IntPredicate test = _ -> true;
+    RoaringBitmap found = among;
     for (var column : wanted.entrySet()) {
-      test =
-          test.and(
-              Parameters.has(
-                  batch.header().getSweep(),
-                  column.getKey(),
-                  column.getValue(),
-                  (place, value) -> new RowFilter(page -> rows.page(batch, page), place, value)));
-    }
-    RoaringBitmap found = new RoaringBitmap();
-    for (IntIterator indexes = among.getIntIterator(); indexes.hasNext(); ) {
-      int index = indexes.next();
-      if (test.test(index)) {
-        found.add(index);
-      }
+      String value = column.getValue();
+      found =
+          Parameters.having(
+              batch.header().getSweep(),
+              column.getKey(),
+              value,
+              found,
+              (place, some) -> rows.pick(batch, place, value, some));
     }
     return found;
   }

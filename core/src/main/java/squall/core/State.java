@@ -8,7 +8,7 @@ import squall.core.proto.Image;
  * is written whole at each save, as an image: its size follows the started jobs and active queues.
  */
 final class State {
-  /** Data of the earlier formats is valid in this one too, so nothing is converted. */
+  /** Data of the earlier formats is valid in this one too, but for the lists of sweeps. */
   private static final int FORMAT = 4;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
@@ -34,6 +34,7 @@ final class State {
   final Ledger ledger;
   final WholeQueues wholeQueues;
   final Rows rows;
+  final RowFilters rowFilters;
   final ShippedFiles files;
   final OrderKeys keys;
   final Watches watches;
@@ -83,6 +84,7 @@ final class State {
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now);
+    rowFilters = new RowFilters(rows, Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions));
     files = new ShippedFiles(store);
     keys = new OrderKeys(store);
     watches = new Watches(store, now, queues);
@@ -91,10 +93,13 @@ final class State {
     views = new JobViews(now, queues, rows, records, checkpoints, attempts);
     started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
     started.restore(ledger);
+    if (image.getFormat() > 0 && image.getFormat() < 4) {
+      SweepLists.complete(store, batches);
+    }
   }
 
   Selection selection(Filter filter) {
-    return new Selection(queues, rows, filter);
+    return new Selection(queues, rowFilters, filter);
   }
 
   boolean wantsSave() {

@@ -74,7 +74,6 @@ final class Submissions {
   /** This one entry commits the whole sweep. The other partitions get their parts by notice. */
   private Batch submitSweep(long id, BatchHeader header, OrderReply.Builder reply) {
     SweepDefinition sweep = header.getSweep();
-    state.store.put(Keys.sweep(id), new byte[0]);
     Batch original = sweep.getRerunOf() == 0 ? null : state.batches.find(sweep.getRerunOf());
     if (original != null) {
       original.reruns.add(id);
@@ -120,6 +119,9 @@ final class Submissions {
     byte[] bytes = header.toBuilder().setBranch(branch).build().toByteArray();
     BatchHeader own = Codecs.parse(BatchHeader.parser(), bytes);
     Batch batch = state.batches.create(id, own, progress);
+    if (own.hasSweep() && now.isHomeOf(id)) {
+      SweepLists.add(state.store, batch);
+    }
     state.ledger.admit(batch, jobs);
     return batch;
   }
@@ -140,7 +142,7 @@ final class Submissions {
     state.records.forget(batch);
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {
-      state.store.delete(Keys.sweep(batch.id));
+      SweepLists.remove(state.store, batch);
       Ancestors.unlink(state.batches, batch);
     }
   }

@@ -164,6 +164,11 @@ final class Shard {
     return reply;
   }
 
+  /** Begins a read at the replica that never restarts. */
+  Read read(Query.Builder query) {
+    return steady.partition.read(query.build());
+  }
+
   OrderReply order(Order.Builder order) {
     return apply(Commands.newBuilder().addOrders(order)).getOrders(0);
   }

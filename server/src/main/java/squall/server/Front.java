@@ -58,8 +58,7 @@ public final class Front {
   /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
   public static Machine.Factory machines(
       int partitions, BooleanSupplier diskShort, Comparisons comparisons) {
-    return (partition, loop, state, log) ->
-        new PartitionMachine(partition, partitions, loop, state, log, diskShort, comparisons);
+    return PartitionMachine.factory(partitions, diskShort, comparisons);
   }
 
   public List<BindableService> services() {

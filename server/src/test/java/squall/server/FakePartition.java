@@ -59,6 +59,11 @@ public final class FakePartition {
     return queries;
   }
 
+  /** How many values have been asked of its store, or passed in a scan. */
+  public long storeReads() {
+    return memory.reads;
+  }
+
   void propose(ByteString command, Consumer<Answer> answer) {
     Consumer<Answer> lossy =
         value -> {
@@ -115,15 +120,18 @@ public final class FakePartition {
 
   private static final class Memory implements Keyspace {
     private final TreeMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    private long reads;
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+      reads++;
       return values.get(key);
     }
 
     @Override
     public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
       for (var entry : values.tailMap(from).entrySet()) {
+        reads++;
         if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
             || !visitor.test(entry.getKey(), entry.getValue())) {
           return;

@@ -168,6 +168,8 @@ public final class Dispatcher {
         Grant.newBuilder()
             .setLane(lane.id())
             .setCount(jobs)
+            .setEnoughBytes(
+                pull.oneOff ? Pull.bytesFor((long) jobs * shape.getSlots(), roomAtFirst) : 0)
             .setWorker(pull.machine.getWorker())
             .build();
     partitions.send(

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
+import squall.api.Limits;
 import squall.core.proto.Shape;
 import squall.server.board.Fit;
 import squall.server.board.Line.Rank;
@@ -15,6 +16,9 @@ import squall.server.board.Traits;
 /** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
 public final class Pull {
   private static final long UNLIMITED = 1L << 50;
+
+  /** A single call asks for about this many bytes of leases at a time, as its reply is bounded. */
+  public static final int ONE_OFF_BYTES = Limits.PAGE_BYTES / 3;
 
   /** Who gets the leases. */
   public interface Taker {
@@ -68,6 +72,11 @@ public final class Pull {
     Pull pull = new Pull(room, taker, true);
     pull.addRoom(room.getSlots(), room.getMemoryMib(), UNLIMITED);
     return pull;
+  }
+
+  /** One grant's share of {@link #ONE_OFF_BYTES}. */
+  static int bytesFor(long slots, long ofSlots) {
+    return Math.clamp(ONE_OFF_BYTES * slots / ofSlots, 1, ONE_OFF_BYTES);
   }
 
   public void addRoom(long moreSlots, long moreMemoryMib, long moreSuspects) {

@@ -47,8 +47,8 @@ import squall.server.jobs.explain.Explainer;
 import squall.server.jobs.explain.Obstacles;
 import squall.server.jobs.failures.Failures;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.follow.Following;
 import squall.server.jobs.read.Counting;
-import squall.server.jobs.read.Following;
 import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
 import squall.server.jobs.read.SweepReads;
@@ -80,7 +80,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
     listing = new Listing(finder);
-    counting = new Counting(finder);
+    counting = new Counting(loop, finder);
     following = new Following(parts, finder);
     failures = new Failures(finder);
     explainer = new Explainer(parts, finder, obstacles);

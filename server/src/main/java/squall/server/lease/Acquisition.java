@@ -1,6 +1,7 @@
 package squall.server.lease;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,10 @@ import squall.server.dispatch.Pull;
 /** One Acquire call. It is answered as soon as it has any leases and no more are on their way. */
 final class Acquisition implements Pull.Taker {
   /** With this much it asks for no more, however many slots are still free. */
-  private static final int ENOUGH_BYTES = 4 << 20;
+  private static final int ENOUGH_BYTES = Pull.ONE_OFF_BYTES;
 
   /** Leases that were on their way by then may bring it up to this. The rest are handed back. */
-  private static final int MAX_BYTES = Limits.REPLY_BYTES / 2;
+  private static final int MAX_BYTES = Limits.PAGE_BYTES - (64 << 10);
 
   private final FrontParts parts;
   private final Dispatcher dispatcher;
@@ -62,11 +63,12 @@ final class Acquisition implements Pull.Taker {
   @Override
   public void take(List<ByteString> encoded) {
     for (Lease lease : EncodedLeases.decode(encoded)) {
-      if (reply.isDone() || bytes >= MAX_BYTES) {
+      int size = CodedOutputStream.computeMessageSize(LeaseReply.LEASES_FIELD_NUMBER, lease);
+      if (reply.isDone() || (bytes > 0 && bytes + size > MAX_BYTES)) {
         reports.handBack(lease);
       } else {
         leases.addLeases(lease);
-        bytes += lease.getSerializedSize();
+        bytes += size;
       }
     }
     if (bytes >= ENOUGH_BYTES) {

@@ -3,6 +3,8 @@ package squall.server.partition;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -18,7 +20,6 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.Replies;
 import squall.platform.Loop;
 import squall.platform.StoreException;
-import squall.replication.Keyspace;
 import squall.replication.Machine;
 
 /** Runs a partition's rules as one replica's state machine. The replica's loop owns it. */
@@ -35,6 +36,7 @@ public final class PartitionMachine implements Machine {
   private final Loop loop;
   private final BooleanSupplier diskShort;
   private final Comparisons comparisons;
+  private final ReadSlices slices;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
   private @Nullable Ticker ticker;
   private @Nullable RollCaller rollCaller;
@@ -42,25 +44,40 @@ public final class PartitionMachine implements Machine {
 
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
-  public PartitionMachine(
+  /** Makes the machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
+  public static Machine.Factory factory(
+      int partitions, BooleanSupplier diskShort, Comparisons comparisons) {
+    Map<Loop, ReadSlices> slices = new ConcurrentHashMap<>();
+    return (number, loop, state, log) ->
+        new PartitionMachine(
+            number,
+            Partition.open(number, partitions, new ReplicaStore(state, log)),
+            loop,
+            slices.computeIfAbsent(loop, ReadSlices::new),
+            diskShort,
+            comparisons);
+  }
+
+  private PartitionMachine(
       int number,
-      int partitions,
+      Partition partition,
       Loop loop,
-      Keyspace state,
-      CommandLog log,
+      ReadSlices slices,
       BooleanSupplier diskShort,
       Comparisons comparisons) {
     this.number = number;
     this.comparisons = comparisons;
     this.loop = loop;
     this.diskShort = diskShort;
-    partition = Partition.open(number, partitions, new ReplicaStore(state, log));
+    this.partition = partition;
+    this.slices = slices;
     partition.onLeaseFailure(PartitionMachine::replyFailed);
   }
 
   @Override
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     Replies.Builder replies = partition.apply(index, command, wantsAnswer);
+    slices.noteEntry();
     Partition.Comparison comparison = partition.comparison();
     if (comparison != null) {
       comparisons.compared(number, comparison);
@@ -118,13 +135,25 @@ public final class PartitionMachine implements Machine {
   }
 
   private void answer(Query query, Consumer<ByteString> answer) {
-    QueryReply.Builder reply;
-    try {
-      reply = partition.query(query);
-    } catch (RuntimeException e) {
-      replyFailed(e);
-      reply = QueryReply.newBuilder().setFailed(true);
+    PendingRead read =
+        new PendingRead(partition, query, loop.nowMs(), reply -> send(reply, answer));
+    if (isShort(query)) {
+      while (read.step(false)) {}
+    } else {
+      slices.add(read);
     }
+  }
+
+  private static boolean isShort(Query query) {
+    return switch (query.getKindCase()) {
+      case JOBS -> query.getJobs().getJobsCount() == 1;
+      case PARTS -> query.getParts().getBatchesCount() == 1 && !query.getParts().getDetail();
+      case LIST, COUNT, SELECT, OLDEST, FOLLOW, TAIL, SWEEPS -> query.getAtOnce();
+      default -> true;
+    };
+  }
+
+  private void send(QueryReply.Builder reply, Consumer<ByteString> answer) {
     if (reply.hasHints()) {
       addLocal(reply.getHintsBuilder());
     }
@@ -139,7 +168,7 @@ public final class PartitionMachine implements Machine {
   /**
    * That fails one call. But a store that cannot be read must halt, so that another server leads.
    */
-  private static void replyFailed(RuntimeException cause) {
+  static void replyFailed(RuntimeException cause) {
     Throwables.throwIfInstanceOf(cause, StoreException.class);
     LOG.error("A reply could not be built", cause);
   }
@@ -190,5 +219,6 @@ public final class PartitionMachine implements Machine {
       ticker = null;
     }
     answerHeld();
+    slices.finishAll(partition);
   }
 }

@@ -129,8 +129,8 @@ class ReadTest {
     List<ListJobsReply> pages = desk.pages(id(id), 10_000);
 
     assertThat(pages)
-        .hasSizeLessThan(20)
-        .allMatch(page -> page.getSerializedSize() < Limits.REPLY_BYTES);
+        .hasSizeLessThan(25)
+        .allMatch(page -> page.getSerializedSize() < Limits.PAGE_BYTES);
     assertThat(pages.stream().flatMap(page -> page.getJobsList().stream()).map(Job::getIndex))
         .isEqualTo(IntStream.rangeClosed(1, 1_100).boxed().toList());
   }

@@ -128,7 +128,7 @@ final class WatchedMachine implements Machine {
 
   private QueryReply ask(Query.Builder query) {
     AtomicReference<ByteString> answer = new AtomicReference<>(ByteString.EMPTY);
-    machine.query(query.build().toByteString(), answer::set);
+    machine.query(query.clone().setAtOnce(true).build().toByteString(), answer::set);
     return Codecs.parse(QueryReply.parser(), answer.get());
   }
 

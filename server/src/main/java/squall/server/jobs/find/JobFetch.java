@@ -21,9 +21,6 @@ import squall.server.call.Calls;
 public final class JobFetch {
   private static final int JOBS_IN_QUERY = 2_000;
 
-  /** What a job takes in a reply beyond its own bytes. */
-  private static final int FRAMING_BYTES = 5;
-
   private final Finder finder;
   private final Detail detail;
   private final Job[] jobs;
@@ -105,7 +102,7 @@ public final class JobFetch {
           case STATE -> job.toBuilder().clearResult().clearSpec().build();
           case BRIEF, FULL -> job;
         };
-    bytes += jobs[place].getSerializedSize() + FRAMING_BYTES;
+    bytes += jobs[place].getSerializedSize() + ReplyPage.FRAMING_BYTES;
     if (bytes > Limits.REPLY_BYTES) {
       throw TOO_LARGE.because(
           "These jobs take more than the %d MiB that a reply may hold. Ask for fewer at a time."

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import squall.api.ListSweepsRequest;
 import squall.core.BatchIds;
 import squall.core.proto.Part;
 import squall.core.proto.Query;
@@ -17,24 +18,23 @@ import squall.server.jobs.input.Cursor;
 /** One walk over the sweeps of a queue, or of all, newest first. It runs on the front's loop. */
 public final class SweepIndex {
   /** About the most that the headers of the sweeps given at once may take. */
-  private static final int STEP_BYTES = 4 << 20;
+  private static final int STEP_BYTES = ReplyPage.BYTES / 4;
 
   private final Finder finder;
-  private final String queue;
+  private final ListSweepsRequest request;
 
   /** By home partition: the last sweep that was passed, or 0. */
   private final long[] before;
 
   private boolean atEnd;
 
-  /** An empty queue means any, and an empty token the start. */
-  public SweepIndex(Finder finder, String queue, String token) {
+  public SweepIndex(Finder finder, ListSweepsRequest request) {
     this.finder = finder;
-    this.queue = queue;
-    before = Cursor.SWEEPS.decode(token, finder.partitionCount());
+    this.request = request;
+    before = Cursor.SWEEPS.decode(request.getPageToken(), finder.partitionCount());
   }
 
-  /** Passes up to this many sweeps, and gives those of them that are in the queue. */
+  /** Gives up to this many sweeps. If unfinished ones are wanted, some may yet have ended. */
   public CompletableFuture<List<Long>> next(int count) {
     return Calls.all(IntStream.range(0, before.length).mapToObj(p -> ask(p, count + 1)).toList())
         .thenApply(homes -> merge(homes, count));
@@ -50,7 +50,12 @@ public final class SweepIndex {
   }
 
   private CompletableFuture<ArrayDeque<Part>> ask(int home, int limit) {
-    SweepsQuery.Builder query = SweepsQuery.newBuilder().setBefore(before[home]).setLimit(limit);
+    SweepsQuery.Builder query =
+        SweepsQuery.newBuilder()
+            .setBefore(before[home])
+            .setLimit(limit)
+            .setQueue(request.getQueue())
+            .setUnfinished(request.getUnfinishedOnly());
     return finder
         .partitions()
         .query(home, Query.newBuilder().setSweeps(query).build())
@@ -65,14 +70,12 @@ public final class SweepIndex {
     homes.stream().filter(home -> !home.isEmpty()).forEach(newestFirst::add);
     List<Long> sweeps = new ArrayList<>();
     long bytes = 0;
-    for (int passed = 0; passed < count && bytes < STEP_BYTES && !newestFirst.isEmpty(); passed++) {
+    while (sweeps.size() < count && bytes < STEP_BYTES && !newestFirst.isEmpty()) {
       ArrayDeque<Part> home = newestFirst.remove();
       Part sweep = home.removeFirst();
       before[BatchIds.home(sweep.getBatch())] = sweep.getBatch();
-      if (queue.isEmpty() || queue.equals(sweep.getHeader().getSpec().getQueue())) {
-        sweeps.add(sweep.getBatch());
-        bytes += sweep.getHeaderBytes();
-      }
+      sweeps.add(sweep.getBatch());
+      bytes += sweep.getHeaderBytes();
       if (!home.isEmpty()) {
         newestFirst.add(home);
       }

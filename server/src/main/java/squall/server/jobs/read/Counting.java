@@ -6,25 +6,36 @@ import squall.api.Counts;
 import squall.api.JobCounts;
 import squall.api.Selector;
 import squall.core.proto.Query;
+import squall.platform.Loop;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.Scan;
 import squall.server.jobs.find.SharedReads;
 import squall.server.jobs.find.Target;
 
 /** Counts selected jobs by state. Callers who watch the same selection share their reads. */
 public final class Counting {
-  private final Finder finder;
-  private final SharedReads<Target, Counts> reads;
+  private static final int SCANS_AT_ONCE = 8;
 
-  public Counting(Finder finder) {
+  private final Finder finder;
+  private final ReadLimit scans;
+  private final SharedReads<Target, Counts> reads = new SharedReads<>(this::readInTurn);
+
+  public Counting(Loop loop, Finder finder) {
     this.finder = finder;
-    reads = new SharedReads<>(target -> finder.resolve(target).thenCompose(this::read));
+    scans = new ReadLimit(loop, SCANS_AT_ONCE);
   }
 
   /** Checks the selector, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<Counts>> count(Selector selector) {
     Target target = Target.foldable(selector, finder.partitionCount());
     return () -> reads.get(target);
+  }
+
+  /** Whole sweeps and queues have counters, so those counts never wait behind a scan. */
+  private CompletableFuture<Counts> readInTurn(Target target) {
+    Supplier<CompletableFuture<Counts>> read = () -> finder.resolve(target).thenCompose(this::read);
+    return target.isWhole() && !target.withReruns() ? read.get() : scans.run(read);
   }
 
   private CompletableFuture<Counts> read(Target target) {

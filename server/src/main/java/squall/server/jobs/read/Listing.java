@@ -16,6 +16,7 @@ import squall.core.proto.EncodedJob;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
 
@@ -85,7 +86,7 @@ public record Listing(Finder finder) {
               replies.stream()
                   .flatMap(reply -> reply.getJobsList().stream())
                   .sorted(comparingLong(job -> job.getAttemptsList().getLast().getStartedMs()))
-                  .limit(page.room())
+                  .takeWhile(_ -> !page.isFull())
                   .forEach(job -> page.add(Encoded.of(query.getBrief() ? brief(job) : job)));
               return "";
             });

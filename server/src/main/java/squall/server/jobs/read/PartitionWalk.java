@@ -9,6 +9,7 @@ import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Cursor;
 

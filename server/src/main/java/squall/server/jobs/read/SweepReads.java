@@ -23,6 +23,8 @@ import squall.platform.Loop;
 import squall.server.call.Calls;
 import squall.server.jobs.explain.Obstacles;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.ReadLimit;
+import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.SharedReads;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
@@ -40,10 +42,12 @@ public final class SweepReads {
   private static final int MAX_PAGE = 100;
 
   private static final int MAX_ROUNDS = 20;
+  private static final int PAGES_AT_ONCE = 8;
 
   private final Loop loop;
   private final Finder finder;
   private final Obstacles obstacles;
+  private final ReadLimit listings;
   private final RecentOutlooks<Question> outlooks;
   private final SharedReads<Long, Standing> counts;
   private final SharedReads<Question, Sweep> details = new SharedReads<>(this::readDetail);
@@ -56,6 +60,7 @@ public final class SweepReads {
     this.loop = loop;
     this.finder = finder;
     this.obstacles = obstacles;
+    listings = new ReadLimit(loop, PAGES_AT_ONCE);
     outlooks = new RecentOutlooks<>(loop);
     counts = new SharedReads<>(sweep -> Standings.WITH_HEADER.read(finder, sweep));
   }
@@ -79,8 +84,8 @@ public final class SweepReads {
   }
 
   private CompletableFuture<ListSweepsReply> page(ListSweepsRequest request) {
-    SweepIndex index = new SweepIndex(finder, request.getQueue(), request.getPageToken());
-    return fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS);
+    SweepIndex index = new SweepIndex(finder, request);
+    return listings.run(() -> fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS));
   }
 
   /** The counts and notes are always fresh. */
@@ -114,7 +119,7 @@ public final class SweepReads {
     int room =
         Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, MAX_PAGE) - page.getSweepsCount();
     long bytes = page.getSweepsList().stream().mapToLong(Sweep::getSerializedSize).sum();
-    if (room == 0 || bytes >= ReplyPage.BYTES || roundsLeft == 0 || index.atEnd()) {
+    if (room == 0 || bytes >= ReplyPage.BYTES / 4 * 3 || roundsLeft == 0 || index.atEnd()) {
       return completedFuture(page.setNextPageToken(index.token()).build());
     }
     return index

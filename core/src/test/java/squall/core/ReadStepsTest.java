@@ -1,0 +1,133 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.jobs;
+import static squall.core.Shard.spec;
+import static squall.core.Shard.sweep;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.JobCounts;
+import squall.api.JobState;
+import squall.api.Verb;
+import squall.core.proto.Act;
+import squall.core.proto.Filter;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.Scope;
+import squall.core.proto.SweepDefinition;
+
+/** A read may be stopped after any step, and entries may be applied between any two. */
+class ReadStepsTest {
+  private final Shard shard = new Shard();
+  private final Random random = new Random(1);
+  private long sweep;
+
+  @BeforeEach
+  void submit() {
+    shard.fidgets = false;
+    for (int i = 0; i < 40; i++) {
+      shard.submit(jobs(spec(), 1 + i % 3));
+    }
+    sweep = shard.submit(sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-20000,90000")));
+    shard.lease(100).forEach(lease -> shard.complete(lease, random.nextInt(2), ""));
+    cancel("3000-9000");
+  }
+
+  @Test
+  void aScanOfManyJobsTakesManySteps() {
+    Read count = shard.read(Query.newBuilder().setCount(scan(sweep, "queued")));
+
+    assertThat(List.of(count.step(), count.step(), count.step())).containsOnly(true);
+  }
+
+  @Test
+  void scansThatAreStoppedAndResumedGiveTheSameAnswers() {
+    for (ScanQuery.Builder scan :
+        List.of(scan(0, "failed,cancelled"), scan(sweep, "succeeded,queued"))) {
+      QueryReply whole = shard.query(Query.newBuilder().setList(scan));
+      assertThat(
+              inPieces(scan, Query.newBuilder()::setList).stream()
+                  .flatMap(r -> r.getJobsList().stream())
+                  .toList())
+          .isEqualTo(whole.getJobsList());
+
+      Counts.Builder sum = Counts.newBuilder();
+      inPieces(scan, Query.newBuilder()::setCount).forEach(r -> JobCounts.add(sum, r.getCounts()));
+      assertThat(sum.build()).isEqualTo(shard.count(scan.getScopeBuilder()));
+      assertThat(sum.getTotal()).isEqualTo(whole.getJobsCount());
+    }
+    RoaringBitmap cancelled = new RoaringBitmap();
+    inPieces(scan(sweep, "cancelled"), Query.newBuilder()::setSelect)
+        .forEach(reply -> cancelled.or(Codecs.bitmap(reply.getBitmap())));
+    assertThat(cancelled.toArray()).isEqualTo(RoaringBitmap.bitmapOfRange(3_000, 9_001).toArray());
+  }
+
+  @Test
+  void aFollowerThatIsStoppedAndResumedGetsTheSameJobs() {
+    FollowQuery.Builder follow = FollowQuery.newBuilder();
+    List<Job> whole = shard.query(Query.newBuilder().setFollow(follow)).getJobsList();
+    List<Job> pieces = new ArrayList<>();
+
+    QueryReply reply;
+    do {
+      reply = stoppedEarly(Query.newBuilder().setFollow(follow));
+      pieces.addAll(reply.getJobsList());
+      follow.setPosition(reply.getPosition());
+    } while (!reply.getCaughtUp());
+
+    assertThat(pieces).hasSize(6_101).isEqualTo(whole);
+  }
+
+  @Test
+  void aJobThatChangesDuringAListingIsListedOnlyIfItStillPasses() {
+    Read list = shard.read(Query.newBuilder().setList(scan(sweep, "queued")));
+    assertThat(list.step()).isTrue();
+
+    cancel("100-2999");
+
+    List<Job> listed = list.finish().getJobsList();
+    assertThat(listed).allMatch(job -> job.getState() == JobState.JOB_STATE_QUEUED);
+    assertThat(listed.size()).isEqualTo(shard.counts(sweep).getQueued());
+  }
+
+  private List<QueryReply> inPieces(
+      ScanQuery.Builder scan, Function<ScanQuery.Builder, Query.Builder> query) {
+    List<QueryReply> replies = new ArrayList<>();
+    ScanQuery.Builder rest = scan.clone();
+    do {
+      replies.add(stoppedEarly(query.apply(rest)));
+      rest.setFrom(replies.getLast().getNext());
+    } while (replies.getLast().hasNext());
+    assertThat(replies).hasSizeGreaterThan(1);
+    return replies;
+  }
+
+  private QueryReply stoppedEarly(Query.Builder query) {
+    Read read = shard.read(query);
+    for (int steps = random.nextInt(4); steps > 0; steps--) {
+      read.step();
+    }
+    assertThat(read.stepAndStop()).isFalse();
+    return read.finish().build();
+  }
+
+  private void cancel(String indexes) {
+    Filter.Builder filter = Filter.newBuilder().setIndexes(indexes);
+    shard.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL).setFilter(filter));
+  }
+
+  private static ScanQuery.Builder scan(long batch, String states) {
+    Filter.Builder filter = Filter.newBuilder().putWhere("state", states);
+    return ScanQuery.newBuilder().setScope(Scope.newBuilder().setBatch(batch).setFilter(filter));
+  }
+}

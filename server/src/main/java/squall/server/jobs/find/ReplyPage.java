@@ -1,0 +1,67 @@
+package squall.server.jobs.find;
+
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.List;
+import squall.api.Limits;
+
+/** The jobs of one reply, up to a number and about a size. */
+public final class ReplyPage<T extends MessageLite> {
+  /** A large job may come on top of this. */
+  public static final int BYTES = Limits.PAGE_BYTES - (1 << 20);
+
+  /** What a job takes in a reply beyond its own bytes. */
+  static final int FRAMING_BYTES = 4;
+
+  private final List<T> jobs = new ArrayList<>();
+  private final int size;
+  private final int maxBytes;
+  private long bytes;
+
+  public ReplyPage(int size) {
+    this(size, BYTES);
+  }
+
+  public ReplyPage(int size, int maxBytes) {
+    this.size = size;
+    this.maxBytes = maxBytes;
+  }
+
+  public void add(T job) {
+    jobs.add(job);
+    bytes += job.getSerializedSize() + FRAMING_BYTES;
+  }
+
+  /** Whether it can take jobs that go in all together or not at all. An empty page always can. */
+  public boolean canTake(List<T> more) {
+    long moreBytes = more.stream().mapToLong(job -> job.getSerializedSize() + FRAMING_BYTES).sum();
+    return more.isEmpty()
+        || jobs.isEmpty()
+        || (!isFull() && bytes + moreBytes <= BYTES + BYTES / 4);
+  }
+
+  public boolean isFull() {
+    return room() <= 0 || bytes >= maxBytes;
+  }
+
+  /** Topping up such a page would cost more than it saves. */
+  public boolean isMostlyFull() {
+    return room() <= size / 8 || bytes >= maxBytes / 2;
+  }
+
+  public int room() {
+    return size - jobs.size();
+  }
+
+  public int roomBytes() {
+    return (int) Math.max(1, maxBytes - bytes);
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public List<T> jobs() {
+    return jobs;
+  }
+}

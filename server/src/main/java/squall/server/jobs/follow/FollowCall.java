@@ -1,0 +1,265 @@
+package squall.server.jobs.follow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.Job;
+import squall.api.Limits;
+import squall.core.BatchIds;
+import squall.core.Partition;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.PlacedRun;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.platform.Loop;
+import squall.server.call.Calls;
+import squall.server.jobs.find.ReadLimit;
+import squall.server.jobs.find.ReplyPage;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+
+/** One Follow call. It holds jobs only during a turn of a {@link ReadLimit}. */
+final class FollowCall {
+  private static final int DEFAULT_PAGE = 1_000;
+  private static final int MAX_WAIT_MS = 60_000;
+
+  /** How long past its wait a call may go on searching, or waiting for its turn. */
+  private static final int SEARCH_MS = 2_000;
+
+  /** Lets the other partitions' news of the same moment arrive. */
+  private static final int GATHER_MS = 5;
+
+  private final Following shared;
+  private final Loop loop;
+  private final Target target;
+  private final Topic topic;
+  private final List<Place> cursor;
+
+  /** Those in the target's partitions. */
+  private final List<Place> places;
+
+  private final int pageSize;
+  private final boolean brief;
+  private final long waitUntilMs;
+
+  /** The journals' readers have read since the call began. */
+  private boolean refreshed;
+
+  /** A query for one partition. Without runs, it searches the journal. */
+  private record Ask(Place place, @Nullable List<PlacedRun> runs, long runsEnd) {
+    long jobs() {
+      return runs == null ? 1 : runs.stream().mapToLong(PlacedRun::getJobs).sum();
+    }
+  }
+
+  /** Any thread may make one. */
+  FollowCall(Following shared, FollowRequest request) {
+    this.shared = shared;
+    loop = shared.loop;
+    target = Target.of(request.getSelector(), shared.finder.partitionCount());
+    topic = Topic.of(target.scope());
+    cursor = Place.decode(request.getCursor(), shared.finder.partitionCount());
+    places = target.partitions().stream().map(cursor::get).toList();
+    if (request.getFromNow() && request.getCursor().isEmpty()) {
+      places.forEach(place -> place.position = Long.MAX_VALUE);
+    }
+    pageSize = Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL);
+    brief = request.getBrief();
+    waitUntilMs = loop.nowMs() + Math.min(MAX_WAIT_MS, Integer.toUnsignedLong(request.getWaitMs()));
+  }
+
+  /** A call that has much to read already does not wait for the readers. */
+  CompletableFuture<FollowReply> start() {
+    return shared
+        .finder
+        .check(target)
+        .thenCompose(_ -> isNearEnd() && knownJobs() < pageSize ? refreshAndRead() : read());
+  }
+
+  private CompletableFuture<FollowReply> refreshAndRead() {
+    return Calls.all(places.stream().map(place -> reader(place).refresh()).toList())
+        .thenCompose(
+            _ -> {
+              refreshed = true;
+              return read();
+            });
+  }
+
+  private CompletableFuture<FollowReply> read() {
+    List<Ask> asks = plan();
+    if (asks.isEmpty()) {
+      return sleep();
+    }
+    if (!isNearEnd()) {
+      return readInTurn(shared.searches, Following.FULL_PAGE);
+    }
+    long waitMs = shared.reserve(asks.size(), patienceMs());
+    if (waitMs < 0) {
+      return Calls.after(loop, patienceMs()).thenApply(_ -> answer(List.of(), true));
+    }
+    return Calls.after(loop, waitMs)
+        .thenCompose(
+            _ -> {
+              long jobs = plan().stream().mapToLong(Ask::jobs).sum();
+              return readInTurn(shared.fetches, Math.clamp(jobs, 1, Following.FULL_PAGE));
+            });
+  }
+
+  private CompletableFuture<FollowReply> readInTurn(ReadLimit limit, int weight) {
+    ReplyPage<Job> page = new ReplyPage<>(pageSize, ReplyPage.BYTES / Following.FULL_PAGE * weight);
+    return limit
+        .run(weight, patienceMs(), () -> fill(page, limit), () -> true)
+        .thenCompose(
+            moved -> {
+              boolean behind = !places.stream().allMatch(place -> place.caughtUp);
+              if (!page.jobs().isEmpty() || (behind && patienceMs() == 0)) {
+                return completedFuture(answer(page.jobs(), behind));
+              }
+              if (!behind) {
+                return sleep();
+              }
+              // A partition lists the jobs of a large queue that was cancelled a slice at each
+              // tick.
+              return Calls.after(loop, moved ? 0 : Partition.TICK_MS).thenCompose(_ -> read());
+            });
+  }
+
+  /** Gives whether its last queries got anywhere. */
+  private CompletableFuture<Boolean> fill(ReplyPage<Job> page, ReadLimit limit) {
+    List<Ask> asks = plan();
+    if (!page.jobs().isEmpty()) {
+      asks.removeIf(ask -> ask.place.caughtUp);
+    }
+    return Calls.all(asks.stream().map(ask -> send(ask, page, asks.size())).toList())
+        .thenCompose(
+            replies -> {
+              boolean moved = take(asks, replies, page);
+              boolean worthMore =
+                  moved && !page.jobs().isEmpty() && !page.isMostlyFull() && patienceMs() > 0;
+              return worthMore && !limit.hasWaiters() ? fill(page, limit) : completedFuture(moved);
+            });
+  }
+
+  /** Skips what is known to be of other topics, and says what is left to ask. */
+  private List<Ask> plan() {
+    List<Ask> asks = new ArrayList<>();
+    for (Place place : places) {
+      RecentRuns recent = reader(place).recent();
+      List<PlacedRun> runs = known(place);
+      if (recent == null || runs == null) {
+        asks.add(new Ask(place, null, 0));
+        continue;
+      }
+      boolean complete = place.caughtUp || (refreshed && suffices(recent, place));
+      place.skipTo(runs.isEmpty() ? recent.end() : runs.getFirst().getPosition());
+      if (complete && runs.isEmpty()) {
+        place.caughtUp = true;
+      } else {
+        asks.add(new Ask(place, complete ? runs : null, recent.end()));
+      }
+    }
+    return asks;
+  }
+
+  /** A batch's home is always asked once, as only it can say that the batch has been deleted. */
+  private boolean suffices(RecentRuns recent, Place place) {
+    return place.position <= recent.end()
+        && !recent.mayLack(topic)
+        && (topic.batch() == 0 || place.partition != BatchIds.home(topic.batch()));
+  }
+
+  private CompletableFuture<QueryReply> send(Ask ask, ReplyPage<Job> page, int asks) {
+    FollowQuery.Builder query =
+        FollowQuery.newBuilder()
+            .setScope(target.scope())
+            .setBrief(brief)
+            .setLimit(Math.ceilDiv(page.room(), asks))
+            .setLimitBytes(Math.ceilDiv(page.roomBytes(), asks))
+            .setPosition(ask.place.position)
+            .setEndedAfter(ask.place.endedAfter)
+            .setBranchTag(ask.place.branchTag);
+    if (ask.runs != null) {
+      query.addAllRuns(ask.runs).setRunsEnd(ask.runsEnd);
+    }
+    Query whole = Query.newBuilder().setFollow(query).build();
+    return shared.finder.ask(target, ask.place.partition, whole);
+  }
+
+  /** An answer that the page has no room for is dropped whole, so they take turns to be first. */
+  private boolean take(List<Ask> asks, List<QueryReply> replies, ReplyPage<Job> page) {
+    boolean moved = false;
+    int first = loop.random().nextInt(Math.max(1, asks.size()));
+    for (int i = first; i < first + asks.size(); i++) {
+      Place place = asks.get(i % asks.size()).place;
+      QueryReply reply = replies.get(i % asks.size());
+      boolean taken = page.canTake(reply.getJobsList());
+      place.caughtUp = taken && reply.getCaughtUp();
+      if (taken) {
+        reply.getJobsList().forEach(page::add);
+        moved |= place.position != reply.getPosition();
+        place.position = reply.getPosition();
+        place.endedAfter = reply.getEndedAfter();
+        place.branchTag = reply.getBranchTag();
+      }
+    }
+    return moved;
+  }
+
+  /** For a call that has caught up and has no jobs. */
+  private CompletableFuture<FollowReply> sleep() {
+    long waitMs = waitUntilMs - loop.nowMs();
+    if (waitMs <= 0) {
+      return completedFuture(answer(List.of(), false));
+    }
+    if (!isNearEnd() || knownJobs() > 0) {
+      return refreshAndRead();
+    }
+    places.forEach(place -> reader(place).watch());
+    return shared
+        .sleepers
+        .sleep(topic, waitMs)
+        .thenCompose(
+            news -> {
+              // Anything of its topic would have woken it sooner.
+              places.forEach(p -> p.skipTo(Objects.requireNonNull(reader(p).recent()).end()));
+              return news
+                  ? Calls.after(loop, GATHER_MS).thenCompose(_ -> read())
+                  : completedFuture(answer(List.of(), false));
+            });
+  }
+
+  private boolean isNearEnd() {
+    return places.stream().allMatch(place -> known(place) != null);
+  }
+
+  private long knownJobs() {
+    return places.stream().mapToLong(place -> new Ask(place, known(place), 0).jobs()).sum();
+  }
+
+  private @Nullable List<PlacedRun> known(Place place) {
+    RecentRuns recent = reader(place).recent();
+    return recent == null ? null : recent.after(topic, place);
+  }
+
+  private JournalReader reader(Place place) {
+    return shared.readers.get(place.partition);
+  }
+
+  private long patienceMs() {
+    return Math.max(0, waitUntilMs + SEARCH_MS - loop.nowMs());
+  }
+
+  private FollowReply answer(List<Job> jobs, boolean behind) {
+    return FollowReply.newBuilder()
+        .addAllJobs(jobs)
+        .setCursor(Place.encode(cursor))
+        .setBehind(behind)
+        .build();
+  }
+}

@@ -1,0 +1,68 @@
+package squall.server.jobs.follow;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.platform.Loop;
+import squall.server.FrontParts;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.ReadLimit;
+
+/**
+ * Reads jobs as they end. A server reads the end of each journal once for all its followers, and a
+ * call then asks only for the jobs that it is known to want. One that is further behind searches
+ * the journal. This holds what the calls share, which the front's loop owns.
+ */
+public final class Following {
+  /** A page's weight is in these units, of which a full page has {@link #FULL_PAGE}. */
+  static final int FULL_PAGE = 24;
+
+  private static final int PAGES_AT_ONCE = 8;
+
+  /** Calls that keep up share this rate. Past it each waits longer, and gets more at a time. */
+  private static final int QUERIES_IN_MS = 2;
+
+  final Loop loop;
+  final Finder finder;
+  final Sleepers sleepers;
+  final List<JournalReader> readers;
+
+  // Apart, so that calls that keep up never wait behind those that search.
+  final ReadLimit fetches;
+  final ReadLimit searches;
+
+  /** The time, in queries, up to which the rate has been spent. */
+  private long spentUntil;
+
+  public Following(FrontParts parts, Finder finder) {
+    this.finder = finder;
+    loop = parts.loop();
+    sleepers = new Sleepers(loop);
+    readers =
+        IntStream.range(0, finder.partitionCount())
+            .mapToObj(partition -> new JournalReader(parts, partition, sleepers))
+            .toList();
+    fetches = new ReadLimit(loop, PAGES_AT_ONCE * FULL_PAGE);
+    searches = new ReadLimit(loop, PAGES_AT_ONCE * FULL_PAGE);
+    spentUntil = loop.nowMs() * QUERIES_IN_MS;
+  }
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  public Supplier<CompletableFuture<FollowReply>> follow(FollowRequest request) {
+    return new FollowCall(this, request)::start;
+  }
+
+  /** How long a call must wait before it sends this many queries. Beyond its patience, -1. */
+  long reserve(int queries, long patienceMs) {
+    long from = Math.max(spentUntil, loop.nowMs() * QUERIES_IN_MS);
+    long waitMs = from / QUERIES_IN_MS - loop.nowMs();
+    if (waitMs > patienceMs) {
+      return -1;
+    }
+    spentUntil = from + queries;
+    return waitMs;
+  }
+}
