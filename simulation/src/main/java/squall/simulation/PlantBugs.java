@@ -65,8 +65,8 @@ public final class PlantBugs implements Callable<Integer> {
         Multiset<String> others = TreeMultiset.create();
         long first = Math.min(seeds, FIRST_SEEDS);
         boolean found =
-            isCaught(bug, build.simulate(true, range(1, first)), others)
-                || isCaught(bug, build.simulate(false, range(first + 1, seeds)), others);
+            isCaught(bug, build.simulate(true, range(bug, 1, first)), others)
+                || isCaught(bug, build.simulate(false, range(bug, first + 1, seeds)), others);
         if (found) {
           caught++;
         } else {
@@ -80,10 +80,11 @@ public final class PlantBugs implements Callable<Integer> {
     return caught == bugs.size() ? 0 : 1;
   }
 
-  private List<String> range(long first, long last) {
+  private List<String> range(PlantedBug bug, long first, long last) {
     return List.of(
         "--from=" + first,
         "--seeds=" + (last - first + 1),
+        "--only=" + bug.only(),
         "--threads=" + threads,
         "--max-failures=" + MOST_OTHER_FAILURES);
   }

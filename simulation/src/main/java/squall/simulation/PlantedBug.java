@@ -10,19 +10,30 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import squall.simulation.check.Check;
 
-/** A file of {@code simulation/bugs}: a faulty variant, and the check that must catch it. */
-record PlantedBug(Variant variant, Check check) {
+/**
+ * A file of {@code simulation/bugs}: a faulty variant, and the check that must catch it.
+ *
+ * @param only a pattern for the plans of the seeds that can show it, or empty for all
+ */
+record PlantedBug(Variant variant, Check check, String only) {
   private static final Pattern CHECK = Pattern.compile("(?m)^Caught by: (\\w+)$");
+  private static final Pattern ONLY = Pattern.compile("(?m)^Only in: (.+)$");
 
   static List<PlantedBug> all() throws IOException {
     List<PlantedBug> bugs = new ArrayList<>();
     try (Stream<Path> files = Files.list(Variant.checkout().resolve("simulation/bugs"))) {
       for (Path file : files.sorted().toList()) {
-        Matcher check = CHECK.matcher(Files.readString(file));
+        String text = Files.readString(file);
+        Matcher check = CHECK.matcher(text);
         if (!check.find()) {
           throw new IOException(file + " needs a line \"Caught by: CHECK\". See docs/testing.md.");
         }
-        bugs.add(new PlantedBug(Variant.read(file), Check.valueOf(check.group(1))));
+        Matcher only = ONLY.matcher(text);
+        bugs.add(
+            new PlantedBug(
+                Variant.read(file),
+                Check.valueOf(check.group(1)),
+                only.find() ? only.group(1) : ""));
       }
     }
     return bugs;

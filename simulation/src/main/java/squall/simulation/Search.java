@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import squall.simulation.Trial.Verdict;
 
 /** Runs a range of seeds on several threads, and says which failed and what the runs reached. */
@@ -18,6 +19,7 @@ final class Search {
 
   private final long first;
   private final long count;
+  private final Pattern only;
   private final int maxFailures;
   private final Duration limit;
   private final PrintStream out;
@@ -26,13 +28,16 @@ final class Search {
   // Guarded by this.
   private final List<Verdict> failures = new ArrayList<>();
   private final Map<String, Long> tallies = new TreeMap<>();
+  private long passedOver;
   private long begun;
   private long ended;
   private long fingerprint;
 
-  Search(long first, long count, int maxFailures, Duration limit, PrintStream out) {
+  /** It passes over the seeds in whose plan {@code only} is not found. */
+  Search(long first, long count, Pattern only, int maxFailures, Duration limit, PrintStream out) {
     this.first = first;
     this.count = count;
+    this.only = only;
     this.maxFailures = maxFailures;
     this.limit = limit;
     this.out = out;
@@ -62,9 +67,17 @@ final class Search {
   }
 
   private synchronized OptionalLong next() {
-    boolean more =
-        begun < count && failures.size() < maxFailures && clock.elapsed().compareTo(limit) < 0;
-    return more ? OptionalLong.of(first + begun++) : OptionalLong.empty();
+    while (begun + passedOver < count
+        && failures.size() < maxFailures
+        && clock.elapsed().compareTo(limit) < 0) {
+      long seed = first + begun + passedOver;
+      if (only.matcher(Plan.of(seed).toString()).find()) {
+        begun++;
+        return OptionalLong.of(seed);
+      }
+      passedOver++;
+    }
+    return OptionalLong.empty();
   }
 
   private synchronized void add(Verdict verdict) {
@@ -85,10 +98,15 @@ final class Search {
     if (ended < begun) {
       throw new IllegalStateException("A thread died in a run, so the results are not complete.");
     }
+    tallies.put("runs", ended);
     tallies.forEach((what, times) -> out.printf("%,16d %s%n", times, what));
     out.printf(
         "Seeds %d to %d took %d s, and %d failed. Fingerprint %016x.%n",
-        first, first + ended - 1, clock.elapsed().toSeconds(), failures.size(), fingerprint);
+        first,
+        first + ended + passedOver - 1,
+        clock.elapsed().toSeconds(),
+        failures.size(),
+        fingerprint);
     if (!failures.isEmpty()) {
       out.printf("To see why: simulation/run --replay %d%n", failures.getFirst().seed());
     }

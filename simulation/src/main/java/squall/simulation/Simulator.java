@@ -3,6 +3,7 @@ package squall.simulation;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +21,12 @@ public final class Simulator implements Callable<Integer> {
 
   @Option(names = "--seeds", description = "How many to run. Default: ${DEFAULT-VALUE}.")
   long seeds = 1_000;
+
+  @Option(
+      names = "--only",
+      paramLabel = "REGEX",
+      description = "Runs only the seeds whose plan, as a replay prints it, has a match.")
+  Pattern only = Pattern.compile("");
 
   @Option(names = "--threads", description = "How many at once. Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
@@ -49,7 +56,7 @@ public final class Simulator implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     PrintStream out = System.out;
     if (replay == null) {
-      Search search = new Search(from, seeds, maxFailures, Duration.ofMinutes(minutes), out);
+      Search search = new Search(from, seeds, only, maxFailures, Duration.ofMinutes(minutes), out);
       return search.run(threads).isEmpty() ? 0 : 1;
     }
     Trial.Verdict verdict = Trial.run(replay, out);

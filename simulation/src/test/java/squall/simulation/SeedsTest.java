@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 final class SeedsTest {
@@ -15,7 +16,8 @@ final class SeedsTest {
   @Test
   void everyCheckHoldsOnTheFixedSeedsAndTheyReachTheHardCases() throws InterruptedException {
     ByteArrayOutputStream report = new ByteArrayOutputStream();
-    Search search = new Search(1, SEEDS, 5, Duration.ofDays(1), new PrintStream(report));
+    Search search =
+        new Search(1, SEEDS, Pattern.compile(""), 5, Duration.ofDays(1), new PrintStream(report));
 
     var failures = search.run(Math.min(4, Runtime.getRuntime().availableProcessors()));
 
@@ -37,6 +39,16 @@ final class SeedsTest {
             "workers pointed to a server",
             "workers told to gather",
             "credits for heavy saves");
+  }
+
+  @Test
+  void aSearchRunsOnlyTheSeedsWhosePlanMatches() throws InterruptedException {
+    PrintStream report = new PrintStream(OutputStream.nullOutputStream());
+    Pattern only = Pattern.compile(Pattern.quote(Plan.of(7).toString()));
+    Search search = new Search(1, 20, only, 1, Duration.ofDays(1), report);
+
+    assertThat(search.run(1)).isEmpty();
+    assertThat(search.tallies()).containsEntry("runs", 1L);
   }
 
   @Test

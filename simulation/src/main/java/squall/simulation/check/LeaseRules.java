@@ -35,10 +35,13 @@ final class LeaseRules {
 
   private static final long LATE_MS = 3_000;
 
+  /** The most that the lease clock may count of a time in which the partition commits nothing. */
+  private static final long COUNTED_OUTAGE_MS = 2_000;
+
   private record Held(JobId job, int epoch) {}
 
   /** {@code shipment} is that of its grant, or 0 once it has been renewed. */
-  private record Renewed(long atMs, long atCalmMs, long shipment) {}
+  private record Renewed(long atWorkingMs, long atCalmMs, long shipment) {}
 
   private final World world;
   private final Trace trace;
@@ -47,6 +50,11 @@ final class LeaseRules {
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private long calmMs;
+
+  /** The time up to the last entry, without outages. */
+  private long workingMs;
+
+  private long lastEntryMs;
 
   LeaseRules(World world, Trace trace, Truth truth, int leaseMs) {
     this.world = world;
@@ -66,6 +74,8 @@ final class LeaseRules {
   }
 
   void applied(Commands commands, Replies replies, boolean movedJobs) {
+    workingMs += Math.min(COUNTED_OUTAGE_MS, world.nowMs() - lastEntryMs);
+    lastEntryMs = world.nowMs();
     renewals(commands.getRenewals(), new HashSet<>(replies.getLostList()));
     reports(commands, replies);
     for (Order order : commands.getOrdersList()) {
@@ -89,7 +99,7 @@ final class LeaseRules {
     for (int i = 0; i < renewals.getEpochsCount(); i++) {
       JobId job = new JobId(renewals.getBatches(i), renewals.getIndexes(i));
       Held lease = new Held(job, renewals.getEpochs(i));
-      boolean isLive = live.replace(lease, new Renewed(world.nowMs(), calmMs, 0)) != null;
+      boolean isLive = live.replace(lease, new Renewed(workingMs, calmMs, 0)) != null;
       if (isLive && lost.contains(i)) {
         trace.fail(Check.LEASE_LASTS, lease + " is live, but was called lost.", null);
       } else if (!isLive && !lost.contains(i)) {
@@ -121,7 +131,7 @@ final class LeaseRules {
     Held lease = new Held(truth.parse(granted.getJobId()), granted.getEpoch());
     int before = requireNonNullElse(lastEpochs.put(lease.job, lease.epoch), 0);
     boolean clashes =
-        live.put(lease, new Renewed(world.nowMs(), calmMs, shipment)) != null
+        live.put(lease, new Renewed(workingMs, calmMs, shipment)) != null
             || live.containsKey(new Held(lease.job, before));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
     trace.require(lease.epoch > before, Check.ONE_RESULT, "%s follows epoch %d.", lease, before);
@@ -131,13 +141,13 @@ final class LeaseRules {
     if (now(lease).getState() == JobState.JOB_STATE_RUNNING) {
       return false;
     }
-    long lastedMs = world.nowMs() - renewed.atMs;
+    long lastedMs = workingMs - renewed.atWorkingMs;
     trace.count("leases that ran out", 1);
     trace.note("%s ran out", lease);
     trace.require(
         lastedMs >= leaseMs - EARLY_MS,
         Check.LEASE_LASTS,
-        "%s ran out after %d ms.",
+        "%s ran out after %d ms, outages aside.",
         lease,
         lastedMs);
     return true;
