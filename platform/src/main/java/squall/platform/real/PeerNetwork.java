@@ -203,6 +203,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         .handler(
             initializer(
                 channel -> {
+                  CongestionControl.choose(channel);
                   if (tls != null) {
                     channel.pipeline().addLast(tls.calling(channel));
                   }
