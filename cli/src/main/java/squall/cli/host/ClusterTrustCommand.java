@@ -13,7 +13,8 @@ import squall.client.SquallClient;
     name = "trust",
     description = {
       "Vouch that a running server's disk is not an old copy, so that it stops waiting.",
-      "Nothing is declared lost. Trust in a restored disk can lose acknowledged work."
+      "Nothing is declared lost. Trust in a restored disk can lose acknowledged work.",
+      "If the disk came from another machine, first reboot that one or destroy its copy."
     },
     footer = "  squall cluster trust b")
 final class ClusterTrustCommand extends ClientCommand {
@@ -29,7 +30,10 @@ final class ClusterTrustCommand extends ClientCommand {
     client.call(
         AdminGrpc.getTrustServerMethod(), TrustServerRequest.newBuilder().setName(name).build());
     terminal.note(
-        "Server " + name + " waits for no absent server. See 'squall cluster status' for others.");
+        "Server "
+            + name
+            + " waits for no absent server. See 'squall cluster status' for others. If its disk"
+            + " came from another machine, reboot that one or destroy its copy.");
     return ExitCode.OK;
   }
 }
