@@ -32,6 +32,7 @@ def _parse() -> argparse.Namespace:
     runner.add_argument("--seconds", type=float, default=0, help="default: each fault once")
     runner.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     runner.add_argument("--lease-seconds", type=int, default=5)
+    runner.add_argument("--deletes", action="store_true", help="add users who delete jobs")
     runner.add_argument("--dir", type=Path, help="a new folder, in which to keep record and logs")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
     everything = commands.add_parser("all", help="all tests, and a run in each configuration")
@@ -90,7 +91,9 @@ def main() -> int:
         print(f"{options.dir} is not empty. Name a new folder.", file=sys.stderr)
         return 2
     shape = SHAPES[options.cluster]
-    plan = Plan(options.seed, shape, options.faults, options.lease_seconds, options.seconds)
+    plan = Plan(
+        options.seed, shape, options.faults, options.lease_seconds, options.seconds, options.deletes
+    )
     return 0 if _audit(plan, options.dir) else 1
 
 

@@ -76,25 +76,32 @@ class Api:
         if server is None:
             members = self._addresses.members
             server = members[next(self._turns) % len(members)]
+        return self.begin(path, body, request, server)()
+
+    def begin(
+        self, path: str, body: bytes | None, request: Json | None, server: int
+    ) -> Callable[[], Call]:
+        """Sends a request, and returns what waits for its answer."""
         link = self._links[server]
         if _hung_up(link):
             link.close()
         headers = {"Content-Type": "application/json"}
         if self.token.secret:
             headers["Authorization"] = f"Bearer {self.token.secret}"
-        start = self._recorder.now()
+        start, unsent = self._recorder.now(), None
         try:
             link.request("GET" if body is None else "POST", path, body, headers)
-            response = link.getresponse()
-            reply = _parse(response.read())
-            status, hint = response.status, response.getheader("Retry-After")
         except (OSError, HTTPException) as failure:
-            link.close()
-            status, reply, hint = NO_ANSWER, {"message": repr(failure)}, None
-        end = self._recorder.now()
-        call = Call(start, end, server, path, request, status, reply, hint, self.token.name)
-        self._recorder.add(call)
-        return call
+            unsent = failure
+
+        def finish() -> Call:
+            status, reply, hint = _failed(link, unsent) if unsent else _answer(link)
+            end = self._recorder.now()
+            call = Call(start, end, server, path, request, status, reply, hint, self.token.name)
+            self._recorder.add(call)
+            return call
+
+        return finish
 
     def settle(self, path: str, request: Json | None = None, within_s: float = 120) -> Call:
         """Repeats a call through one server after another, until its outcome is known."""
@@ -121,6 +128,20 @@ class Api:
     def close(self) -> None:
         for link in self._links:
             link.close()
+
+
+def _answer(link: HTTPConnection) -> tuple[int, Json, str | None]:
+    """The status, the body and the retry hint."""
+    try:
+        response = link.getresponse()
+        return response.status, _parse(response.read()), response.getheader("Retry-After")
+    except (OSError, HTTPException) as failure:
+        return _failed(link, failure)
+
+
+def _failed(link: HTTPConnection, failure: Exception) -> tuple[int, Json, None]:
+    link.close()
+    return NO_ANSWER, {"message": repr(failure)}, None
 
 
 def _hung_up(link: HTTPConnection) -> bool:

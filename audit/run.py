@@ -1,5 +1,6 @@
 """One audited run: load and faults, then calm until every job has ended, then a census."""
 
+import resource
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -9,10 +10,12 @@ from pathlib import Path
 
 from audit.api import eventually, is_idle
 from audit.clusters.founded import FoundedCluster, Shape
-from audit.faults.catalogue import inflict
+from audit.clusters.network import Network
+from audit.faults.catalogue import inflict, needs_network
 from audit.faults.hand import Hand
 from audit.load.campaigns import Capper, Chainer, Holder, Retrier, Triager
 from audit.load.crowd import Crowd, Member
+from audit.load.deleters import Deleter
 from audit.load.followers import CommandFollower, Follower
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
@@ -21,6 +24,7 @@ from audit.load.tenants import Tenant
 from audit.load.users import Canceller, Reader, Submitter, Sweeper
 
 _DRAIN_S = 240
+_DELETERS = 8
 
 _Kinds = dict[Callable[[Crowd], Member], int]
 
@@ -63,19 +67,26 @@ class Plan:
     faults: Sequence[str]
     lease_s: int = 5
     seconds: float = 0
+    deletes: bool = False
 
 
 def run(folder: Path, plan: Plan) -> Path:
     """Returns the record."""
-    with closing(FoundedCluster(folder, plan.shape, plan.lease_s)) as cluster:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    network = Network() if any(map(needs_network, plan.faults)) else None
+    with closing(FoundedCluster(folder, plan.shape, plan.lease_s, network)) as cluster:
         cluster.recorder.note("run", unix_s=time.time(), **asdict(plan))
         crowd = Crowd(cluster, plan.seed)
         try:
-            fleet, followers = _gather(crowd, plan.lease_s), _follow(crowd)
+            fleet, followers = _gather(crowd, plan.lease_s), _follow(crowd, plan)
+            deleters = [Deleter(crowd) for _ in range(_DELETERS if plan.deletes else 0)]
+            for deleter in deleters:
+                crowd.repeat(deleter.step, crowd.winding_down)
             whole = _inflict(Hand(crowd, plan.lease_s), plan)
             crowd.end(crowd.winding_down)
             if whole:
-                _take_census(crowd)
+                _take_census(crowd, deleters)
                 for follower in followers:
                     follower.catch_up()
             fleet.note_starts()
@@ -101,8 +112,10 @@ def _gather(crowd: Crowd, lease_s: int) -> RealFleet:
     return fleet
 
 
-def _follow(crowd: Crowd) -> list[Follower | CommandFollower]:
-    followers = [Follower(crowd, {}), Follower(crowd, {"queue": "a"})]
+def _follow(crowd: Crowd, plan: Plan) -> list[Follower | CommandFollower]:
+    # The checks must not see the jobs that are deleted.
+    widest = {"queue": "sweeps"} if plan.deletes else {}
+    followers = [Follower(crowd, widest), Follower(crowd, {"queue": "a"})]
     for follower in followers:
         crowd.repeat(follower.step, crowd.winding_down)
     return [*followers, CommandFollower(crowd, "b")]
@@ -121,10 +134,13 @@ def _inflict(hand: Hand, plan: Plan) -> bool:
     return True
 
 
-def _take_census(crowd: Crowd) -> None:
+def _take_census(crowd: Crowd, deleters: list[Deleter]) -> None:
+    for deleter in deleters:
+        deleter.clear()
+    unrecorded = {deleter.name for deleter in deleters}
     api, note = crowd.cluster.api(), crowd.cluster.recorder.note
     eventually(lambda: is_idle(api.settle("/v1/query/count", {})), _DRAIN_S)
     note("census", jobs=[job["id"] for job in api.all_jobs()])
-    note("actions", actions=list(api.all_actions()))
+    note("actions", actions=[one for one in api.all_actions() if one["by"] not in unrecorded])
     for sweep in crowd.sweeps:
         api.settle(f"/v1/sweeps/{sweep}")

@@ -76,7 +76,31 @@ after they were asked for, although each caller had hung up after 1.5 s. The fou
 [The guarantees](../docs/guarantees.md#what-follows-from-them) say that such a call is dropped, unless a leader already has it. The records cannot show when a leader
 got these, so a breach is likely but not proved. Of 26 submissions that were abandoned there and never repeated, none was seen again. We suspect
 that calls wait, unread, before the server starts to count their 4 s, and that making a token does not ask whether its caller has left.
-No check covers that promise, since a call with no answer may take effect at any time. The limits stay as they are.
+No check covered that promise, since a call with no answer may take effect at any time. The limits stay as they are.
+
+Two faults now bring this about on purpose. `callers-leave` sends to a frozen server and hangs up 5 s before the thaw, so no leader can have had
+the calls. `half-core-start` stops the server for half of every 100 ms on one core, as a quota would. Busy loops were ruled out, since the share that they
+leave depends on how many of the server's threads want to run. With calls admitted by class, none of 24 abandoned calls was carried out. At a load
+average near 100, where the core was shared too, the server listened after 67 s, and then answered at least 96% of its calls in every 20 s.
+
+## Cuts, reboots and deletes
+
+| Need | Chosen | Instead of |
+|---|---|---|
+| Cut the network | A namespace of the audit's own, with an address for each server and `nft` to drop packets. It needs root | A proxy in Python, which would pace every append, and acknowledge what a cut network loses |
+| Reboot a server | A new `RUNTIME_DIRECTORY`. Going back to the old one is a return to the former machine | Deleting files in `/dev/shm`, whose names are not documented |
+| Judge a wait | A server that cannot be sure still counts as stopped, so `no-majority` forbids every answer | Asking only `/healthz`, which would pass a server that answers while it says that it does not |
+| Deletes | Users who judge their own results, and keep their calls out of the record | Teaching each check that a job may vanish, which would weaken `saved` and `order` |
+| A lost history | Tests of their own, which compare IDs and epochs across the loss | A fault in a run, where most checks would rightly break |
+
+When epochs were allowed to skip, `attempts` was changed to pass any large step at any time. We made it demand, as the guarantees said, that most servers had forgotten
+something first, and that a lease's `attempt` counts every grant. The first run with five replicas broke it 99 times: epochs had skipped after only
+two servers had forgotten. On three idle servers, a restart of all with one rebooted made 20 of 36 jobs skip. That is harmless, so the
+guarantees now allow a skip after any server has forgotten, and the check follows them.
+
+We also tried a case that [the restart rule's journal](configured-majority.md) only suspects. A disk is moved and trusted while a third server is away,
+and its old copy later starts on the first machine, beside that third. The two served, and all 20 jobs acknowledged meanwhile got 404. The server that
+held them halted when it returned. No run inflicts this, as the two hold nothing that could tell them.
 
 ## What we got wrong
 
@@ -86,6 +110,8 @@ No check covers that promise, since a call with no answer may take effect at any
   made during an outage that never reached it. No protocol can rule that out, so they are now counted apart.
 - We took every released attempt for a worker's release. A server also takes back a lease whose caller hung up before it was
   sent, so that is now allowed, but only for a lease that no worker received.
+- A run passed although one of its real workers crashed at all of 21 starts: the other ran the jobs. A worker that ends by itself now fails the run.
+- The first runs with deleters broke `counts` and `true-counts`, as a count of all jobs includes theirs. Those runs now judge only narrower counts.
 - We took three missing servers of five for a certain outage. But a member that is silent for 30 s is voted out, so two of the three that are
   left may answer. That raised 307 false alarms of `no-majority` and 16 of `full-term` in one run. An outage is now certain only if the
   running servers are no majority of the fewest voters that may be left. Nothing changes for three replicas.

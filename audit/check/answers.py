@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from audit.check.history import History
-from audit.check.outages import absences, certain_outages, overlaps
+from audit.check.outages import absences, certain_outages, isolations, overlaps
 from audit.record import IN_DOUBT, NO_ANSWER, Call
 
 # A call that the audit gave up sooner than this says nothing about the servers.
@@ -33,10 +33,13 @@ def _may_be_refused(history: History, call: Call) -> bool:
 
 
 def calls_without_a_majority(history: History) -> Iterator[Call]:
-    """Those that need a partition, and began and ended while none had a majority."""
-    outages = certain_outages(history.record)
-    for call in history.record.calls:
-        within = any(first + _SIGNAL_S < call.start and call.end < last for first, last in outages)
+    """Those that need a partition, and began and ended while their server reached no majority."""
+    record, outages = history.record, certain_outages(history.record)
+    servers = {call.server for call in record.calls}
+    alone = {server: outages + isolations(record, server) for server in servers}
+    for call in record.calls:
+        spans = alone[call.server]
+        within = any(first + _SIGNAL_S < call.start and call.end < last for first, last in spans)
         if within and call.path.startswith(_NEED_A_PARTITION):
             yield call
 

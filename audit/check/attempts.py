@@ -1,5 +1,6 @@
 """Checks on the attempts that an ended job shows, and on the verdict that follows from them."""
 
+import math
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -19,9 +20,10 @@ def _ended(history: History) -> Iterator[tuple[Job, Json]]:
 
 def attempts(history: History) -> Iterator[str]:
     """Each attempt names its holder, and ended as that holder reported."""
+    skips_from = min((note.at for note in history.record.noted("forgot")), default=math.inf)
     for job, view in _ended(history):
         shown = {epoch_of(attempt): attempt for attempt in view.get("attempts", [])}
-        if not _are_all(list(shown), job, view):
+        if not _are_all(view, job, skips_from):
             yield f"{job.id} ended at epoch {epoch_of(view)}, but shows the attempts {list(shown)}"
         for call, lease in job.grants:
             attempt = shown.get(epoch_of(lease))
@@ -32,15 +34,23 @@ def attempts(history: History) -> Iterator[str]:
                 yield f"{job.id} shows {attempt}, which is not what its holder reported"
 
 
-def _are_all(shown: list[int], job: Job, view: Json) -> bool:
-    """Epochs rise by one, or after a restart of most servers by far more."""
+def _are_all(view: Json, job: Job, skips_from: float) -> bool:
+    """Epochs rise by one. They may skip once a server has forgotten, but `attempt` may not."""
+    shown = [epoch_of(attempt) for attempt in view.get("attempts", [])]
+    grants = {epoch_of(lease): (call, lease) for call, lease in job.grants}
     epochs = shown if len(shown) == _SHOWN else [0, *shown]
-    granted = {epoch_of(lease) for _, lease in job.grants}
+
+    def follows(earlier: int, later: int) -> bool:
+        seen, _ = grants.get(later, job.endings[0])
+        return later - earlier == 1 or (later - earlier > _LEAST_SKIPPED and seen.end > skips_from)
+
+    hidden = {grants[e][1]["attempt"] - place for place, e in enumerate(shown, 1) if e in grants}
     return (
         len(shown) <= _SHOWN
         and epochs[-1] == epoch_of(view)
-        and all(b - a == 1 or b - a > _LEAST_SKIPPED for a, b in pairwise(epochs))
-        and all(epoch in shown for epoch in granted if epochs[0] < epoch <= epochs[-1])
+        and all(follows(*pair) for pair in pairwise(epochs))
+        and all(epoch in shown for epoch in grants if epochs[0] < epoch <= epochs[-1])
+        and (len(hidden) <= 1 if len(shown) == _SHOWN else hidden <= {0})
     )
 
 

@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from audit.check import answers, caps, cursors, leases, queues, real_jobs
-from audit.check.history import History, sequence_of
+from audit.check import answers, caps, cursors, leases, paces, queues, real_jobs
+from audit.check.history import History, epoch_of, sequence_of
 from audit.check.requests import queue_of
 
 _LARGE = 3000
@@ -27,6 +27,7 @@ def _of_jobs(history: History) -> dict[str, float]:
         "key conflicts": refused["jobs"],
         "grants": len(grants),
         "grants with a checkpoint": sum(sequence_of(g.get("checkpoint", {})) > 0 for g in grants),
+        "grants whose epoch had skipped": sum(epoch_of(g) != g["attempt"] for g in grants),
         "checkpoints refused": refused["checkpoint"],
         "checkpoints turned away with a hint": sum(
             call.status == 429 for job in all_jobs for call in job.checkpoints
@@ -85,7 +86,16 @@ def _of_queues(history: History) -> dict[str, float]:
 
 def _of_servers(history: History) -> dict[str, float]:
     leaderless = {call.body.get("key") for call in answers.calls_without_a_majority(history)}
+    flood = Counter(call.status for call in paces.flood_calls(history))
+    restarts = [note.facts["took_s"] for note in history.record.noted("timed")]
+    shares = [share for _, share in paces.starved_windows(history)]
     return {
+        "outcomes judged": len(history.record.noted("outcome")),
+        "submissions in floods": flood.total(),
+        "of those, refused with a hint": flood[429],
+        "of those, in doubt": flood[503] + flood[504],
+        "longest restart with a server away, s": round(max(restarts, default=0), 1),
+        "least answered by a starved server, %": round(100 * min(shares, default=0)),
         "server faults": len(history.record.noted("fault")),
         "servers replaced": len(history.record.noted("gone")),
         "calls during a rolling restart": len(list(answers.calls_during_a_roll(history))),

@@ -96,6 +96,8 @@ def mark_of(spec: Json) -> str:
 class History:
     def __init__(self, record: Record) -> None:
         self.record = record
+        # Deleters' jobs are not in the record, but they are in a count of everything.
+        self._knows_all_jobs = not any(run.facts.get("deletes") for run in record.noted("run"))
         self.jobs: dict[str, Job] = {}
         self.counts: list[tuple[Call, Json]] = []
         self.tokens: dict[str, Json] = {}
@@ -156,14 +158,14 @@ class History:
                         self._job(view["id"]).denials.append(call)
             case ["sweeps", sweep_id] if call.ok:
                 self.counts.append((call, {"id": sweep_id}))
-            case ["query", "count"] if call.ok:
+            case ["query", "count"] if call.ok and (call.body or self._knows_all_jobs):
                 self.counts.append((call, call.body))
             case ["actions"] if not call.refused:
                 verb = call.body["verb"].removeprefix("VERB_").lower()
                 self._note_action(call, verb, call.body["selector"])
             case ["queues"] if not call.refused:
                 self._note_action(call, "set queue", {"queue": call.body["name"]})
-            case ["tokens"] if call.ok:
+            case ["tokens"] if call.ok and call.request:
                 self.tokens[call.body["name"]] = call.body
 
     def _note_action(self, call: Call, verb: str, selector: Json) -> None:

@@ -111,6 +111,22 @@ def checkpoint_reads(history: History) -> Iterator[str]:
                 yield f"{job.id} shows the checkpoint {saved}, which was never accepted: {read}"
 
 
+def checkpoint_repeats(history: History) -> Iterator[str]:
+    """A sequence is accepted with one content only, and that is what a later holder gets."""
+    for job in history.jobs.values():
+        accepted: dict[int, Call] = {}
+        given = [(call, lease.get("checkpoint", {})) for call, lease in job.grants]
+        read = [(call, call.reply) for call in job.checkpoint_reads if call.ok]
+        for call in (call for call in job.checkpoints if call.ok):
+            first = accepted.setdefault(sequence_of(call.body), call)
+            if call.body["data"] != first.body["data"]:
+                yield f"{job.id}: other bytes were accepted in {call} than in {first}"
+        for call, saved in given + read:
+            save = accepted.get(sequence_of(saved))
+            if save and saved.get("data") != save.body["data"]:
+                yield f"{job.id}: {call} has other bytes than the accepted {save}"
+
+
 def resumption(history: History) -> Iterator[str]:
     """A lease carries the very bytes of the last checkpoint that an earlier holder saved."""
     for job in history.jobs.values():

@@ -110,10 +110,16 @@ def _refused_reports(job: Job) -> Iterator[Sighting]:
 def _outdone(job: Job, call: Call) -> bool:
     """Whether a higher sequence, or other bytes under its own, may be why it was refused."""
     own = sequence_of(call.body)
+    repeats = any(
+        other.ok and other.end < call.start and other.body == call.body for other in job.checkpoints
+    )
     return any(
         other.start < call.end
         and sequence_of(other.body) >= own
-        and (sequence_of(other.body) > own or other.body.get("data") != call.body.get("data"))
+        and (
+            sequence_of(other.body) > own
+            or (not repeats and other.body["data"] != call.body["data"])
+        )
         for other in job.checkpoints
         if not other.refused
     )

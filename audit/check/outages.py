@@ -30,6 +30,11 @@ def absences(record: Record, server: int) -> list[Span]:
     return _while(record, "away", "back", lambda missing: server in missing)
 
 
+def isolations(record: Record, server: int) -> list[Span]:
+    """When it ran, but could reach no majority."""
+    return _while(record, "cut off", "waking", lambda missing: server in missing)
+
+
 def overlaps(spans: list[Span], start: float, end: float) -> list[float]:
     return [max(0, min(end, last) - max(start, first)) for first, last in spans]
 

@@ -86,6 +86,12 @@ class Cluster(ABC):
     def worker_api(self, timeout_s: float = 30) -> Api:
         return self._api(self.worker_token, timeout_s)
 
+    def extra_recorder(self, name: str) -> Recorder:
+        """For calls that the checks are not to see. It writes FOLDER/NAME.jsonl.gz."""
+        recorder = Recorder(self.folder / f"{name}.jsonl.gz")
+        self._cleanup.callback(recorder.close)
+        return recorder
+
     def squall(self, *arguments: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
         return squall(*arguments, env=self._environment(self.admin_token), stdin=stdin)
 

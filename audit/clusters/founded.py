@@ -4,11 +4,13 @@ import itertools
 import shutil
 import ssl
 import subprocess
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
 from audit.api import Addresses, Token
 from audit.clusters.base import LAUNCHER, Cluster, squall
+from audit.clusters.network import Network, peer_host
 from audit.clusters.process import Process
 
 _START_S = 120
@@ -47,7 +49,10 @@ class FoundedCluster(Cluster):
     A server's number is that of its address. Its name is never used again.
     """
 
-    def __init__(self, folder: Path, shape: Shape, lease_s: int) -> None:
+    def __init__(
+        self, folder: Path, shape: Shape, lease_s: int, network: Network | None = None
+    ) -> None:
+        self.network = network
         self.shape = shape
         self._lease_s = lease_s
         self._new_names = (f"s{number}" for number in itertools.count())
@@ -90,6 +95,11 @@ class FoundedCluster(Cluster):
     def delist(self, server: int) -> None:
         self.addresses.members = [other for other in self.addresses.members if other != server]
 
+    def reboot(self, server: int) -> None:
+        """Its next process finds nothing that the last one left in memory."""
+        memory = tempfile.mkdtemp(prefix="boot-", dir=self.folder)
+        self.servers[server].env = {"RUNTIME_DIRECTORY": memory}
+
     def erase(self, server: int) -> None:
         shutil.rmtree(self.home / self.names[server])
 
@@ -104,10 +114,17 @@ class FoundedCluster(Cluster):
     def _address(self, server: int) -> str:
         return f"127.0.0.1:{self.port + 2 * server}"
 
-    def _option(self, server: int) -> tuple[str, str]:
-        return "--server", f"{self.names[server]}={self._address(server)}"
+    def _option(self, server: int) -> list[str]:
+        name = self.names[server]
+        peer = ["--peer", f"{name}={self._peer_address(server)}"] if self.network else []
+        return ["--server", f"{name}={self._address(server)}", *peer]
+
+    def _peer_address(self, server: int) -> str:
+        return f"{peer_host(server)}:{self.port + 2 * server + 1}"
 
     def _process(self, server: int) -> Process:
         name = self.names[server]
         command = [LAUNCHER, "server", "--config", str(self.home / name / "server.toml")]
+        if self.network:
+            command += ["--peer-listen", self._peer_address(server)]
         return Process(command, self.folder / f"{name}.log")

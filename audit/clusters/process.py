@@ -23,6 +23,8 @@ class Process:
         self.command = command
         self.log = log
         self.pid = pid
+        # For every start from now on.
+        self.env: dict[str, str] = {}
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -34,7 +36,7 @@ class Process:
             self._child = subprocess.Popen(
                 self.command,
                 cwd="/",
-                env=os.environ | (env or {}),
+                env=os.environ | self.env | (env or {}),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

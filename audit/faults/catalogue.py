@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.faults import changes, crashes, slowness
+from audit.faults import changes, crashes, cuts, overload, restarts, slowness
 from audit.faults.hand import Hand
 
 FAULTS: dict[str, Callable[[Hand], None]] = {
@@ -19,9 +19,23 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         crashes.empty_disk,
         crashes.old_disk,
         crashes.damaged_disk,
-        crashes.only_copy_away,
-        crashes.long_absence,
         crashes.ambush,
+        restarts.restart_while_away,
+        restarts.long_absence,
+        restarts.reboot_all,
+        restarts.reboot_majority,
+        restarts.reboot_while_away,
+        restarts.only_copy_away,
+        restarts.moved_disk,
+        cuts.cut_off,
+        cuts.cut_all,
+        cuts.cut_link,
+        cuts.dwindle,
+        overload.flood,
+        overload.flood_under_fire,
+        overload.callers_leave,
+        slowness.half_core_start,
+        slowness.quarter_core_start,
         slowness.starve,
         slowness.stutter,
         changes.rolling_restart,
@@ -31,6 +45,10 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         changes.new_machine,
     )
 }
+
+
+def needs_network(name: str) -> bool:
+    return FAULTS[name].__module__ == cuts.__name__
 
 
 def inflict(hand: Hand, name: str) -> bool:

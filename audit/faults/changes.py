@@ -27,7 +27,7 @@ def add_and_remove(hand: Hand) -> None:
     (leaver,) = hand.pick(1)
     _add(hand, hand.cluster.vacancy)
     _expect_even(hand)
-    _expect_success(hand, _remove(hand, leaver, "--wait"))
+    hand.expect_success(_remove(hand, leaver, "--wait"))
     _retire(hand, leaver)
     _expect_even(hand)
 
@@ -47,7 +47,7 @@ def move_under_fire(hand: Hand) -> None:
             hand.kill(victim)
             hand.start(victim)
             hand.expect_serving("a server that died during a move serves again", victim)
-        _expect_success(hand, removal.result())
+        hand.expect_success(removal.result())
     _retire(hand, leaver)
     _expect_even(hand)
 
@@ -56,7 +56,7 @@ def lost_for_good(hand: Hand) -> None:
     (lost,) = hand.pick(1)
     hand.kill(lost)
     eventually(lambda: _state_of(hand, lost) == "unreachable", RECOVERY_S)
-    _expect_success(hand, _remove(hand, lost, "--lost"))
+    hand.expect_success(_remove(hand, lost, "--lost"))
     _add(hand, hand.cluster.vacancy)
     _retire(hand, lost)
     _expect_even(hand)
@@ -67,12 +67,13 @@ def new_machine(hand: Hand) -> None:
     (server,) = hand.pick(1)
     hand.kill(server)
     hand.cluster.erase(server)
-    _expect_success(hand, hand.cluster.add(server))
+    hand.reboot(server)
+    hand.expect_success(hand.cluster.add(server))
     hand.start(server)
 
 
 def _add(hand: Hand, server: int) -> None:
-    _expect_success(hand, hand.cluster.add(server))
+    hand.expect_success(hand.cluster.add(server))
     hand.note("away", servers=[server])
     hand.start(server)
     hand.cluster.enlist(server)
@@ -87,12 +88,8 @@ def _retire(hand: Hand, server: int) -> None:
     hand.cluster.servers[server].stop()
     hand.cluster.erase(server)
     hand.cluster.rename(server)
+    hand.note("forgot", servers=[server])
     hand.note("gone", servers=[server])
-
-
-def _expect_success(hand: Hand, done: subprocess.CompletedProcess[str]) -> None:
-    command = " ".join(done.args[1:])
-    hand.expect(f"'{command}' succeeds", done.returncode == 0, done.stderr)
 
 
 def _expect_even(hand: Hand) -> None:

@@ -1,9 +1,7 @@
 """Servers that die, stand still or lose their data, and then return."""
 
-import time
 from collections.abc import Sequence
 
-from audit.api import eventually
 from audit.faults import disks
 from audit.faults.hand import Hand
 from audit.load.bystanders import KeyProber
@@ -69,57 +67,25 @@ def empty_disk(hand: Hand) -> None:
     """The largest minority loses its disks at once."""
     servers = hand.pick(hand.cluster.shape.minority)
     hand.kill(*servers)
-    for server in servers:
-        disks.wipe(hand.cluster.disk(server))
+    hand.set_back(disks.wipe, *servers)
     hand.expect_answers("a majority answers for every partition")
     hand.start(*servers)
 
 
 def old_disk(hand: Hand) -> None:
     servers = hand.pick(hand.cluster.shape.minority)
-    _back_up(hand, servers)
+    hand.back_up(*servers)
     hand.pause(2, 4)
     hand.kill(*servers)
-    for server in servers:
-        disks.restore(hand.cluster.disk(server))
+    hand.set_back(disks.restore, *servers)
     hand.start(*servers)
 
 
 def damaged_disk(hand: Hand) -> None:
     (server,) = hand.pick(1)
     hand.kill(server)
-    hand.note("damage", files=disks.damage(hand.cluster.disk(server), hand.dice))
+    hand.set_back(lambda disk: disks.damage(disk, hand.dice), server)
     hand.start(server)
-
-
-def only_copy_away(hand: Hand) -> None:
-    """A bare majority commits. One of it forgets, and meets the stale while the rest are away."""
-    forgetful, *others = hand.pick()
-    stale, absent = others[: hand.cluster.shape.minority], others[hand.cluster.shape.minority :]
-    _back_up(hand, [forgetful])
-    hand.kill(*stale)
-    hand.pause(4, 6)
-    hand.kill(forgetful, *absent)
-    hand.dice.choice((disks.restore, disks.wipe))(hand.cluster.disk(forgetful))
-    hand.start(forgetful, *stale)
-    for server in absent:
-        _expect_advice(hand, f"cluster remove {hand.cluster.names[server]} --lost")
-    hand.pause(8, 12)
-    serving = hand.api.call("/healthz", server=forgetful).ok
-    hand.expect("a server that cannot be sure does not say that it serves", not serving)
-    hand.start(*absent)
-
-
-def long_absence(hand: Hand) -> None:
-    absent, other = hand.pick(2)
-    hand.kill(absent)
-    time.sleep(60)
-    hand.kill(other)
-    hand.start(other)
-    hand.expect_serving("a restart does not wait for a server gone for a minute", other)
-    hand.expect_answers("the others answer for every partition")
-    hand.pause(2, 4)
-    hand.start(absent)
 
 
 def ambush(hand: Hand) -> None:
@@ -128,19 +94,6 @@ def ambush(hand: Hand) -> None:
     hand.crowd.steering.wait(_AMBUSH_S)
     hand.pause(0, hand.dice.choice((0.05, 0.5)))
     hand.dice.choice((kill, kill, freeze, kill_all, empty_disk))(hand)
-
-
-def _expect_advice(hand: Hand, advice: str) -> None:
-    named = eventually(lambda: advice in hand.status(), 60)
-    hand.expect(f"cluster status advises '{advice}'", named, "" if named else hand.status())
-
-
-def _back_up(hand: Hand, servers: Sequence[int]) -> None:
-    hand.kill(*servers)
-    for server in servers:
-        disks.back_up(hand.cluster.disk(server))
-    hand.start(*servers)
-    hand.expect_whole("all recover from a kill")
 
 
 def _freeze(hand: Hand, servers: Sequence[int]) -> None:

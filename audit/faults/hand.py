@@ -1,10 +1,16 @@
 """The steps that faults are made of."""
 
 import signal
+import subprocess
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 from audit.api import eventually
+from audit.clusters.network import Network
+from audit.faults import disks
 from audit.load.crowd import Crowd
+from audit.record import NO_ANSWER
 
 # Many times what a recovery takes, so that a slow machine is not taken for a stuck cluster.
 RECOVERY_S = 120
@@ -14,7 +20,8 @@ class Hand:
     """Harms servers, and notes what it knows of each.
 
     A server may be missing from `away` until `back`. It is certainly missing from `stopped` until
-    `waking`. Once it is `gone`, the cluster no longer counts it.
+    `waking`. Once it is `gone`, the cluster no longer counts it. One that `forgot` has lost its
+    memory or some of its disk.
     """
 
     def __init__(self, crowd: Crowd, lease_s: float) -> None:
@@ -42,8 +49,48 @@ class Hand:
 
     def start(self, *servers: int) -> None:
         self.note("waking", servers=servers)
+        self.start_unsure(*servers)
+
+    def start_unsure(self, *servers: int) -> None:
+        """They cannot be sure of their disks, so they still count as missing."""
         for server in servers:
             self.cluster.servers[server].start()
+
+    def reboot(self, *servers: int) -> None:
+        self.note("forgot", servers=servers)
+        for server in servers:
+            self.cluster.reboot(server)
+
+    def set_back(self, harm: Callable[[Path], object], *servers: int) -> None:
+        for server in servers:
+            self.note("forgot", servers=[server], how=harm(self.cluster.disk(server)))
+
+    def back_up(self, *servers: int, moving: bool = False) -> None:
+        self.kill(*servers)
+        for server in servers:
+            disks.back_up(self.cluster.disk(server))
+        if moving:
+            self.reboot(*servers)
+        self.start(*servers)
+        self.expect_whole("all recover from a kill")
+
+    @property
+    def network(self) -> Network:
+        if self.cluster.network is None:
+            raise RuntimeError("This cluster has no network of its own to cut")
+        return self.cluster.network
+
+    def cut_off(self, *servers: int) -> None:
+        """They must be a minority."""
+        self.note("away", servers=servers)
+        self.network.cut(servers, set(self.cluster.addresses.members).difference(servers))
+        self.note("stopped", servers=servers)
+        self.note("cut off", servers=servers)
+
+    def heal(self) -> None:
+        members = self.cluster.addresses.members
+        self.note("waking", servers=[one for one in members if self.cluster.servers[one].running])
+        self.network.heal()
 
     def freeze(self, *servers: int) -> None:
         self._signal(signal.SIGSTOP, servers)
@@ -59,6 +106,16 @@ class Hand:
     def expect(self, what: str, met: bool, detail: str = "") -> bool:
         self.note("outcome", what=what, met=met, detail=detail)
         return met
+
+    def expect_success(self, done: subprocess.CompletedProcess[str]) -> None:
+        command = " ".join(done.args[1:])
+        self.expect(f"'{command}' succeeds", done.returncode == 0, done.stderr)
+
+    def await_listening(self, *servers: int) -> None:
+        def listens(server: int) -> bool:
+            return self.api.call("/healthz", server=server).status != NO_ANSWER
+
+        self.expect("a server listens", eventually(lambda: all(map(listens, servers)), RECOVERY_S))
 
     def expect_serving(self, what: str, server: int) -> None:
         serving = eventually(lambda: self.api.call("/healthz", server=server).ok, RECOVERY_S)

@@ -1,6 +1,7 @@
-"""One server is dead, and a second, which every majority then needs, is slow."""
+"""A slow server: one that has just started, or one that every majority needs."""
 
 import os
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -18,6 +19,11 @@ _SHORTEST_S = 25
 _HEAVY_SAVERS = 40
 _BUSY_LOOPS = 6
 _BUSY_LOOP = ["sh", "-c", "while kill -0 $PPID; do :; done"]
+
+_STARVED_S = 45
+_PERIOD_S = 0.1
+# Stops process $0 for $1 seconds and lets it run for $2, as a container's quota would.
+_QUOTA = "while kill -0 $PPID && kill -STOP $0 && sleep $1 && kill -CONT $0; do sleep $2; done"
 
 
 def starve(hand: Hand) -> None:
@@ -41,6 +47,37 @@ def stutter(hand: Hand) -> None:
             awake_s = hand.dice.uniform(1, 4)
             time.sleep(awake_s)
             served_s += awake_s
+
+
+def half_core_start(hand: Hand) -> None:
+    _start_starved(hand, 0.5)
+
+
+def quarter_core_start(hand: Hand) -> None:
+    _start_starved(hand, 0.25)
+
+
+def _start_starved(hand: Hand, share: float) -> None:
+    """As on a crowded machine, it sees many cores, and gets a share of one."""
+    (server,) = hand.pick(1)
+    process, cores = hand.cluster.servers[server], os.sched_getaffinity(0)
+    hand.kill(server)
+    hand.note("waking", servers=[server])
+    options = os.environ.get("SQUALL_JAVA_OPTS", "")
+    process.start({"SQUALL_JAVA_OPTS": f"{options} -XX:ActiveProcessorCount={len(cores)}"})
+    times = (f"{part * _PERIOD_S:.3f}" for part in (1 - share, share))
+    quota = Process(["sh", "-c", _QUOTA, str(process.pid), *times], process.log)
+    with ExitStack() as undo:
+        undo.callback(_confine, process, cores)
+        undo.callback(process.send, signal.SIGCONT)
+        undo.callback(quota.stop)
+        _confine(process, {hand.dice.choice(sorted(cores))})
+        quota.start()
+        hand.await_listening(server)
+        listening = hand.cluster.recorder.now()
+        hand.expect_serving("a starved server catches up", server)
+        time.sleep(max(0, listening + _STARVED_S - hand.cluster.recorder.now()))
+        hand.note("starved", server=server, listening=listening)
 
 
 def _goes_on(served_s: float, orphans: Orphans) -> bool:

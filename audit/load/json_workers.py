@@ -18,7 +18,7 @@ _BURST_S = 2
 
 
 class JsonWorker:
-    """Works on one lease at a time. No two of its reports carry the same text."""
+    """Works on one lease at a time. Only a repeated checkpoint has the text of another report."""
 
     timeout_s = TIMEOUT_S
 
@@ -34,6 +34,7 @@ class JsonWorker:
         self.sequence = 0
         self.ttl_s = 0.0
         self._exits: list[str] = []
+        self._saved: Json = {}
 
     def offer(self) -> Json:
         return {"slots": 1, "labels": JSON_WORKERS}
@@ -56,6 +57,8 @@ class JsonWorker:
             self.save_next()
             if self.dice.random() < 0.2:
                 self.checkpoint(max(1, self.sequence - self.dice.randint(0, 1)))
+            elif self.dice.random() < 0.2:
+                self._report("checkpoint", **self._saved)
         if self.dice.random() < 0.3:
             self.renew()
         finish = self.release if self.dice.random() < 0.2 else self.complete
@@ -71,7 +74,8 @@ class JsonWorker:
 
     def checkpoint(self, sequence: int) -> Call:
         data = next(self._texts).encode() + self.dice.randbytes(self.padding())
-        return self._report("checkpoint", sequence=sequence, data=base64.b64encode(data).decode())
+        self._saved = {"sequence": sequence, "data": base64.b64encode(data).decode()}
+        return self._report("checkpoint", **self._saved)
 
     def complete(self) -> Call:
         code = int(self.dice.choice(self._exits))

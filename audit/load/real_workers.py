@@ -30,7 +30,7 @@ class RealFleet(User):
     def __init__(self, crowd: Crowd, lease_s: float) -> None:
         super().__init__(crowd)
         options = ("--slots", "2", "--label", "kind=real")
-        crowd.cluster.add_worker(STEADY_WORKER, *options)
+        self._steady = crowd.cluster.add_worker(STEADY_WORKER, *options)
         self._victim = crowd.cluster.add_worker("victim", *options)
         self._starts = crowd.cluster.folder / "starts.txt"
         self._starts.touch()
@@ -55,6 +55,9 @@ class RealFleet(User):
     def harm(self) -> None:
         if self.crowd.winding_down.wait(self.dice.uniform(5, 10)):
             return
+        for worker in (self._steady, self._victim):
+            if not worker.running:
+                raise RuntimeError(f"A worker ended by itself; see {worker.log}")
         blow = self.dice.choice((signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP))
         self.crowd.cluster.recorder.note("worker fault", signal=blow.name)
         if blow == signal.SIGSTOP:

@@ -1,4 +1,4 @@
-"""A test class whose tests share one real cluster."""
+"""Test classes that call a real cluster."""
 
 import tempfile
 import unittest
@@ -10,20 +10,9 @@ from audit.clusters.local import LocalCluster
 from audit.record import Call, Json
 
 
-class ClusterCase(unittest.TestCase):
-    options: ClassVar[tuple[str, ...]] = ("--workers", "0")
-    cluster: ClassVar[LocalCluster]
-    user: ClassVar[Api]
-    worker: ClassVar[Api]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        folder = tempfile.TemporaryDirectory(prefix="squall-audit-")
-        cls.addClassCleanup(folder.cleanup)
-        cls.cluster = LocalCluster(Path(folder.name), *cls.options)
-        cls.addClassCleanup(cls.cluster.close)
-        cls.user = cls.cluster.api()
-        cls.worker = cls.cluster.worker_api()
+class CallCase(unittest.TestCase):
+    user: Api
+    worker: Api
 
     def expect(self, call: Call, *statuses: int) -> Json:
         self.assertIn(call.status, statuses or (200,), str(call))
@@ -50,3 +39,19 @@ class ClusterCase(unittest.TestCase):
             self.assertTrue(granted, f"Only {len(leases)} of {count} jobs were granted")
             leases += granted or []
         return leases
+
+
+class ClusterCase(CallCase):
+    """Its tests share one cluster."""
+
+    options: ClassVar[tuple[str, ...]] = ("--workers", "0")
+    cluster: ClassVar[LocalCluster]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        folder = tempfile.TemporaryDirectory(prefix="squall-audit-")
+        cls.addClassCleanup(folder.cleanup)
+        cls.cluster = LocalCluster(Path(folder.name), *cls.options)
+        cls.addClassCleanup(cls.cluster.close)
+        cls.user = cls.cluster.api()
+        cls.worker = cls.cluster.worker_api()

@@ -44,6 +44,15 @@ def stuttered(story: Story, pauses: int) -> Story:
     return story
 
 
+def skipped(rebooted: bool = True, attempt: int = 1) -> Story:
+    story = (
+        queued().note("forgot" if rebooted else "waking", servers=[0]).grant(5000, attempt=attempt)
+    )
+    shown = [attempts("cancelled")[0] | {"epoch": 5000}]
+    job = view("cancelled", 5000, attempts=shown)
+    return story.cancel(job).census(job)
+
+
 def sweep(story: Story, **counts: int) -> Story:
     return story.call("/v1/sweeps/s1", None, 200, total=3, **counts)
 
@@ -93,6 +102,11 @@ PLANTED: dict[str, dict[str, Story]] = {
         "a stale result counts": moved().complete(1),
         "a stale release counts": moved().release(1),
         "a live lease is called lost": held().wait(6).renew(1, lost=True).renew(1),
+        "the same bytes are refused": held()
+        .checkpoint(1, 1, "other", 503)
+        .checkpoint(1, 1, "one")
+        .checkpoint(1, 1, "one", 409)
+        .read(view("running", 1, checkpoint={"sequence": 1})),
         "a holder is refused": held().complete(1, 409).read(view("running", 1)),
     },
     "one-holder": {
@@ -116,6 +130,18 @@ PLANTED: dict[str, dict[str, Story]] = {
     "checkpoint-order": {
         "a lower one counts": held().checkpoint(1, 2, "two").checkpoint(1, 1, "one"),
         "a read lacks it": held().checkpoint(1, 1, "one").read(view("running", 1)),
+    },
+    "checkpoint-repeats": {
+        "other bytes get 200": held().checkpoint(1, 1, "one").checkpoint(1, 1, "other"),
+        "bytes in doubt replace the accepted": held()
+        .checkpoint(1, 1, "other", 503)
+        .checkpoint(1, 1, "one")
+        .wait(6)
+        .grant(2, 1, "other"),
+    },
+    "attempts": {
+        "an epoch skips after a restart": skipped(rebooted=False),
+        "an attempt is left out": skipped(attempt=2),
     },
     "resumption": {
         "one that was turned away is resumed from": turned_away().wait(6).grant(2, 1, "one"),
@@ -173,6 +199,7 @@ LAWFUL: dict[str, Story] = {
     "a server's pauses do not count": stuttered(lost_at(71), 6).census(
         view("cancelled", 1, attempts=attempts("lost"))
     ),
+    "an epoch skips after a reboot": skipped(),
     "a zombie is refused": moved()
     .renew(1, lost=True)
     .checkpoint(1, 3, "stale", 409)

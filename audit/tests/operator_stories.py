@@ -39,6 +39,11 @@ def dwindled(shape: str, early: list[int], seconds: float, *late: int) -> Story:
     return story.note("away", servers=late).note("stopped", servers=late).wait(1)
 
 
+def starved(status: int) -> Story:
+    story = Story().wait(2).call("/healthz", None, status).wait(22)
+    return story.note("starved", server=0, listening=0)
+
+
 def roll(status: int, restarting: int = 2, message: str = "") -> Story:
     """A story's first call goes to server 0."""
     story = Story().note("rolling").note("away", servers=[restarting]).wait(1)
@@ -77,9 +82,20 @@ PLANTED: dict[str, dict[str, Story]] = {
     "no-majority": {
         "one of three accepts a key": without("three", 1, 2).submit(),
         "two of five accept a key": without("five", 2, 3, 4).submit(),
+        "a server that is cut off accepts a key": Story()
+        .note("cut off", servers=[0])
+        .wait(1)
+        .submit(),
         "one of four calls a key taken": without("four-tls", 1, 2, 3).submit(409),
         "two of five accept, with two long away": dwindled("five", [3, 4], 40, 2).submit(),
         "one of three accepts, with one long away": dwindled("three", [2], 40, 1).submit(),
+    },
+    "deadlines": {"a late restart": Story().note("timed", what="it serves", took_s=11, limit_s=10)},
+    "starved-start": {"it listens and does not answer": starved(NO_ANSWER)},
+    "overload": {
+        "a flood gets no answer": Story()
+        .note("flood", queue="q")
+        .submit(NO_ANSWER, job=spec(queue="q"))
     },
     "rolling-restart": {
         "another server says 503": roll(503),
@@ -100,5 +116,6 @@ LAWFUL: dict[str, Story] = {
     .submit()
     .cancel(view("cancelled", 0))
     .census(view("cancelled", 0)),
+    "a starved server says 503": starved(503).census(),
     "the restarting server says 503": roll(503, restarting=0).census(),
 }

@@ -77,9 +77,16 @@ class Story:
         return self.call("/v1/jobs", {"key": key, "jobs": [job or spec()]}, status, ids=[job_id])
 
     def grant(
-        self, epoch: int, sequence: int = 0, data: str = "", job_id: str = JOB, mark: str = "first"
+        self,
+        epoch: int,
+        sequence: int = 0,
+        data: str = "",
+        job_id: str = JOB,
+        mark: str = "first",
+        attempt: int = 0,
     ) -> "Story":
         lease = {"jobId": job_id, "epoch": epoch, "ttlMs": 5000, **spec(mark)}
+        lease["attempt"] = attempt or epoch
         lease["checkpoint"] = {"sequence": sequence, "data": data}
         return self.call("/v1/leases", {"worker": "w", "slots": 1}, leases=[lease])
 

@@ -1,0 +1,43 @@
+"""A network of the audit's own, in which it can drop the packets between servers."""
+
+import ctypes
+import os
+import subprocess
+from collections.abc import Iterable
+
+_CLONE_NEWNET = 0x40000000
+
+_TABLE = """
+table ip audit {
+  set cut { type ipv4_addr . ipv4_addr; }
+  chain input { type filter hook input priority 0; ip saddr . ip daddr @cut drop; }
+}
+"""
+
+
+def peer_host(server: int) -> str:
+    """Each server talks with the others from an address of its own. Clients use 127.0.0.1."""
+    return f"127.0.0.{10 + server}"
+
+
+class Network:
+    """Moves this thread, and all that it starts from now on, into a new network namespace."""
+
+    def __init__(self) -> None:
+        if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
+            cause = os.strerror(ctypes.get_errno())
+            raise OSError(f"Cannot make a network namespace: {cause}. Cuts need root.")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self._nft(_TABLE)
+
+    def cut(self, some: Iterable[int], others: Iterable[int]) -> None:
+        ends = [(peer_host(one), peer_host(other)) for other in others for one in some]
+        pairs = ", ".join(f"{a} . {b}, {b} . {a}" for a, b in ends)
+        self._nft(f"add element ip audit cut {{ {pairs} }}")
+
+    def heal(self) -> None:
+        self._nft("flush set ip audit cut")
+
+    @staticmethod
+    def _nft(script: str) -> None:
+        subprocess.run(["nft", "-f", "-"], input=script + "\n", text=True, check=True)
