@@ -156,7 +156,7 @@ final class Actions {
     }
     state.wholeQueues.list(batch);
     submissions.delete(batch);
-    state.deletedSinceSave += batch.total;
+    state.pruner.deleted(batch.total);
     return batch.total;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,12 @@ final class Batches {
   /** Deleting a range is cheap to ask for, but a store slows down under many of them. */
   private static final int KEYS_DELETED_ONE_BY_ONE = 256;
 
+  /** Finding those keys reads their values too. */
+  private static final int BYTES_DELETED_ONE_BY_ONE = 2 << 20;
+
+  /** A deleted job's disk is freed only after a save, which an idle partition would never make. */
+  private static final int DELETED_JOB_BYTES = 4_096;
+
   private final Store store;
   private final Tallies tallies;
   private final Decrees decrees;
@@ -58,6 +65,7 @@ final class Batches {
   private long activeBytes;
   private long recentBytes;
   private long pinnedSinceSaveBytes;
+  private long deletedSinceSaveBytes;
 
   /** Recent batches may take {@code cacheBytes}, and their settings as much again. */
   Batches(Store store, Tallies tallies, Decrees decrees, long cacheBytes) {
@@ -162,6 +170,7 @@ final class Batches {
     for (int page = 0; page < pages; page++) {
       store.delete(Keys.commands(batch.id, page));
     }
+    deletedSinceSaveBytes += (long) DELETED_JOB_BYTES * batch.total;
     deleteAll(Keys.allEnded(batch.id));
     if (batch.spec().getKeepCheckpoint()) {
       deleteAll(Keys.allCheckpoints(batch.id));
@@ -170,11 +179,18 @@ final class Batches {
 
   private void deleteAll(byte[] prefix) {
     List<byte[]> keys = new ArrayList<>();
+    long enoughBytes = deletedSinceSaveBytes + BYTES_DELETED_ONE_BY_ONE;
+    BooleanSupplier few =
+        () -> keys.size() < KEYS_DELETED_ONE_BY_ONE && deletedSinceSaveBytes < enoughBytes;
     store.scan(
         prefix,
         Keys.after(prefix),
-        (key, _) -> keys.add(key) && keys.size() < KEYS_DELETED_ONE_BY_ONE);
-    if (keys.size() < KEYS_DELETED_ONE_BY_ONE) {
+        (key, value) -> {
+          keys.add(key);
+          deletedSinceSaveBytes += value.length;
+          return few.getAsBoolean();
+        });
+    if (few.getAsBoolean()) {
       keys.forEach(store::delete);
     } else {
       store.deleteRange(prefix, Keys.after(prefix));
@@ -227,10 +243,10 @@ final class Batches {
     recentBytes = 0;
   }
 
-  /** About the memory that a save could free. */
+  /** About the memory and the disk that a save could free. */
   long unsavedBytes() {
     long batches = (long) dirty.size() + dirtyAndLarge.size();
-    return Math.max(DIRTY_BATCH_BYTES * batches, pinnedSinceSaveBytes);
+    return Math.max(DIRTY_BATCH_BYTES * batches, pinnedSinceSaveBytes) + deletedSinceSaveBytes;
   }
 
   /** About the heap that the {@link #active} ones take, without their started jobs. */
@@ -257,6 +273,7 @@ final class Batches {
     dirty.forEach(this::write);
     dirty.clear();
     pinnedSinceSaveBytes = 0;
+    deletedSinceSaveBytes = 0;
     tallies.save();
   }
 

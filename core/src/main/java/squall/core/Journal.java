@@ -19,7 +19,7 @@ final class Journal {
   private static final int JOBS_IN_BLOCK = 4_096;
 
   /** Up to this many indexes take less room as a list than as a bitmap. */
-  private static final int JOBS_IN_LIST = 16;
+  static final int JOBS_IN_LIST = 16;
 
   private final Store store;
   private JournalBlock.Builder open;

@@ -87,6 +87,7 @@ public final class Partition {
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());
       state.wholeQueues.rewriteSome();
+      state.pruner.pruneSome();
     }
     renew(commands.getRenewals(), answering, replies);
     report(commands, entry.dataOffset(), answering, replies);
@@ -177,7 +178,10 @@ public final class Partition {
 
   /** Whether any job is running or backing off, or ticks have other work to carry on. */
   public boolean hasTimers() {
-    return state.ledger.hasTimers() || !state.decrees.pending().isEmpty() || orders.isBehind();
+    return state.ledger.hasTimers()
+        || !state.decrees.pending().isEmpty()
+        || state.pruner.isBehind()
+        || orders.isBehind();
   }
 
   /** Whether the last tick left expired leases, or dependants that are due, for the next. */

@@ -14,9 +14,6 @@ final class State {
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
 
-  /** A deleted job's disk is freed only after a save, which an idle partition would never make. */
-  private static final int DELETED_JOB_BYTES = 4_096;
-
   // For each cache of batches: in one partition, and in all together.
   private static final int CACHE_BYTES = 4 << 20;
   private static final int ALL_CACHES_BYTES = 96 << 20;
@@ -30,6 +27,7 @@ final class State {
   final Timers timers;
   final Records records;
   final Journal journal;
+  final JournalPruner pruner;
   final Checkpoints checkpoints;
   final Ledger ledger;
   final WholeQueues wholeQueues;
@@ -52,8 +50,6 @@ final class State {
   /** The length of the record of actions. */
   long actions;
 
-  long deletedSinceSave;
-
   private int imageBytes;
 
   State(int partition, int partitions, Store store) {
@@ -73,6 +69,7 @@ final class State {
     timers = new Timers(batches.started(), now);
     records = new Records(store);
     journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
+    pruner = new JournalPruner(store, journal, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());
     Attempts attempts = new Attempts(store);
     outbox = new Outbox(store, now, queues, image.getOutbox());
@@ -104,7 +101,6 @@ final class State {
 
   boolean wantsSave() {
     long unsaved = records.unsavedBytes() + batches.unsavedBytes();
-    unsaved += DELETED_JOB_BYTES * deletedSinceSave;
     return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * imageBytes());
   }
 
@@ -122,7 +118,6 @@ final class State {
   }
 
   void save(long releaseThrough) {
-    deletedSinceSave = 0;
     records.save();
     journal.save();
     batches.save();
@@ -133,6 +128,7 @@ final class State {
             .addAllDecrees(decrees.pending())
             .addAllDue(dependants.due())
             .setUnlisted(queues.totals().getEnded() - journal.end())
+            .setPruning(pruner.encode())
             .setAppliedIndex(now.index)
             .setClockMs(now.clockMs)
             .setLastBatch(lastBatch)

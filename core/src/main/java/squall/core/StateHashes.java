@@ -109,8 +109,10 @@ final class StateHashes {
     for (int i = 0; i < jobs.size() && bytes < BYTES_IN_SAMPLE; i++) {
       JobId job = jobs.get(i);
       Batch batch = state.batches.find(job.batch());
-      hasher.putLong(job.batch()).putInt(job.index());
-      bytes += batch == null ? 0 : addEnded(hasher, batch, job.index());
+      if (batch != null) {
+        hasher.putLong(job.batch()).putInt(job.index());
+        bytes += addEnded(hasher, batch, job.index());
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -36,6 +37,9 @@ public final class RocksStore implements KeyValueStore {
   public static final int MAX_OPEN_FILES = 512;
 
   private static final int BYTES_FOR_A_KEY = 64;
+  private static final int DELETIONS_IN_SAMPLE = 32;
+  private static final int SAMPLED_KEYS_OF_RANGE = 256;
+  private static final long SAMPLED_BYTES_OF_RANGE = 16 << 20;
 
   private final Options options;
   private final RocksDB db;
@@ -141,6 +145,7 @@ public final class RocksStore implements KeyValueStore {
   }
 
   private void writeBatch(List<Change> changes) throws RocksDBException {
+    long deletedBytes = bytesDeletedBy(changes);
     try (WriteBatch batch = new WriteBatch(roomFor(changes))) {
       for (Change change : changes) {
         switch (change) {
@@ -161,6 +166,46 @@ public final class RocksStore implements KeyValueStore {
         reclaimer.deleted(range);
       }
     }
+    reclaimer.deleted(deletedBytes);
+  }
+
+  /**
+   * From a sample, since RocksDB learns what a deletion frees only by compacting. Of a range only
+   * the start is counted, which matters if it has few keys and large values.
+   */
+  private long bytesDeletedBy(List<Change> changes) throws RocksDBException {
+    List<Change> deletions =
+        changes.stream()
+            .filter(change -> !(change instanceof Put put) || put.value() == null)
+            .toList();
+    int stride = Math.ceilDiv(deletions.size(), DELETIONS_IN_SAMPLE);
+    long bytes = 0;
+    for (int i = stride / 2; i < deletions.size(); i += stride) {
+      bytes +=
+          switch (deletions.get(i)) {
+            case Put(byte[] key, _) -> storedBytes(key);
+            case DeleteRange range -> storedBytesAtStart(range);
+          };
+    }
+    return bytes * stride;
+  }
+
+  private long storedBytes(byte[] key) throws RocksDBException {
+    int length = db.get(key, new byte[0]);
+    return length == RocksDB.NOT_FOUND ? 0 : (long) key.length + length;
+  }
+
+  private long storedBytesAtStart(DeleteRange range) throws RocksDBException {
+    LongSummaryStatistics seen = new LongSummaryStatistics();
+    scanAt(
+        null,
+        range.from(),
+        range.to(),
+        (key, value) -> {
+          seen.accept((long) key.length + value.length);
+          return seen.getCount() < SAMPLED_KEYS_OF_RANGE && seen.getSum() < SAMPLED_BYTES_OF_RANGE;
+        });
+    return seen.getSum();
   }
 
   /** A batch that has to grow copies all that it holds, each time to memory not yet touched. */

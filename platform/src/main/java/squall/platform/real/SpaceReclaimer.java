@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
@@ -42,6 +43,10 @@ final class SpaceReclaimer implements AutoCloseable {
   private final Path folder;
   private final BooleanSupplier noSnapshots;
   private final BlockingQueue<DeleteRange> deleted = new ArrayBlockingQueue<>(16_384);
+
+  /** About what has been deleted since all keys were last compacted. */
+  private final AtomicLong deletedBytes = new AtomicLong();
+
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread;
 
@@ -59,10 +64,15 @@ final class SpaceReclaimer implements AutoCloseable {
     }
   }
 
+  void deleted(long bytes) {
+    deletedBytes.addAndGet(bytes);
+  }
+
   synchronized void reclaim() throws RocksDBException {
     // An open snapshot would keep the dead data alive through the compaction.
     if (noSnapshots.getAsBoolean()) {
       compactLargeDeletedRanges();
+      compactAfterManyDeletions();
       collectDeadValues();
     }
   }
@@ -104,6 +114,15 @@ final class SpaceReclaimer implements AutoCloseable {
     }
   }
 
+  /** Only this shows which values of keys that were deleted here and there are dead. */
+  private void compactAfterManyDeletions() throws RocksDBException {
+    long dead = deletedBytes.get();
+    if (dead >= LARGE_BYTES && dead >= db.getLongProperty("rocksdb.live-sst-files-size") / 2) {
+      compactAll();
+      deletedBytes.addAndGet(-dead);
+    }
+  }
+
   /** A pass rewrites the whole tree of keys, so it must stand to gain more than that. */
   private void collectDeadValues() throws RocksDBException {
     long values = db.getLongProperty("rocksdb.live-blob-file-size");
@@ -124,14 +143,20 @@ final class SpaceReclaimer implements AutoCloseable {
             .setEnableBlobGarbageCollection(true)
             .setBlobGarbageCollectionAgeCutoff(share)
             .build());
+    try {
+      compactAll();
+    } finally {
+      db.setOptions(
+          MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(false).build());
+    }
+  }
+
+  private void compactAll() throws RocksDBException {
     try (CompactRangeOptions everything =
         new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
       db.compactRange(db.getDefaultColumnFamily(), null, null, everything);
-    } finally {
-      db.setOptions(
-          MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(false).build());
     }
   }
 }

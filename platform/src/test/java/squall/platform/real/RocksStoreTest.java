@@ -40,6 +40,36 @@ class RocksStoreTest {
   }
 
   @Test
+  void keysDeletedOneByOneGiveTheirSpaceBack() {
+    try (RocksStore store = filled(4_000)) {
+      store.write(
+          IntStream.range(0, 4_000)
+              .filter(i -> i % 4 != 0)
+              .<Change>mapToObj(i -> new Put(key(i), null))
+              .toList());
+      store.reclaimSpace();
+
+      Loopback.await(() -> store.diskBytes() < 1_100L * VALUE_BYTES);
+      assertThat(store.get(key(3_500))).isEqualTo(value(3_500));
+    }
+  }
+
+  @Test
+  void aDeletedRangeOfAFewLargeValuesGivesItsSpaceBack() {
+    try (RocksStore store = filled(100)) {
+      byte[] large = new byte[4 << 20];
+      new Random(1).nextBytes(large);
+      store.write(IntStream.range(40, 48).<Change>mapToObj(i -> new Put(key(i), large)).toList());
+      store.flush();
+
+      store.write(List.of(new DeleteRange(key(40), key(48))));
+      store.reclaimSpace();
+
+      Loopback.await(() -> store.diskBytes() < 110L * VALUE_BYTES);
+    }
+  }
+
+  @Test
   void deadValuesAmongLiveOnesGiveTheirSpaceBack() {
     try (RocksStore store = filled(4_000)) {
       store.write(List.of(new DeleteRange(key(0), key(3_000))));
