@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Counts;
 import squall.api.Limits;
@@ -232,7 +233,15 @@ final class Batches {
     return active.values();
   }
 
-  /** A copy of their IDs. */
+  /** Those whose stored progress is out of date. */
+  List<Batch> unwritten() {
+    return Stream.concat(dirty.stream(), dirtyAndLarge.stream())
+        .filter(batch -> batch.dirty)
+        .distinct()
+        .toList();
+  }
+
+  /** A copy of the {@link #active} ones' IDs. */
   LongList activeIds() {
     return LongList.of(active.keySet().toLongArray());
   }

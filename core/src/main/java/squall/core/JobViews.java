@@ -98,7 +98,7 @@ final class JobViews {
   /** The batch must have that job. */
   Job job(Batch batch, int index, boolean brief) {
     Job.Builder job = Job.newBuilder().setId(new JobId(batch.id, index).toString());
-    if (batch.header().hasSweep()) {
+    if (BatchIds.isSweep(batch.id)) {
       job.setIndex(index);
     }
     Started started = batch.started(index);

@@ -91,8 +91,7 @@ final class Queries {
         && scope.getFilter().equals(Filter.getDefaultInstance())) {
       return inOneStep(
           reply ->
-              reply.setCounts(
-                  state.tallies.count(scope.getQueue(), state.batches.active(), state.queues)));
+              reply.setCounts(state.tallies.count(scope.getQueue(), state.batches, state.queues)));
     }
     return new CountScan(state, query);
   }

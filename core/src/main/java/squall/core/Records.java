@@ -1,8 +1,12 @@
 package squall.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
@@ -31,9 +35,12 @@ final class Records {
   private long unsavedBytes;
 
   // The stored records of the group that was read last.
-  private final Int2ObjectMap<Ended> cached = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<ByteString> cached = new Int2ObjectOpenHashMap<>();
   private long cachedBatch;
   private int cachedGroup;
+
+  /** A whole group is worth reading when a second of its jobs is asked for. */
+  private @Nullable Group lastAsked;
 
   Records(Store store) {
     this.store = store;
@@ -54,9 +61,29 @@ final class Records {
       return fresh;
     }
     if (cachedBatch != batch || cachedGroup != index >> GROUP_SHIFT) {
-      readGroup(batch, index >> GROUP_SHIFT);
+      Group group = new Group(batch, index >> GROUP_SHIFT);
+      boolean alone = !group.equals(lastAsked);
+      lastAsked = group;
+      // Most jobs end apart from their neighbours, and so have a piece in their own name.
+      byte[] own = alone ? store.get(Keys.ended(batch, index)) : null;
+      if (own != null) {
+        return Codecs.parse(Ended.parser(), Codecs.parse(EndedPiece.parser(), own).getRecords(0));
+      }
+      readGroup(batch, group.number);
     }
-    return cached.get(index);
+    ByteString stored = cached.get(index);
+    return stored == null ? null : Codecs.parse(Ended.parser(), stored);
+  }
+
+  /** A record starts with its index, unless that is 0. */
+  private static int indexOf(ByteString record) {
+    try {
+      CodedInputStream in = record.newCodedInput();
+      boolean given = WireFormat.getTagFieldNumber(in.readTag()) == Ended.INDEX_FIELD_NUMBER;
+      return given ? in.readUInt32() : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** It looks at the batch's groups or at the open ones, whichever are fewer. */
@@ -100,8 +127,7 @@ final class Records {
         Keys.ended(batch, (group + 1L) << GROUP_SHIFT),
         (_, piece) -> {
           for (ByteString bytes : Codecs.parse(EndedPiece.parser(), piece).getRecordsList()) {
-            Ended record = Codecs.parse(Ended.parser(), bytes);
-            cached.put(record.getIndex(), record);
+            cached.put(indexOf(bytes), bytes);
           }
           return true;
         });

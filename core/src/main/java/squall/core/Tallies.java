@@ -7,11 +7,12 @@ import java.util.Map;
 import java.util.function.Predicate;
 import squall.api.Counts;
 import squall.core.proto.Image;
+import squall.core.proto.Phase;
 
 /**
  * The counts of each queue's stored batches, and of all together, so that counting takes time by
- * the batches in memory and not by the millions in the store. They change only in a save, a
- * deletion or a decree, so a job's moves cost nothing here.
+ * the few batches that have changed since they were written, and not by all. They change only in a
+ * save, a deletion or a decree, so a job's moves cost nothing here.
  */
 final class Tallies {
   /** No queue has this name. */
@@ -71,32 +72,47 @@ final class Tallies {
     unsaved.clear();
   }
 
-  /** Of one queue, or with an empty name of all. {@code active} may differ from the store. */
-  Counts count(String queue, Collection<Batch> active, Queues queues) {
+  /** Of one queue, or with an empty name of all. Stored counts take a running job for queued. */
+  Counts count(String queue, Batches batches, Queues queues) {
     Counts.Builder sum = current(queue);
     Predicate<String> counted = name -> queue.isEmpty() || queue.equals(name);
-    for (QueueState each : queues.all()) {
-      if (each.isHeld() && counted.test(each.name)) {
-        Counts own = current(each.name).build();
-        replace(sum, own, allHeld(own));
-      }
-    }
-    for (Batch batch : active) {
+    for (Batch batch : batches.unwritten()) {
       if (counted.test(batch.queue())) {
-        boolean held = queues.isHeld(batch.queue());
-        replace(sum, held ? allHeld(batch.tallied) : batch.tallied, batch.counts(held));
+        Counts.Builder now = batch.storedCounts().toBuilder();
+        if (queues.isHeld(batch.queue())) {
+          now.setHeld(batch.tallied.getHeld());
+        }
+        replace(sum, batch.tallied, now.build());
       }
     }
+    for (QueueState each : queues.all()) {
+      if (counted.test(each.name)) {
+        sum.setRunning(sum.getRunning() + each.running).setQueued(sum.getQueued() - each.running);
+        if (each.isHeld()) {
+          long queued = each.unfinished - each.running;
+          sum.setHeld(sum.getHeld() - current(each.name).getHeld() + queued);
+        }
+      }
+    }
+    batches
+        .started()
+        .forEachWithin(
+            Column.HELD,
+            1,
+            1,
+            job -> {
+              String name = job.batch.queue();
+              boolean inNoPool = job.phase() == Phase.PHASE_BACKING_OFF;
+              if (inNoPool && counted.test(name) && !queues.isHeld(name)) {
+                sum.setHeld(sum.getHeld() + 1);
+              }
+            });
     return sum.build();
   }
 
   private static Counts allCancelled(Counts stored) {
     long cancelled = stored.getCancelled() + stored.getQueued();
     return stored.toBuilder().setCancelled(cancelled).clearQueued().clearHeld().build();
-  }
-
-  private static Counts allHeld(Counts counts) {
-    return counts.toBuilder().setHeld(counts.getQueued()).build();
   }
 
   private Counts.Builder current(String queue) {

@@ -17,7 +17,7 @@ import squall.server.call.SharedRead;
  * it concerns. It does nothing while nobody follows. The front's loop owns it.
  */
 final class JournalReader {
-  private static final int SHORTEST_PERIOD_MS = 50;
+  private static final int SHORTEST_PERIOD_MS = 25;
   private static final int LONGEST_PERIOD_MS = 200;
 
   /** For the recent runs of all partitions together. */
