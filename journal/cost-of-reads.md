@@ -1,0 +1,71 @@
+# A read costs what it gives
+
+## The problem
+
+Three kinds of read cost what else existed. Each `Follow` call polled every partition every 25 ms, and searched the journal
+whenever any job had ended. A count with `where` read all of a sweep's rows in one go, on the loop that applies the log. And a
+queue's sweeps were found by reading every sweep.
+
+## Followers
+
+| Option | Against it |
+|---|---|
+| An index of the journal by queue, in each partition | A write for every result on every replica, whether or not anybody follows |
+| Park each call at the leaders | Calls times partitions to hold, and to send again at each election |
+| One reader for each server that fetches every ended job | Each server would describe 5,000 jobs a second that nobody may want |
+| One reader for each server that fetches only which jobs ended | Taken. It costs a few bytes for a result, and nothing while nobody follows |
+
+Only the last was built. An empty page promises that nothing had ended when the call began, so a call must wait for a read that
+starts after it. Reading for each call would bring the polling back, so reads keep a period and calls share them. Calls
+that keep up also share 2,000 queries a second, because a `where` that seldom passes wakes its call for nothing.
+
+## Scans
+
+| Option | Against it |
+|---|---|
+| Smaller pages, each its own query | A majority check and a beat of up to 10 ms for each 2 ms of work |
+| Scan a snapshot of the store on another thread | Running jobs and unsaved changes are not in the store |
+| Steps at the leader, with entries between them | Taken. The rules stay free of clocks: the replica decides when a slice ends |
+
+Slices spread the work and do not shrink it: the 30 clients below would still want ten cores. Rows never change, so each partition
+keeps the sets of rows that matched. A client's first count is then slower than before in a crowd, and later ones are far quicker.
+
+## What it gave
+
+Three servers on one busy machine, one run each. Its other load changed between runs, so compare within a row and a column.
+
+| Beside | Measure | Before | After |
+|---|---|---|---|
+| 1,000 idle followers | Jobs a second, alone and beside them | 6,228; 3,117 | 1,640; 2,628 |
+| | Servers' cores with one slow worker, likewise | 2.4; 7.3 | 1.6; 1.6 |
+| 500 followers of a busy queue each | Jobs a second, likewise | 3,200; 1,467 | 1,688; 1,877 |
+| | Servers' CPU for a job in ms, likewise | 2.1; 5.0 | 3.1; 2.9 |
+| 30 clients that count 3.2 million rows every 2 s | Submissions' median in ms, with one client and with 30 | 9; 108 | 16; 13 |
+| | Servers' cores | 10.8 | 2.5 |
+| | A count in ms: median and longest | 349; 838 | 28; 3,623 |
+| 200,000 sweeps in other queues | `list --queue` | 16 s | 0.4 s |
+
+The followers got each result exactly once, and every count was right.
+
+## One status read
+
+CPU in the leader's rules and store, in µs, for random jobs with outputs of 1,000 bytes.
+
+| Job | Before | After |
+|---|---|---|
+| Ended, in a sweep whose neighbours ended at other times | 267 | 36 |
+| Ended, submitted alone | 26 | 18 |
+| Running, submitted alone | 8 | 8 |
+| The same, with 40 variables | 34 | 37 |
+
+A read used to fetch and parse the records of all 64 neighbours, which suits a listing. Now the first read of a group asks for one key.
+Large settings are still parsed and written again for each read.
+
+A count of whole queues had been taken for free, since it starts from counters. But it visited each batch with a running job: 9 ms
+for 80,000. It now adds the queues' own counts of running jobs, in 0.2 ms.
+
+## What failed
+
+To keep `Acquire` under 4 MiB, the first attempt handed back the leases that did not fit. A test saw 35 jobs running for 17 leases, and each of the
+rest would have gained an attempt. A grant for a single call now carries its share of the reply's bytes. Handing back remains for a
+call whose many grants each bring one very large lease.
