@@ -45,3 +45,18 @@ measure: memory is about the same, and restarts and the benchmark are slower.
   never reach RocksDB. Only jobs of a realistic length show the cost.
 - We expected the log's side to be near 1, and it is so only at saturation. The likely cause is that each small sync writes its
   last page again; we did not separate that from the saves.
+
+## How much log that takes
+
+At five times the full load a server logs 200 MB/s. A cap of 8 GiB, trimmed to 45%, kept 19 s, so every checkpoint was copied to the store
+shortly before it was replaced. At three times the load the store's threads already took 11% of the CPU.
+
+| Seconds kept at 200 MB/s, by arithmetic | 32 GiB of room | 17 GB |
+|---|---|---|
+| 8 GiB or a quarter of the disk, trimmed to 45% | 19 | 19 |
+| 16 GiB or two thirds of the room, trimmed to half | 43 | 28 |
+| **The same, trimmed to 70%** | 60 | 40 |
+
+A share of the whole disk says nothing of the room, so the cap now follows the room. The last third is for the store, which in the worst round is given
+all that is trimmed. Rounds near the cap are more frequent, but their saves replace those that were due anyway. The cap is no higher
+because a start reads the whole log.

@@ -42,3 +42,5 @@ At x1 the saves of a round of trimming then took mostly under 60 ms, and 135 at 
   for each job.
 - The supplement was first sent last. That pinned the whole log for a whole transfer, so it now goes first.
 - Segments are deleted one by one because we suspected that freeing gigabytes stalled syncs. No gain from that was shown.
+
+At five million jobs the clone had to go: see [leases in pages](leases-in-pages.md).

@@ -24,6 +24,15 @@ one pass when a third of the blob bytes are dead, and compacts deleted ranges th
 The gain from steady write-back is within this machine's noise. It is kept because it bounds what an fsync can wait behind,
 which should matter on a slow disk; that was not measured.
 
+## Deleting
+
+Deleting 8,000 jobs with 64 KiB of output each freed none of 442 MiB. Their results were a few large values, which were deleted key by key, and RocksDB
+counts a value as dead only when a compaction drops its key. Deleting them as a range would not do either: RocksDB sizes a range by its keys.
+So each write now reads a sample of what it deletes, and all keys are compacted once that adds up to 16 MiB and half the tree.
+
+The order in which jobs ended took about 10 bytes for each, for ever. Dropping its blocks would have left gaps for every reader to handle, so `JournalPruner` puts
+a count in place of deleted jobs. The record of actions and the keys of actions are kept on purpose: they say who deleted what, and keep a repeated delete from acting twice.
+
 ## A full disk
 
 RocksDB's Java binding has no call to resume after an error. It turned out to need none. On a 400 MB volume, filled twice,
