@@ -44,6 +44,21 @@ take no more when granted again, so part of theirs is not counted, and with none
 With heaps of 300 MiB, grants stopped at 280,000 jobs, and no server died when the whole queue was then cancelled, or every lease ran out. The
 cancel took 7.5 s, and the collector was busy.
 
+## Jobs that have no lane yet
+
+Jobs that wait for an `after`, or are held one by one, are in no lane. With very many priorities or shapes, their lanes all appeared when they
+were freed, whatever the budget.
+
+| Option | Verdict |
+|---|---|
+| Count their lanes from the submission on | It would refuse a million dependants that cost only disk, and needs the distinct keys in memory |
+| Refuse a release with 429 | It does nothing for `after`, and releasing a held queue is what drains its lanes |
+| **The leader's server logs how much room there is, and a batch that needs a new lane stays blocked until there is some** | Chosen. It reuses the table of dependants, with room as the event |
+
+Our first form could deadlock. Queues count against the same share, so queues of blocked jobs could fill it with no lane left to drain. Now a
+partition may always have 100 lanes, and those that wait try again every 2 s. The order reaches the log some milliseconds after the shortage,
+so a few ticks' worth of lanes, 200 each, may still pass.
+
 ## What went wrong
 
 - The first measure in `MemoryTest` was 576 bytes a job. The rest was the cache of commands, still filling.
@@ -51,6 +66,4 @@ cancel took 7.5 s, and the collector was busy.
 
 ## What is left
 
-- Jobs that wait for an `after`, or are held one by one, are in no lane. If they have very many priorities or shapes, their lanes all appear
-  when they are freed, whatever the budget.
 - A sweep's sets of indexes count once it has a started job. One round of grants can start many sweeps whose sparse indexes take megabytes.

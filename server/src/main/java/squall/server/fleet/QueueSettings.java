@@ -4,8 +4,11 @@ import static java.util.Comparator.comparingLong;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import squall.api.Action;
 import squall.api.Limits;
 import squall.api.ListQueuesReply;
@@ -27,6 +30,12 @@ public final class QueueSettings {
   private static final int MAX_WEIGHT = 1_000_000;
   private static final int MAX_CAP = 100_000_000;
 
+  private static final Comparator<QueueView> BUSIEST_FIRST =
+      comparingLong(QueueView::runningSlots)
+          .thenComparingLong(QueueView::unfinished)
+          .reversed()
+          .thenComparing(QueueView::name);
+
   private final FrontParts parts;
   private final Courier courier;
 
@@ -41,14 +50,13 @@ public final class QueueSettings {
         .thenApply(
             board -> {
               ListQueuesReply.Builder reply = ListQueuesReply.newBuilder();
-              board.queues().stream()
-                  .filter(q -> request.getName().isEmpty() || request.getName().equals(q.name()))
-                  .sorted(
-                      comparingLong(QueueView::runningSlots)
-                          .thenComparingLong(QueueView::unfinished)
-                          .reversed()
-                          .thenComparing(QueueView::name))
-                  .limit(Math.min(limit, Limits.ITEMS_IN_CALL))
+              Stream<QueueView> queues =
+                  request.getName().isEmpty()
+                      ? board.queues().stream()
+                      : Stream.ofNullable(board.queue(request.getName()));
+              queues
+                  .collect(
+                      Comparators.least((int) Math.min(limit, Limits.ITEMS_IN_CALL), BUSIEST_FIRST))
                   .forEach(queue -> reply.addQueues(describe(queue)));
               return reply.build();
             });
