@@ -49,16 +49,17 @@ class JobsTest(CommandCase):
     def test_files_setup_finally_secrets_and_result_data(self) -> None:
         program = self.file("run.sh", b'#!/bin/sh\ncat "$SQUALL_SETUP_DIR/made"; echo "$LICENCE"\n')
         Path(program).chmod(0o755)
+        self.squall("submit", "--array", "1-4", "--setup", "echo {index}", "--", "true", code=2)
         sweep = self.submit(
             *("--array", "1-4", "--file", program, "--secret", "LICENCE"),
-            *("--setup", f"echo '{{index}}' > made; echo once >> {self.scratch}/setups"),
+            *("--setup", f"echo '{{other}}' > made; echo once >> {self.scratch}/setups"),
             "--finally",
             r'echo "{\"how\": \"$SQUALL_OUTCOME\", \"lines\": $(wc -l < "$SQUALL_OUTPUT")}"'
             ' > "$SQUALL_RESULT"',
             *("--", "./run.sh"),
         )
         for job in self.results(sweep):
-            self.assertEqual("{index}\n***\n", job["result"]["output"])
+            self.assertEqual("{other}\n***\n", job["result"]["output"])
             self.assertEqual({"how": "succeeded", "lines": 2}, job["result"]["data"])
         self.assertEqual("once\n", (self.scratch / "setups").read_text())
         pwd = self.submit("--cwd", str(self.scratch), "--", "pwd")
