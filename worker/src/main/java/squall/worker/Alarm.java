@@ -35,10 +35,6 @@ final class Alarm {
     arm();
   }
 
-  boolean ringsWithin(long ms) {
-    return dueMs < scheduler.nowMs() + ms;
-  }
-
   void clear() {
     dueMs = NEVER;
   }

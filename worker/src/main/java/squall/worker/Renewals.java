@@ -66,14 +66,6 @@ final class Renewals {
     return due;
   }
 
-  /** Brings the next renewal forward into a message that goes anyway, if it is that near. */
-  void joinIfWithin(long ms) {
-    if (beat.ringsWithin(Math.min(ms, periodMs / 2))) {
-      due = true;
-      beat.setIn(periodMs);
-    }
-  }
-
   /** Notes that a renewal is being sent, and returns its ID. */
   long send() {
     due = false;
@@ -145,6 +137,7 @@ final class Renewals {
     renewNow();
   }
 
+  /** It is then kept. Renewals that joined other messages would follow the fleet into waves. */
   private void pickPhase() {
     beat.setIn(1 + scheduler.random().nextLong(periodMs));
   }

@@ -158,7 +158,6 @@ public final class Worker {
       greeted = true;
       message.setHello(hello());
     }
-    renewals.joinIfWithin(gatherMs);
     if (renewals.isDue()) {
       claims.addTo(message.getRenewalBuilder().setId(renewals.send()));
     }

@@ -32,7 +32,7 @@ final class CallQueue {
   private static final int ANSWERS_FOR_A_REFUSAL = 4;
 
   /** A queue that has not been empty for this long is no mere burst. */
-  private static final int LASTING_MS = 500;
+  private static final int LASTING_MS = 1_000;
 
   /** Below this length, paused connections are read again. */
   private static final int SHORT = 128;
