@@ -20,7 +20,11 @@ import squall.core.proto.Image;
 import squall.core.proto.LaneBlock;
 import squall.core.proto.LaneEntry;
 import squall.core.proto.Order;
+import squall.core.proto.Part;
+import squall.core.proto.Query;
 import squall.core.proto.StoredLane;
+import squall.core.proto.SweepDefinition;
+import squall.core.proto.SweepsQuery;
 
 /** How batches and lanes lie in the store, now and in format 1. */
 class StoredFormatsTest {
@@ -71,6 +75,29 @@ class StoredFormatsTest {
     assertThat(shard.countByScan("default").getSucceeded()).isEqualTo(90);
     assertThat(actOnAll(Verb.VERB_DELETE)).isEqualTo(90);
     assertThat(keysIn('H') + keysIn('P') + keysIn('L')).isZero();
+  }
+
+  @Test
+  void sweepsOfAnEarlierFormatAreListedByQueue() {
+    SweepDefinition.Builder one = SweepDefinition.newBuilder().setIndexes("1");
+    long ended = shard.submit(Shard.sweep(spec(), one));
+    actOnAll(Verb.VERB_CANCEL);
+    long open = shard.submit(Shard.sweep(spec(), one));
+    shard.submit(Shard.sweep(spec().setQueue("other"), one));
+    shard.restless.restart(0);
+    store.keys.keySet().removeIf(key -> key[0] == 'B');
+    Image image = Codecs.parse(Image.parser(), stored(Keys.IMAGE));
+    store.put(Keys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
+
+    shard.restless.reopen();
+
+    SweepsQuery.Builder query = SweepsQuery.newBuilder().setQueue("default");
+    assertThat(shard.query(Query.newBuilder().setSweeps(query)).getPartsList())
+        .extracting(Part::getBatch)
+        .containsExactly(open, ended);
+    assertThat(shard.query(Query.newBuilder().setSweeps(query.setUnfinished(true))).getPartsList())
+        .extracting(Part::getBatch)
+        .containsExactly(open);
   }
 
   @Test
