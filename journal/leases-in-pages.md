@@ -51,4 +51,4 @@ Grants, results and expiries now pay for the writes that the save used to make.
 ## What is left
 
 - Each small batch with a running job takes about 500 bytes. In `deep-backlog.toml` there is one for five running jobs, so a job takes about 220 in all.
-- A round of trimming still handles each checkpoint that it moves to the store on the loop, and so does a snapshot.
+- A snapshot still lists every checkpoint on the loop in one go. A round of trimming moves them in slices of 512.

@@ -1,6 +1,8 @@
 package squall.core;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -11,12 +13,19 @@ import squall.api.Checkpoint;
  * replaced before the log is cut. Only those that outlive their entry are copied to the store.
  */
 final class Checkpoints {
+  private static final int PAGES_IN_SLICE = 1_024;
+  private static final int MOVES_IN_SLICE = 512;
+
   private final Store store;
   private final Now now;
   private final StartedJobs started;
 
   /** No job's checkpoint is in an entry up to this one. */
   private long movedThrough;
+
+  // The move that is under way.
+  private long movingThrough;
+  private int nextPage;
 
   Checkpoints(Store store, Now now, StartedJobs started) {
     this.started = started;
@@ -42,11 +51,36 @@ final class Checkpoints {
 
   /** In a save: copies to the store the checkpoints that are in entries up to this one. */
   void moveToStore(long throughEntry) {
-    if (throughEntry > movedThrough) {
-      started.forEachWithin(
-          Column.CHECKPOINT_ENTRY, 1, throughEntry, job -> move(job, store::putLater));
-      movedThrough = Math.min(throughEntry, now.index);
+    while (!moveSome(throughEntry)) {}
+  }
+
+  /**
+   * Does a slice of that, and returns whether it is all done. Entries may be applied between
+   * slices, since jobs keep their pages and new checkpoints are in later entries.
+   */
+  boolean moveSome(long throughEntry) {
+    if (throughEntry <= movedThrough) {
+      return true;
     }
+    if (throughEntry != movingThrough) {
+      movingThrough = throughEntry;
+      nextPage = 0;
+    }
+    List<Started> found = new ArrayList<>();
+    int endPage = Math.min(started.pageCount(), nextPage + PAGES_IN_SLICE);
+    while (nextPage < endPage && found.size() < MOVES_IN_SLICE) {
+      StartedPage page = started.page(nextPage++);
+      if (page != null) {
+        page.forEachWithin(Column.CHECKPOINT_ENTRY, 1, throughEntry, found::add);
+      }
+    }
+    found.forEach(job -> move(job, store::putLater));
+    if (nextPage < started.pageCount()) {
+      return false;
+    }
+    movedThrough = Math.min(throughEntry, now.index);
+    nextPage = 0;
+    return true;
   }
 
   /** Gives another store all the checkpoints that are in the log. */

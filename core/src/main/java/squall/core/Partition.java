@@ -219,6 +219,11 @@ public final class Partition {
     return state.imageBytes();
   }
 
+  /** Moves some checkpoints out of entries up to this one, and returns whether none is left. */
+  public boolean releaseSome(long through) {
+    return state.checkpoints.moveSome(through);
+  }
+
   /** Puts all that it needs into the store, and stops referring to entries up to the one given. */
   public void save(long releaseThrough) {
     state.save(releaseThrough);

@@ -132,6 +132,16 @@ final class StartedJobs {
     forEachPage(page -> page.forEachWithin(column, least, most, visitor));
   }
 
+  /** The pages from 0 up to this hold all the jobs. */
+  int pageCount() {
+    return pages.size();
+  }
+
+  /** Null if it has no jobs. */
+  @Nullable StartedPage page(int number) {
+    return pages.get(number);
+  }
+
   /** Visits those whose deadline is no later, whether or not it still counts. */
   void forEachDueBy(long clockMs, Consumer<Started> visitor) {
     forEachPage(page -> page.forEachDueBy(clockMs, visitor));

@@ -18,7 +18,7 @@ public interface Store {
 
   /**
    * Puts a value that is made when it is needed: on any thread, and perhaps more than once. Only a
-   * save may, since the value's size counts toward no limit.
+   * save or a release may, since the value's size counts toward no limit.
    */
   default void putLater(byte[] key, Supplier<byte[]> value) {
     put(key, value.get());

@@ -87,6 +87,12 @@ final class Shard {
       reopen();
     }
 
+    boolean releaseSome(long through) {
+      boolean[] done = {false};
+      store.inSave(() -> done[0] = partition.releaseSome(through));
+      return done[0];
+    }
+
     boolean wantsSave() {
       return partition.wantsSave();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.Shard.spec;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,6 +26,31 @@ final class WriteAheadTest {
   private static final int BATCHES = 3_000;
 
   private final Shard shard = new Shard();
+
+  @Test
+  void checkpointsLeaveTheLogInSlicesWhileJobsGoOn() {
+    shard.submit(Shard.jobs(spec(), 2_000));
+    List<Lease> leases = shard.lease(2_000);
+    ByteString old = ByteString.copyFromUtf8("old");
+    Commands.Builder saves = Commands.newBuilder();
+    leases.forEach(lease -> saves.addSaves(shard.save(lease, 1, old)));
+    shard.apply(saves, Collections.nCopies(2_000, old).toArray(ByteString[]::new));
+    long through = shard.steady.store.log.lastKey();
+
+    assertThat(shard.steady.releaseSome(through)).isFalse();
+    shard.checkpoint(leases.getFirst(), 2, "new");
+    shard.checkpoint(leases.getLast(), 2, "new");
+    shard.complete(leases.get(1), 0, "");
+    while (!shard.steady.releaseSome(through)) {}
+    shard.steady.restart(through);
+
+    shard.advance(Shard.LEASE_MS + 3_000);
+    assertThat(shard.lease(2_000))
+        .hasSize(1_999)
+        .map(lease -> lease.getCheckpoint().getData().toStringUtf8())
+        .filteredOn(data -> !data.equals("old"))
+        .containsExactly("new", "new");
+  }
 
   @Test
   void aSaveWritesFewKeysHoweverManyJobsHaveEndedSinceTheLast() {

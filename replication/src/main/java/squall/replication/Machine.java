@@ -33,6 +33,14 @@ public interface Machine {
   }
 
   /**
+   * Does a little of what a {@link #save} that releases these commands would, so that the save is
+   * quick. It is called again, between commands, until it returns true.
+   */
+  default boolean releaseSome(long through) {
+    return true;
+  }
+
+  /**
    * Puts into the keyspace whatever a new machine needs to carry on from the last command applied.
    * Afterwards neither this machine nor the saved state may refer to commands up to {@code
    * releaseThrough}, which the log may then drop.

@@ -94,6 +94,11 @@ final class Applier implements Machine.CommandLog {
     return Math.max(seat.site.tuning.saveBytes(), machine.imageBytes());
   }
 
+  /** Prepares a {@link #release}, and returns whether that is done. */
+  boolean releaseSome(long through) {
+    return closed || through <= saved.getReleased() || machine.releaseSome(through);
+  }
+
   /**
    * Says when the store holds a state that needs no entry up to an index, or that it never will.
    */

@@ -184,6 +184,11 @@ public final class PartitionMachine implements Machine {
   }
 
   @Override
+  public boolean releaseSome(long through) {
+    return partition.releaseSome(through);
+  }
+
+  @Override
   public void save(long releaseThrough) {
     partition.save(releaseThrough);
   }

@@ -72,6 +72,16 @@ final class WatchedMachine implements Machine {
   }
 
   @Override
+  public long imageBytes() {
+    return machine.imageBytes();
+  }
+
+  @Override
+  public boolean releaseSome(long through) {
+    return machine.releaseSome(through);
+  }
+
+  @Override
   public void save(long releaseThrough) {
     machine.save(releaseThrough);
   }
