@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
@@ -13,7 +14,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import squall.api.Axis;
 import squall.api.Limits;
 import squall.api.Row;
 import squall.api.RowSet;
@@ -40,9 +44,29 @@ public final class Rows implements Closeable {
   private int count;
   private @Nullable FileChannel file;
   private @Nullable RowSet sealed;
+  private @Nullable ToLongFunction<List<String>> estimates;
 
   public Rows(List<String> columns) {
     this.columns = List.copyOf(columns);
+  }
+
+  /**
+   * A row for each combination, with the indexes that a product gives them. Only rows can have
+   * estimates. {@code check} sees each row first, and may throw.
+   */
+  public static Rows ofProduct(List<Axis> axes, Consumer<List<String>> check) throws IOException {
+    Rows rows = new Rows(axes.stream().map(Axis::getName).toList());
+    try {
+      for (List<String> row :
+          Lists.cartesianProduct(axes.stream().map(Axis::getValuesList).toList())) {
+        check.accept(row);
+        rows.add(row);
+      }
+      return rows;
+    } catch (IOException | RuntimeException e) {
+      rows.close();
+      throw e;
+    }
   }
 
   /** Adds a row with one value for each column, or throws IllegalArgumentException. */
@@ -92,6 +116,19 @@ public final class Rows implements Closeable {
     lastBytes = 0;
   }
 
+  /**
+   * Has longer jobs start first. The function gives a row's expected run time in milliseconds, or 0
+   * if it has none, as {@link PastRuns#estimateMs} does. A repeat with the same key may differ in
+   * them.
+   */
+  public void estimate(ToLongFunction<List<String>> estimateMs) {
+    estimates = estimateMs;
+  }
+
+  boolean hasEstimates() {
+    return estimates != null;
+  }
+
   public List<String> columns() {
     return columns;
   }
@@ -102,7 +139,7 @@ public final class Rows implements Closeable {
 
   /** Up to {@code limit} of the first rows, for showing. */
   public List<Row> head(int limit) throws IOException {
-    return chunk(0).getRowsList().stream().limit(limit).toList();
+    return read(0).getRowsList().stream().limit(limit).toList();
   }
 
   RowSet seal() {
@@ -123,6 +160,17 @@ public final class Rows implements Closeable {
 
   /** A request with only its offset and rows. */
   StageRowsRequest chunk(int number) throws IOException {
+    if (estimates == null) {
+      return read(number);
+    }
+    StageRowsRequest.Builder chunk = read(number).toBuilder();
+    for (Row.Builder row : chunk.getRowsBuilderList()) {
+      row.setEstimateMs(estimates.applyAsLong(row.getValuesList()));
+    }
+    return chunk.build();
+  }
+
+  private StageRowsRequest read(int number) throws IOException {
     if (file == null || number == spilled.size()) {
       return last.build();
     }

@@ -98,7 +98,11 @@ public final class SquallClient implements AutoCloseable {
   /** The same, telling {@code progress} how many rows have been sent. */
   public String submitSweep(SubmitSweepRequest request, Rows rows, IntConsumer progress)
       throws IOException {
-    SubmitSweepRequest sweep = Keys.ensure(request.toBuilder().setRows(rows.seal()).build());
+    SubmitSweepRequest.Builder draft = request.toBuilder().setRows(rows.seal());
+    if (rows.hasEstimates()) {
+      draft.getOptionsBuilder().setRowEstimates(true);
+    }
+    SubmitSweepRequest sweep = Keys.ensure(draft.build());
     RowUpload.stage(this, sweep, rows, progress);
     return submitSweep(sweep);
   }

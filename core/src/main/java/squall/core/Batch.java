@@ -42,7 +42,7 @@ final class Batch {
   private static final Counts ONE_QUEUED = Counts.newBuilder().setTotal(1).setQueued(1).build();
 
   /** The few settings that are needed too often to be looked up. */
-  private record Traits(String queue, int slots, int cap) {}
+  private record Traits(String queue, int slots, int cap, boolean estimates) {}
 
   final long id;
 
@@ -116,7 +116,9 @@ final class Batch {
     this.cache = cache;
     JobSpec spec = cache.add(id, header).header.getSpec();
     int cap = header.getSweep().getOptions().getMaxRunning();
-    traits = TRAITS.intern(new Traits(spec.getQueue(), Math.max(1, spec.getSlots()), cap));
+    boolean estimates = Lengths.areGiven(header.getSweep().getOptions());
+    traits =
+        TRAITS.intern(new Traits(spec.getQueue(), Math.max(1, spec.getSlots()), cap, estimates));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
@@ -199,12 +201,21 @@ final class Batch {
     return traits.cap;
   }
 
+  boolean hasEstimates() {
+    return traits.estimates;
+  }
+
+  boolean isOrderedAcrossPartitions() {
+    return traits.estimates && BatchIds.isSpread(id);
+  }
+
   boolean hasEnded() {
     return ended == total;
   }
 
   LaneKey laneKey(Pool.Kind kind) {
-    boolean ownLanes = cap() != 0 || header().getSweep().getTotal() > LARGE_SWEEP;
+    boolean ownLanes =
+        cap() != 0 || isOrderedAcrossPartitions() || header().getSweep().getTotal() > LARGE_SWEEP;
     Shape shape = settings().shape();
     return LaneKey.newBuilder()
         .setQueue(queue())

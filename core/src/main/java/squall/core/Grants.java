@@ -49,6 +49,9 @@ final class Grants {
     int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room));
     long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
     while (left > 0 && lane.waiting > 0 && bytesLeft > stopAt && skipsLeft > 0) {
+      if (lane.length < grant.getMinLength()) {
+        break;
+      }
       Batch batch = batches.find(lane.firstBatch());
       Pool pool = batch == null ? null : batch.pool(kind);
       if (batch == null || pool == null) {

@@ -153,6 +153,11 @@ final class Keys {
     return ByteBuffer.allocate(id.size() + 5).put(rows(id)).putInt(page).array();
   }
 
+  /** No page's number starts with this letter. */
+  static byte[] lengthBlock(ByteString id, int number) {
+    return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'l').putInt(number).array();
+  }
+
   static byte[] unclaimedRows(ByteString id) {
     return named('T', id);
   }

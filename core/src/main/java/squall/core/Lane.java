@@ -25,6 +25,9 @@ final class Lane {
   /** How many more jobs its sweep's cap lets start. */
   int room;
 
+  /** The {@linkplain Lengths class} of its next job, if it is a spread sweep's with estimates. */
+  int length;
+
   /** The entry in which it was last noted as changed. */
   long notedAt;
 
@@ -44,6 +47,7 @@ final class Lane {
     key = stored.getKey();
     waiting = stored.getWaiting();
     room = stored.getRoom();
+    length = stored.getLength();
     near = new ArrayDeque<>(stored.getNearList());
     stretches = new ArrayDeque<>(stored.getStretchesList());
     farFirst = stored.getFarFirst();
@@ -57,6 +61,7 @@ final class Lane {
         .setKey(key)
         .setWaiting(waiting)
         .setRoom(room)
+        .setLength(length)
         .addAllNear(near)
         .addAllStretches(stretches)
         .setFarFirst(farFirst)
@@ -88,6 +93,7 @@ final class Lane {
     }
     waiting += other.waiting;
     room = other.room;
+    length = Math.max(length, other.length);
     other.waiting = 0;
   }
 
@@ -115,6 +121,7 @@ final class Lane {
         .setId(id)
         .setKey(key)
         .setWaiting(waiting)
+        .setLength(length)
         .setStartable(Math.min(waiting, room))
         .setOldestMs(first == null ? 0 : first.getSubmittedMs())
         .build();

@@ -29,6 +29,7 @@ final class Ledger {
   private final Checkpoints checkpoints;
   private final Attempts attempts;
   private final Prerequisites prerequisites;
+  private final StartOrder order;
 
   /** Jobs that are running or backing off. */
   private int timed;
@@ -47,7 +48,9 @@ final class Ledger {
       Journal journal,
       Checkpoints checkpoints,
       Attempts attempts,
-      Prerequisites prerequisites) {
+      Prerequisites prerequisites,
+      StartOrder order) {
+    this.order = order;
     this.now = now;
     this.batches = batches;
     this.queues = queues;
@@ -104,14 +107,15 @@ final class Ledger {
       batches.changed(batch);
       for (Pool pool : batch.pools) {
         joinLane(batch, pool.kind(), pool.jobs().getCardinality(), true, false);
+        updateLength(batch, pool);
       }
       queues.noteSetAside(batch, batch.hasSetAside());
     }
   }
 
-  /** Leases the first job of a pool, which is at the head of the lane. */
+  /** Leases the next job of a pool, which is at the head of the lane. */
   Started start(Lane lane, Batch batch, Pool pool, String worker) {
-    int index = pool.jobs().first();
+    int index = order.next(batch, pool);
     pool.jobs().remove(index);
     if (pool.jobs().isEmpty()) {
       batch.removePool(pool);
@@ -134,6 +138,7 @@ final class Ledger {
       permits.take();
     }
     updateRoom(batch);
+    updateLength(batch, pool);
     return job;
   }
 
@@ -297,6 +302,15 @@ final class Ledger {
     }
   }
 
+  /** Dispatchers compare the lanes of a spread sweep by their next jobs. */
+  private void updateLength(Batch batch, Pool pool) {
+    if (batch.isOrderedAcrossPartitions()
+        && batch.isStartable(pool.kind())
+        && !pool.jobs().isEmpty()) {
+      queues.change(batch.laneKey(pool.kind())).length = order.nextLength(batch, pool);
+    }
+  }
+
   private void addToPool(Batch batch, Pool.Kind kind, RoaringBitmap jobs, boolean atHead) {
     if (jobs.isEmpty()) {
       return;
@@ -304,12 +318,15 @@ final class Ledger {
     Pool pool = batch.pool(kind);
     joinLane(batch, kind, jobs.getCardinality(), pool == null, atHead);
     if (pool == null) {
-      batch.addPool(new Pool(kind, jobs));
+      pool = new Pool(kind, jobs);
+      batch.addPool(pool);
     } else if (jobs.cardinalityExceeds(1)) {
       pool.jobs().or(jobs);
     } else {
       pool.jobs().add(jobs.first());
     }
+    StartOrder.joined(pool, jobs, atHead);
+    updateLength(batch, pool);
     batches.changed(batch);
   }
 
@@ -321,6 +338,7 @@ final class Ledger {
         batch.removePool(pool);
       }
       joinLane(batch, pool.kind(), -taken.getCardinality(), false, false);
+      updateLength(batch, pool);
       batches.changed(batch);
     }
     return taken;

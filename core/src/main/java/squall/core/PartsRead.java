@@ -18,6 +18,7 @@ final class PartsRead extends Read {
   // For the last part's detail: the jobs that had started when it was counted, and their ages.
   private IntIterator started = new RoaringBitmap().getIntIterator();
   private @Nullable Histogram heldMs;
+  private boolean hasMoreLengths;
 
   PartsRead(State state, PartsQuery query) {
     this.state = state;
@@ -28,10 +29,12 @@ final class PartsRead extends Read {
   boolean advance() {
     if (heldMs != null) {
       addAges(heldMs);
+    } else if (hasMoreLengths) {
+      addLength();
     } else if (reply.getPartsCount() < query.getBatchesCount()) {
       describe(query.getBatches(reply.getPartsCount()), reply.addPartsBuilder());
     }
-    return heldMs != null || reply.getPartsCount() < query.getBatchesCount();
+    return heldMs != null || hasMoreLengths || reply.getPartsCount() < query.getBatchesCount();
   }
 
   private void describe(long id, Part.Builder part) {
@@ -52,7 +55,14 @@ final class PartsRead extends Read {
       part.setUsage(batch.usage.encode());
       started = batch.startedIndexes().getIntIterator();
       heldMs = Codecs.histogram(ByteString.EMPTY);
+      hasMoreLengths = batch.hasEstimates();
     }
+  }
+
+  private void addLength() {
+    Part.Builder part = reply.getPartsBuilder(reply.getPartsCount() - 1);
+    Batch batch = state.batches.find(part.getBatch());
+    hasMoreLengths = batch != null && LengthTally.addNext(state, batch, part);
   }
 
   private void addAges(Histogram ages) {

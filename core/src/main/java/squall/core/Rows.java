@@ -1,9 +1,12 @@
 package squall.core;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
@@ -29,8 +32,10 @@ final class Rows {
   private final Store store;
   private final Now now;
   private final PageCache cache;
+  private final LengthIndex lengths;
 
-  Rows(Store store, Now now) {
+  Rows(Store store, Now now, LengthIndex lengths) {
+    this.lengths = lengths;
     this.store = store;
     this.now = now;
     cache = new PageCache(store);
@@ -86,11 +91,17 @@ final class Rows {
     if (pages.isEmpty()) {
       dropAbandoned();
     }
+    Map<Integer, List<Integer>> newLengths = new TreeMap<>();
+    List<List<Integer>> byPage = Lists.partition(staged.getLengthsList(), Limits.ROWS_IN_PAGE);
     for (int i = 0; i < staged.getNumbersCount(); i++) {
       if (pages.checkedAdd(staged.getNumbers(i))) {
         store.put(Keys.rowsPage(id, staged.getNumbers(i)), staged.getPages(i).toByteArray());
+        if (i < byPage.size()) {
+          newLengths.put(staged.getNumbers(i), byPage.get(i));
+        }
       }
     }
+    lengths.add(id, newLengths);
     Set<Integer> notDurations = new TreeSet<>(before.getNotDurationsList());
     notDurations.addAll(staged.getNotDurationsList());
     write(

@@ -33,6 +33,7 @@ final class State {
   final WholeQueues wholeQueues;
   final Rows rows;
   final RowFilters rowFilters;
+  final LengthIndex lengths;
   final ShippedFiles files;
   final OrderKeys keys;
   final Watches watches;
@@ -75,12 +76,22 @@ final class State {
     outbox = new Outbox(store, now, queues, image.getOutbox());
     prerequisites = new Prerequisites(store, now, batches, outbox);
     dependants = new Dependants(store, now, batches, queues, outbox, image.getDueList());
+    lengths = new LengthIndex(store);
     ledger =
         new Ledger(
-            now, batches, queues, timers, records, journal, checkpoints, attempts, prerequisites);
+            now,
+            batches,
+            queues,
+            timers,
+            records,
+            journal,
+            checkpoints,
+            attempts,
+            prerequisites,
+            new StartOrder(lengths));
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
-    rows = new Rows(store, now);
+    rows = new Rows(store, now, lengths);
     rowFilters = new RowFilters(rows, Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions));
     files = new ShippedFiles(store);
     keys = new OrderKeys(store);

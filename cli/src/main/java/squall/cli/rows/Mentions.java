@@ -44,6 +44,12 @@ public final class Mentions {
     likely = Stream.concat(braces, variables.stream()).distinct().toList();
   }
 
+  /** Adds columns that other options name. */
+  public Mentions and(List<String> columns) {
+    columns.stream().map(Columns::variable).forEach(mentioned::add);
+    return this;
+  }
+
   /** The names in braces in a job's command and variables that are probably meant as columns. */
   public static Stream<String> likelyColumns(JobSpec job) {
     return inBraces(LIKELY_COLUMN, job);

@@ -5,6 +5,8 @@ import com.google.common.collect.Streams;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.Columns;
@@ -19,6 +21,7 @@ import squall.cli.CliException;
 import squall.cli.Terminal;
 import squall.cli.output.ProgressLine;
 import squall.cli.output.Text;
+import squall.client.PastRuns;
 import squall.client.Rows;
 import squall.client.SquallClient;
 import squall.core.IndexRanges;
@@ -37,6 +40,9 @@ sealed interface Plan extends Closeable {
 
   /** Returns the ID. */
   String submit(SquallClient client, String key, Terminal terminal) throws IOException;
+
+  /** Reads what only a submission would otherwise read, to find what is wrong with it. */
+  default void checkWithoutCluster() {}
 
   default List<String> columns() {
     return List.of();
@@ -123,7 +129,8 @@ sealed interface Plan extends Closeable {
   }
 
   /** A job for each row. */
-  record Table(SubmitSweepRequest request, Rows rows) implements OfSweep {
+  record Table(SubmitSweepRequest request, Rows rows, EstimateOptions estimates)
+      implements OfSweep {
     @Override
     public List<String> columns() {
       return rows.columns();
@@ -137,10 +144,34 @@ sealed interface Plan extends Closeable {
 
     @Override
     public String submit(SquallClient client, String key, Terminal terminal) throws IOException {
+      Optional<PastRuns> past = estimates.pastRuns(columns(), client);
+      AtomicInteger unmatched = new AtomicInteger();
+      past.ifPresent(runs -> rows.estimate(row -> estimateMs(runs, row, unmatched)));
+      String id;
       try (ProgressLine line = new ProgressLine(terminal)) {
-        return client.submitSweep(
-            request.toBuilder().setKey(key).build(), rows, sent -> line.show(() -> describe(sent)));
+        id =
+            client.submitSweep(
+                request.toBuilder().setKey(key).build(),
+                rows,
+                sent -> line.show(() -> describe(sent)));
       }
+      if (unmatched.get() > 0) {
+        terminal.warn(
+            "No earlier job with a result matches %s of %s, so those start first. --match names the columns that must agree."
+                .formatted(Text.count(unmatched.get()), Text.count(rows.count(), "row")));
+      }
+      return id;
+    }
+
+    @Override
+    public void checkWithoutCluster() {
+      var _ = estimates.pastRuns(columns(), null);
+    }
+
+    private static long estimateMs(PastRuns runs, List<String> row, AtomicInteger unmatched) {
+      long ms = runs.estimateMs(row);
+      unmatched.addAndGet(ms == 0 ? 1 : 0);
+      return ms;
     }
 
     private String describe(int sent) {

@@ -5,27 +5,33 @@ import java.util.List;
 import java.util.function.Consumer;
 import squall.api.Columns;
 import squall.api.Durations;
-import squall.api.JobSpec;
+import squall.api.SubmitSweepRequestOrBuilder;
 
 /** What the servers would refuse in a table, found here while the line is still known. */
 final class RowChecks {
   private RowChecks() {}
 
   /** Checks the columns now, and returns the check of one row. */
-  static Consumer<List<String>> of(JobSpec job, List<String> columns) {
+  static Consumer<List<String>> of(SubmitSweepRequestOrBuilder sweep, List<String> columns) {
     Columns.check(columns);
-    if (job.getTimeoutColumn().isEmpty()) {
+    return durations("--timeout", sweep.getJob().getTimeoutColumn(), columns)
+        .andThen(durations("--estimate", sweep.getOptions().getEstimateColumn(), columns));
+  }
+
+  private static Consumer<List<String>> durations(
+      String option, String column, List<String> columns) {
+    if (column.isEmpty()) {
       return _ -> {};
     }
-    int timeout = Iterables.indexOf(columns, job.getTimeoutColumn()::equalsIgnoreCase);
-    if (timeout < 0) {
+    int place = Iterables.indexOf(columns, column::equalsIgnoreCase);
+    if (place < 0) {
       throw new IllegalArgumentException(
-          "--timeout names the column '%s', but the columns are %s."
-              .formatted(job.getTimeoutColumn(), String.join(", ", columns)));
+          "%s names the column '%s', but the columns are %s."
+              .formatted(option, column, String.join(", ", columns)));
     }
     return row -> {
-      if (!row.get(timeout).isBlank()) {
-        Durations.parse(row.get(timeout));
+      if (!row.get(place).isBlank()) {
+        Durations.parse(row.get(place));
       }
     };
   }

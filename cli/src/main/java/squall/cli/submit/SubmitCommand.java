@@ -94,6 +94,7 @@ final class SubmitCommand implements Callable<Integer> {
       }
       Advice.local(plan, shipped).forEach(terminal::warn);
       if (dryRun) {
+        plan.checkWithoutCluster();
         terminal.println(submission.wantsJson() ? Preview.json(plan) : Preview.of(plan, shipped));
         return ExitCode.OK;
       }

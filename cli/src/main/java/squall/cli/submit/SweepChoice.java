@@ -70,6 +70,8 @@ final class SweepChoice {
       description = "When the sweep should have ended, such as 8h or 17:30, for the forecast.")
   private @Nullable String deadline;
 
+  @Mixin private EstimateOptions estimates = new EstimateOptions();
+
   /** Reads whatever the options name, and checks all that can be checked here. */
   Plan plan(Terminal terminal, JobSpec job, Files files) throws IOException {
     long kinds = Stream.of(array != null, each != null, !product.isEmpty()).filter(b -> b).count();
@@ -78,6 +80,9 @@ final class SweepChoice {
     }
     if (!job.getTimeoutColumn().isEmpty() && each == null && product.isEmpty()) {
       throw CliException.usage("--timeout {column} needs the columns of --each or --product.");
+    }
+    if (estimates.areGiven() && each == null && product.isEmpty()) {
+      throw CliException.usage("--estimate and --like need the columns of --each or --product.");
     }
     if (kinds == 0) {
       if (!options().equals(SweepOptions.getDefaultInstance())) {
@@ -91,16 +96,23 @@ final class SweepChoice {
       request.setFiles(files);
     }
     if (each != null) {
-      RowFile file = new RowFile(terminal, each, rowFile, new Mentions(job, files));
-      Rows rows = file.read(columns -> RowChecks.of(job, columns));
-      return new Plan.Table(request.setJob(withExactColumn(job, rows.columns())).build(), rows);
+      RowFile file =
+          new RowFile(terminal, each, rowFile, new Mentions(job, files).and(estimates.mentioned()));
+      Rows rows = file.read(columns -> RowChecks.of(request, columns));
+      return new Plan.Table(
+          request.setJob(withExactColumn(job, rows.columns())).build(), rows, estimates);
     }
     if (array != null) {
       return new Plan.Array(request.setIndexes(array).build());
     }
     List<Axis> axes = Axes.parse(product, rowFile, terminal);
     request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
-    return new Plan.Product(request.addAllProduct(axes).build());
+    Plan.Product all = new Plan.Product(request.clone().addAllProduct(axes).build());
+    if (!estimates.areGiven()) {
+      return all;
+    }
+    Rows rows = Rows.ofProduct(axes, RowChecks.of(request, all.columns()));
+    return new Plan.Table(request.build(), rows, estimates);
   }
 
   /** Letter case does not matter in a placeholder, and does to the servers. */
@@ -112,6 +124,7 @@ final class SweepChoice {
 
   private SweepOptions options() {
     var options = SweepOptions.newBuilder().setMaxRunning(maxRunning).setMaxFailures(maxFailures);
+    options.setEstimateColumn(estimates.column());
     if (deadline != null) {
       options.setDeadlineMs(Quantities.deadlineMs(deadline));
     }

@@ -1,5 +1,8 @@
 package squall.rig.load;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,11 +10,14 @@ import java.util.stream.IntStream;
 import squall.api.Ids;
 import squall.api.JobsGrpc;
 import squall.api.SubmitSweepRequest;
+import squall.client.Rows;
 import squall.client.SquallClient;
 import squall.rig.scenario.Workload;
 
 /** One batch or sweep. Its jobs are made afresh for each try, so a waiting one costs little. */
 final class Submission {
+  private static final String ESTIMATE = "estimate";
+
   final String key;
   final int count;
   final long dueMs;
@@ -46,15 +52,27 @@ final class Submission {
       return client.submitAsync(
           key, IntStream.range(0, count).mapToObj(i -> workload.job(queue, token(i))).toList());
     }
-    SubmitSweepRequest request =
-        SubmitSweepRequest.newBuilder()
-            .setKey(key)
-            .setJob(workload.sweep(queue, token))
-            .setIndexes("1-" + count)
-            .build();
+    var request = SubmitSweepRequest.newBuilder().setKey(key).setJob(workload.sweep(queue, token));
+    if (workload.hasEstimates()) {
+      return CompletableFuture.supplyAsync(
+          () -> sendRows(client, workload, request), Thread.ofPlatform().daemon()::start);
+    }
     return client
-        .callAsync(JobsGrpc.getSubmitSweepMethod(), request)
+        .callAsync(JobsGrpc.getSubmitSweepMethod(), request.setIndexes("1-" + count).build())
         .thenApply(reply -> jobsOf(reply.getId(), reply.getTotal()));
+  }
+
+  private List<String> sendRows(
+      SquallClient client, Workload workload, SubmitSweepRequest.Builder request) {
+    request.getOptionsBuilder().setEstimateColumn(ESTIMATE);
+    try (Rows rows = new Rows(List.of(ESTIMATE))) {
+      for (int job = 0; job < count; job++) {
+        rows.add(List.of(BigDecimal.valueOf(workload.estimateMs(queue, token(job)), 3) + "s"));
+      }
+      return jobsOf(client.submitSweep(request.build(), rows), count);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<String> jobsOf(String sweep, int total) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 
@@ -162,6 +163,15 @@ public final class ScenarioReader {
     return List.copyOf(sources);
   }
 
+  private static OptionalDouble estimateSigma(Table table) {
+    if (!table.has("estimate_sigma")) {
+      return OptionalDouble.empty();
+    }
+    table.require(
+        table.flag("sweep"), "only a sweep has estimates, so estimate_sigma needs sweep = true");
+    return OptionalDouble.of(table.number("estimate_sigma"));
+  }
+
   private Source source(Table table, int index, double durationS) {
     table.require(table.has("rate_per_s") != table.has("count"), "give either rate_per_s or count");
     table.require(!table.flag("sweep") || table.has("count"), "a sweep needs a count");
@@ -195,6 +205,7 @@ public final class ScenarioReader {
             table.share("fail", 0),
             runTime(table)),
         table.whole("env_vars", 0, MAX_ENV_VARS, 0),
+        estimateSigma(table),
         table.share("cancel", 0),
         pace.ms(table.number("cancel_within_s", 60)),
         table.flag("flood"));

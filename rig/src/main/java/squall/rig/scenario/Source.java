@@ -1,11 +1,14 @@
 package squall.rig.scenario;
 
+import java.util.OptionalDouble;
+
 /**
  * One stream or bulk of jobs.
  *
  * @param jobsPerMs 0 for a bulk
  * @param count 0 for a stream
  * @param weight the fair-share weight of each of its queues
+ * @param estimateSigma of the log-normal error of its estimates, if it has any
  * @param flood whether it is meant to be more than the servers can take
  */
 public record Source(
@@ -23,6 +26,7 @@ public record Source(
     int slots,
     Recipe recipe,
     int envVars,
+    OptionalDouble estimateSigma,
     double cancel,
     long cancelWithinMs,
     boolean flood) {

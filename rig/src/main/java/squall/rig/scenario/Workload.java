@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,18 @@ public final class Workload {
   /** The template of a sweep, whose jobs have the tokens that {@link #tokenAt} gives. */
   public JobSpec sweep(int queue, long token) {
     return spec(queue, token).addCommand("{index}").build();
+  }
+
+  public boolean hasEstimates() {
+    return source.estimateSigma().isPresent();
+  }
+
+  /** A job's true run time, times a log-normal error. */
+  public long estimateMs(int queue, long token) {
+    double error = new SplittableRandom(Seeds.mix(token, -1)).nextGaussian();
+    double factor = StrictMath.exp(source.estimateSigma().orElseThrow() * error);
+    long ms = Math.round(source.recipe().draw(token, queue).runMs() * factor);
+    return Math.clamp(ms, 1, Integer.MAX_VALUE);
   }
 
   /** The key of a submission, which no other run uses. */

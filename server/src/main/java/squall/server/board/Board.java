@@ -250,6 +250,7 @@ public final class Board implements HintListener {
       lane = add(view, hint);
     }
     if (lane != null && hint.hasKey()) {
+      lane.length = hint.getLength();
       lane.line.queue().update(lane, hint.getStartable(), hint.getOldestMs());
       rerank(lane.line);
       noteIfCapped(lane.line.queue());

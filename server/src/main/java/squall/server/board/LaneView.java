@@ -17,6 +17,7 @@ public final class LaneView {
   private final long id;
   long startable;
   long oldestMs;
+  int length;
 
   /** Jobs in this server's grants that are not yet answered. */
   int pending;
@@ -52,6 +53,11 @@ public final class LaneView {
   /** When its first job was submitted. */
   public long oldestMs() {
     return oldestMs;
+  }
+
+  /** The class of length of its next job, or 0 if partitions need not keep in step. */
+  public int length() {
+    return length;
   }
 
   /** How many more jobs are worth asking it for. */

@@ -170,6 +170,7 @@ public final class Dispatcher {
             .setCount(jobs)
             .setEnoughBytes(
                 pull.oneOff ? Pull.bytesFor((long) jobs * shape.getSlots(), roomAtFirst) : 0)
+            .setMinLength(LanePicker.longest(line, lane))
             .setWorker(pull.machine.getWorker())
             .build();
     partitions.send(

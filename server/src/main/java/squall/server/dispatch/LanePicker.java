@@ -11,7 +11,8 @@ import squall.server.board.Line;
 /**
  * Decides which partition a line is served from. A partition led here saves a hop for every later
  * checkpoint, so it wins unless it has nothing or is much younger than the better of two random
- * others. Picking among only two keeps all servers from running to the same head.
+ * others. Picking among only two keeps all servers from running to the same head. A sweep with
+ * estimates is served only from the partitions that have its longest jobs.
  */
 final class LanePicker {
   /** A line this short is served strictly by age, as someone may be watching its order. */
@@ -33,9 +34,10 @@ final class LanePicker {
   LaneView pick(Line line, boolean byAge) {
     boolean strict = byAge || line.available() <= SHORT_LINE;
     LaneView own = null;
+    int longest = longest(line, null);
     elsewhere.clear();
     for (LaneView lane : line.lanes()) {
-      if (lane.available() == 0) {
+      if (lane.length() < longest || lane.available() == 0) {
         continue;
       }
       if (strict || cluster.leadsHere(lane.partition())) {
@@ -49,6 +51,19 @@ final class LanePicker {
     }
     LaneView stolen = older(anyElsewhere(), anyElsewhere());
     return own == null || isMuchOlder(stolen, own) ? stolen : own;
+  }
+
+  /** The greatest class of length that a line has to give, leaving out one lane. */
+  static int longest(Line line, @Nullable LaneView except) {
+    int longest = 0;
+    if (line.key().getSweep() != 0) {
+      for (LaneView lane : line.lanes()) {
+        if (lane.length() > longest && !lane.equals(except) && lane.available() > 0) {
+          longest = lane.length();
+        }
+      }
+    }
+    return longest;
   }
 
   private LaneView anyElsewhere() {

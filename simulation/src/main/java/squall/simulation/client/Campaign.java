@@ -83,14 +83,19 @@ public final class Campaign {
       submitter.offer(Submission.sweep(number, total, sweep.setIndexes("1-" + total)));
       return;
     }
+    boolean hasEstimates = stage.oneIn(2);
+    stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
+    sweep.setOptions(options.setRowEstimates(hasEstimates));
     sweep.setRows(RowSet.newBuilder().addColumns("row").setCount(total).setDigest("rows"));
     StageRowsRequest.Builder rows =
         StageRowsRequest.newBuilder()
             .setKey(Submission.key(number))
             .setRowSet(sweep.getRows())
             .setOptions(options);
-    IntStream.rangeClosed(1, total)
-        .forEach(row -> rows.addRows(Row.newBuilder().addValues("" + row)));
+    for (int row = 1; row <= total; row++) {
+      int estimateMs = hasEstimates && !stage.oneIn(10) ? stage.anyScale(1, 4_000) : 0;
+      rows.addRows(Row.newBuilder().addValues("" + row).setEstimateMs(estimateMs));
+    }
     wire.<StageRowsReply>demand(
         "Staging rows",
         Check.SAVED,

@@ -62,7 +62,7 @@ final class Ages {
   }
 
   /** A histogram's values are cut down to whole milliseconds, so this is never 0. */
-  private static double middle(Histogram histogram, HistogramIterationValue bucket) {
+  static double middle(Histogram histogram, HistogramIterationValue bucket) {
     long value = bucket.getValueIteratedTo();
     return (histogram.lowestEquivalentValue(value) + histogram.nextNonEquivalentValue(value)) / 2.0;
   }

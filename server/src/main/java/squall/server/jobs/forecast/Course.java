@@ -2,16 +2,14 @@ package squall.server.jobs.forecast;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /**
  * The rest of a sweep, under one guess at its run times. Its waiting jobs start at the steady rate
  * that its slots allow, and it ends when fewer than half a job is expected to be left. That takes
  * in the stragglers, which work divided by slots does not.
  */
-final class Course {
-  final double workLeftMs;
-
+final class Course implements Projection {
+  private final double workLeftMs;
   private final RunTimes runTimes;
   private final List<Cohort> started = new ArrayList<>();
   private final long waiting;
@@ -35,15 +33,20 @@ final class Course {
             + started.stream().mapToDouble(c -> c.jobs * runTimes.beyond(c.ageMs) / c.chance).sum();
   }
 
-  /** With this many jobs running at once. */
-  long finishInMs(long atOnce) {
-    long latestMs = (long) (workLeftMs / atOnce + runTimes.longest());
-    return least(0, latestMs, inMs -> isOver(atOnce, inMs));
+  @Override
+  public double workLeftMs() {
+    return workLeftMs;
   }
 
-  /** The fewest jobs at once, within a range, that end it in time; else one more than the most. */
-  long neededFor(long inMs, long fewest, long most) {
-    return least(fewest, most, atOnce -> isOver(atOnce, inMs));
+  @Override
+  public long finishInMs(long atOnce) {
+    long latestMs = (long) (workLeftMs / atOnce + runTimes.longest());
+    return Projection.least(0, latestMs, inMs -> isOver(atOnce, inMs));
+  }
+
+  @Override
+  public long neededFor(long inMs, long fewest, long most) {
+    return Projection.least(fewest, most, atOnce -> isOver(atOnce, inMs));
   }
 
   private boolean isOver(long atOnce, long inMs) {
@@ -58,20 +61,5 @@ final class Course {
     double oldestMs = youngestMs + waiting / startsPerMs;
     left += startsPerMs * (runTimes.beyond(youngestMs) - runTimes.beyond(oldestMs));
     return left < 0.5;
-  }
-
-  /** The least number in a range that passes a test which larger ones pass too; else high + 1. */
-  private static long least(long low, long high, LongPredicate test) {
-    long from = low;
-    long to = high + 1;
-    while (from < to) {
-      long middle = (from + to) >>> 1;
-      if (test.test(middle)) {
-        to = middle;
-      } else {
-        from = middle + 1;
-      }
-    }
-    return from;
   }
 }

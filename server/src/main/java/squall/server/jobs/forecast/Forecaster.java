@@ -1,10 +1,12 @@
 package squall.server.jobs.forecast;
 
+import java.util.List;
 import java.util.Optional;
 import org.HdrHistogram.Histogram;
 import squall.api.Forecast;
 import squall.api.JobSpec;
 import squall.api.SweepOrBuilder;
+import squall.core.proto.LengthCounts;
 
 /**
  * When a sweep will end, if it keeps the slots that it has. Until its longest jobs have ended once,
@@ -19,16 +21,19 @@ public final class Forecaster {
 
   private static final double HOUR_MS = 3_600_000;
 
-  private final SweepOrBuilder sweep;
-  private final Ages seen;
-  private final long unfinished;
-  private final long waiting;
+  /** Run times may be this many times their estimates, or as few, until those are tested. */
+  private static final double UNTESTED_RANGE = 1.3;
 
-  private Forecaster(SweepOrBuilder sweep, Histogram endedMs, Histogram startedMs) {
+  private final SweepOrBuilder sweep;
+  private final long unfinished;
+  private final long nowMs;
+  private final long deadlineMs;
+
+  private Forecaster(SweepOrBuilder sweep, long nowMs, long deadlineMs) {
     this.sweep = sweep;
-    seen = new Ages(endedMs, startedMs);
+    this.nowMs = nowMs;
+    this.deadlineMs = deadlineMs;
     unfinished = (long) sweep.getRunning() + sweep.getQueued();
-    waiting = Math.max(0, unfinished - startedMs.getTotalCount());
   }
 
   /**
@@ -45,15 +50,47 @@ public final class Forecaster {
     if (running == 0 || endedMs.getTotalCount() < Math.max(enough, running / RUNNING_PER_ENDED)) {
       return Optional.empty();
     }
-    return Optional.of(new Forecaster(sweep, endedMs, startedMs).forecast(nowMs, deadlineMs));
+    Forecaster forecaster = new Forecaster(sweep, nowMs, deadlineMs);
+    Ages seen = new Ages(endedMs, startedMs);
+    long waiting = Math.max(0, forecaster.unfinished - startedMs.getTotalCount());
+    return Optional.of(
+        forecaster.forecast(
+            forecaster.course(seen, LongRuns.likeliest(seen), waiting),
+            forecaster.course(seen, LongRuns.shortest(seen), waiting),
+            forecaster.course(seen, LongRuns.longest(seen), waiting)));
   }
 
-  private Forecast forecast(long nowMs, long deadlineMs) {
+  /**
+   * The same from a sweep's estimates, which needs no job to have ended. Empty while none is
+   * running, and unless most have an estimate.
+   *
+   * @param lengths from all partitions
+   */
+  public static Optional<Forecast> fromEstimates(
+      SweepOrBuilder sweep,
+      Histogram endedMs,
+      List<LengthCounts> lengths,
+      long nowMs,
+      long deadlineMs) {
+    EstimatedJobs jobs = new EstimatedJobs(lengths);
+    if (sweep.getRunning() == 0 || !jobs.areMostlyKnown()) {
+      return Optional.empty();
+    }
+    double factor = jobs.factor(endedMs);
+    double range = Math.pow(UNTESTED_RANGE, jobs.untested());
+    return Optional.of(
+        new Forecaster(sweep, nowMs, deadlineMs)
+            .forecast(
+                new OrderedCourse(jobs, factor),
+                new OrderedCourse(jobs, factor / range),
+                new OrderedCourse(jobs, factor * range)));
+  }
+
+  private Forecast forecast(Projection likeliest, Projection shortest, Projection longest) {
     int running = sweep.getRunning();
-    Course likeliest = course(LongRuns.likeliest(seen));
     long finishMs = nowMs + likeliest.finishInMs(running);
-    long earliestMs = nowMs + course(LongRuns.shortest(seen)).finishInMs(running);
-    long latestMs = nowMs + course(LongRuns.longest(seen)).finishInMs(running);
+    long earliestMs = nowMs + shortest.finishInMs(running);
+    long latestMs = nowMs + longest.finishInMs(running);
     boolean canStillHelp = deadlineMs > nowMs && finishMs > deadlineMs;
     return Forecast.newBuilder()
         .setFinishMs(finishMs)
@@ -61,12 +98,12 @@ public final class Forecaster {
         .setLatestMs(Math.max(latestMs, finishMs))
         .setOnTrack(finishMs <= deadlineMs)
         .setSlotsShort(canStillHelp ? slotsShort(likeliest, deadlineMs - nowMs) : 0)
-        .setRemainingSlotHours(likeliest.workLeftMs * sweep.getJob().getSlots() / HOUR_MS)
+        .setRemainingSlotHours(likeliest.workLeftMs() * sweep.getJob().getSlots() / HOUR_MS)
         .build();
   }
 
   /** 0 if no number would do. */
-  private int slotsShort(Course course, long inMs) {
+  private int slotsShort(Projection course, long inMs) {
     int cap = sweep.getOptions().getMaxRunning();
     long most = cap == 0 ? unfinished : Math.min(cap, unfinished);
     long needed = course.neededFor(inMs, sweep.getRunning(), most);
@@ -75,7 +112,7 @@ public final class Forecaster {
   }
 
   /** A time limit is for each attempt, so it bounds a job's whole life only until one is lost. */
-  private Course course(LongRuns tail) {
+  private Course course(Ages seen, LongRuns tail, long waiting) {
     JobSpec job = sweep.getJob();
     double limitMs = job.getTimeoutMs() * (1.0 + job.getRetries());
     boolean limited = job.getTimeoutColumn().isEmpty() && limitMs > seen.oldestMs();

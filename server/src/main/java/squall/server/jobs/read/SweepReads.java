@@ -18,6 +18,7 @@ import squall.api.Sweep;
 import squall.api.Usage;
 import squall.core.BatchIds;
 import squall.core.proto.BatchHeader;
+import squall.core.proto.LengthCounts;
 import squall.core.proto.Part;
 import squall.platform.Loop;
 import squall.server.call.Calls;
@@ -163,7 +164,10 @@ public final class SweepReads {
     }
     long deadlineMs = otherDeadlineMs != 0 ? otherDeadlineMs : sweep.getOptions().getDeadlineMs();
     Histogram startedMs = standing.histogram(Part::getStartedMs);
-    Forecaster.forecast(sweep, runMs, startedMs, loop.wallMs(), deadlineMs)
+    List<LengthCounts> lengths =
+        standing.parts().stream().flatMap(part -> part.getLengthsList().stream()).toList();
+    Forecaster.fromEstimates(sweep, runMs, lengths, loop.wallMs(), deadlineMs)
+        .or(() -> Forecaster.forecast(sweep, runMs, startedMs, loop.wallMs(), deadlineMs))
         .ifPresent(outlook::setForecast);
     return outlook.build();
   }

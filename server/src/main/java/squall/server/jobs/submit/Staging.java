@@ -5,8 +5,10 @@ import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.count;
 import static squall.server.jobs.input.Checks.quote;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -134,8 +136,12 @@ final class Staging {
   private Map<Integer, StagePages.Builder> deal(Table table, StageRowsRequest request) {
     Pages pages = new Pages();
     BitSet notDurations = new BitSet();
-    for (Row row : request.getRowsList()) {
-      checkRow(row, request.getOffset() + pages.rows() + 1, table.rows().getColumnsCount());
+    List<Integer> lengths = new ArrayList<>();
+    for (Row given : request.getRowsList()) {
+      int index = request.getOffset() + pages.rows() + 1;
+      Row row = given.getEstimateMs() == 0 ? given : given.toBuilder().clearEstimateMs().build();
+      checkRow(row, index, table.rows().getColumnsCount());
+      lengths.add(table.estimates().length(given, index));
       markNotDurations(row, notDurations);
       pages.add(row.toByteString());
     }
@@ -147,11 +153,13 @@ final class Staging {
             .build();
     Map<Integer, StagePages.Builder> shares = new TreeMap<>();
     int number = request.getOffset() / Limits.ROWS_IN_PAGE;
+    Iterator<List<Integer>> byPage = Lists.partition(lengths, Limits.ROWS_IN_PAGE).iterator();
     for (byte[] page : pages.finish()) {
       shares
           .computeIfAbsent(table.partitionOf(number, partitions.count()), _ -> common.toBuilder())
           .addNumbers(number++)
-          .addPages(Pages.wrap(page));
+          .addPages(Pages.wrap(page))
+          .addAllLengths(table.estimates().areGiven() ? byPage.next() : List.of());
     }
     return shares;
   }

@@ -19,6 +19,7 @@ import squall.api.SweepOptions;
 import squall.api.Token;
 import squall.core.Codecs;
 import squall.core.IndexRanges;
+import squall.core.Lengths;
 import squall.core.Templates;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.SweepDefinition;
@@ -47,6 +48,9 @@ final class SweepHeaders {
     Checks.inRange("max_running", options.getMaxRunning(), Integer.MAX_VALUE);
     Checks.inRange("deadline_ms", options.getDeadlineMs(), Long.MAX_VALUE);
     SweepDefinition.Builder sweep = jobs(request).setOptions(options);
+    if (Lengths.areGiven(options) && !request.hasRows()) {
+      throw INVALID.because("Estimates need `rows`. Stage a row for each job, with StageRows.");
+    }
     sweep.setSpread(Table.isSpread(sweep.getTotal(), options));
     checkTimeoutColumn(spec.getTimeoutColumn(), sweep);
     Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));

@@ -20,7 +20,7 @@ import squall.server.jobs.input.Keys;
  *
  * @param id names the rows in every partition
  */
-record Table(ByteString id, int home, boolean spread, RowSet rows) {
+record Table(ByteString id, int home, boolean spread, RowSet rows, Estimates estimates) {
   /** A sweep up to this size stays in one partition, where it costs one entry and one read. */
   private static final int SPREAD_ABOVE = 1_024;
 
@@ -37,8 +37,13 @@ record Table(ByteString id, int home, boolean spread, RowSet rows) {
     checkColumns(rows.getColumnsList());
     checkTotal(Integer.toUnsignedLong(rows.getCount()));
     boolean spread = isSpread(rows.getCount(), options);
-    ByteString id = new Digest().add(key).add(rows).add(spread ? 1 : 0).finish();
-    return new Table(id, Keys.home(Submissions.hashKey(key), partitions), spread, rows);
+    Estimates estimates = Estimates.of(options, rows.getColumnsList());
+    Digest id = new Digest().add(key).add(rows).add(spread ? 1 : 0);
+    if (estimates.areGiven()) {
+      id.add(estimates.column() + 1);
+    }
+    return new Table(
+        id.finish(), Keys.home(Submissions.hashKey(key), partitions), spread, rows, estimates);
   }
 
   /** A cap is exact only within one partition, so a capped sweep is never spread. */

@@ -1,0 +1,83 @@
+package squall.cli.submit;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import squall.api.Ids;
+import squall.cli.CliException;
+import squall.client.PastRuns;
+import squall.client.SquallClient;
+
+/** The options of submit that say how long each job of a sweep will run. */
+final class EstimateOptions {
+  @Option(
+      names = "--estimate",
+      paramLabel = "{column}",
+      order = 33,
+      description =
+          "The column with each row's expected run time, such as 90s. Longer jobs start first.")
+  private @Nullable String estimate;
+
+  @Option(
+      names = "--like",
+      paramLabel = "SWEEP|EXPORT",
+      order = 34,
+      description = "The same, from the run times of an earlier sweep's rows.")
+  private @Nullable String like;
+
+  @Option(
+      names = "--match",
+      paramLabel = "COLUMN",
+      split = ",",
+      order = 35,
+      description =
+          "For --like: the columns in which rows must agree. Default: all that both have.")
+  private List<String> match = new ArrayList<>();
+
+  /** Checks them, and returns whether there are any. */
+  boolean areGiven() {
+    if (estimate != null && like != null) {
+      throw CliException.usage("Give --estimate or --like, not both.");
+    }
+    if (like == null && !match.isEmpty()) {
+      throw CliException.usage("--match needs --like.");
+    }
+    return estimate != null || like != null;
+  }
+
+  /** Empty without --estimate. */
+  String column() {
+    if (estimate != null && !estimate.matches("\\{.+}")) {
+      throw CliException.usage(
+          "--estimate takes a column in braces, such as --estimate '{took}', not '%s'.", estimate);
+    }
+    return estimate == null ? "" : estimate.substring(1, estimate.length() - 1);
+  }
+
+  /** The columns that they name. */
+  List<String> mentioned() {
+    return estimate == null ? match : List.of(column());
+  }
+
+  /** Reads what --like names. A sweep is passed over if there is no client. */
+  Optional<PastRuns> pastRuns(List<String> columns, @Nullable SquallClient client) {
+    if (like == null) {
+      return Optional.empty();
+    }
+    Path file = Path.of(like);
+    if (Files.exists(file) && !Files.isDirectory(file)) {
+      return Optional.of(new PastRuns(each -> ExportedRuns.read(file, each), columns, match));
+    }
+    if (!Ids.isSweep(like) || !like.matches("[\\w-]+")) {
+      throw CliException.usage(
+          "--like takes a sweep's ID or an export, and there is no file '%s'.", like);
+    }
+    return client == null
+        ? Optional.empty()
+        : Optional.of(PastRuns.ofSweep(client, like, columns, match));
+  }
+}

@@ -1,0 +1,134 @@
+package squall.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import squall.api.Attempt;
+import squall.api.Columns;
+import squall.api.Durations;
+import squall.api.Job;
+import squall.api.Outcome;
+import squall.api.Selector;
+
+/**
+ * The run times of earlier jobs, as estimates for the rows that agree with them in some columns.
+ * Pass {@link #estimateMs} to {@link Rows#estimate}. It takes 8 bytes for each job.
+ */
+public final class PastRuns {
+  /** An entry is 48 bits of a row's hash, then a time as the upper half of a float. */
+  private static final int TIME_BITS = 16;
+
+  private static final long TIME_MASK = (1L << TIME_BITS) - 1;
+
+  private final List<String> columns;
+  private final boolean chosen;
+  private List<String> match;
+  private final LongStream.Builder added = LongStream.builder();
+  private final long[] entries;
+  private final int[] places;
+  private boolean anyEnded;
+
+  /**
+   * Reads earlier jobs, or throws IllegalArgumentException if none of them can match any row.
+   *
+   * @param jobs passes each job to its argument
+   * @param columns those of the new rows
+   * @param match the columns that must agree; if empty, all that both have
+   */
+  public PastRuns(Consumer<Consumer<Job>> jobs, List<String> columns, List<String> match) {
+    this.columns = List.copyOf(columns);
+    this.match = List.copyOf(match);
+    chosen = !match.isEmpty();
+    match.forEach(this::place);
+    jobs.accept(this::add);
+    entries = added.build().sorted().toArray();
+    places = this.match.stream().mapToInt(this::place).toArray();
+    if (entries.length == 0 && anyEnded) {
+      throw new IllegalArgumentException(
+          "The earlier jobs do not have %s of the columns %s. Match on columns that both have."
+              .formatted(chosen ? "all" : "any", String.join(", ", chosen ? match : columns)));
+    }
+  }
+
+  /** The same for a sweep and its reruns. */
+  public static PastRuns ofSweep(
+      SquallClient client, String sweep, List<String> columns, List<String> match) {
+    return new PastRuns(each -> list(client, sweep, each), columns, match);
+  }
+
+  /** The longest run time of the jobs that agree with a row, to within 1%, or 0 if none does. */
+  public long estimateMs(List<String> row) {
+    long hash = hash(Arrays.stream(places).mapToObj(row::get).toList());
+    int last = -Arrays.binarySearch(entries, hash | TIME_MASK) - 2;
+    return last < 0 || (entries[last] & ~TIME_MASK) != hash
+        ? 0
+        : (long) Float.intBitsToFloat((int) entries[last] << TIME_BITS);
+  }
+
+  private static void list(SquallClient client, String sweep, Consumer<Job> each) {
+    List<String> reruns = client.sweep(sweep).getRerunsList();
+    client.list(Selector.newBuilder().setId(sweep).build()).forEach(each);
+    reruns.forEach(rerun -> list(client, rerun, each));
+  }
+
+  private int place(String column) {
+    int place = Iterables.indexOf(columns, column::equalsIgnoreCase);
+    if (place < 0) {
+      throw new IllegalArgumentException(
+          "There is no column '%s' to match on. The columns are %s."
+              .formatted(column, String.join(", ", columns)));
+    }
+    return place;
+  }
+
+  private void add(Job job) {
+    if (!job.hasResult()) {
+      return;
+    }
+    anyEnded = true;
+    Map<String, String> params = job.getParamsMap();
+    if (match.isEmpty()) {
+      match = columns.stream().filter(column -> Columns.lookUp(params, column) != null).toList();
+    }
+    List<String> values = new ArrayList<>();
+    for (String column : match) {
+      String value = Columns.lookUp(params, column);
+      if (value == null) {
+        return;
+      }
+      values.add(value);
+    }
+    if (!values.isEmpty()) {
+      added.add(hash(values) | Float.floatToIntBits((float) runMs(job)) >>> TIME_BITS);
+    }
+  }
+
+  /**
+   * Its longest try. An attempt that was lost or handed back is part of the next, which resumes it.
+   */
+  private static long runMs(Job job) {
+    long longestMs = 1;
+    long tryMs = 0;
+    for (Attempt attempt : job.getAttemptsList()) {
+      tryMs += Math.max(0, attempt.getEndedMs() - attempt.getStartedMs());
+      longestMs = Math.max(longestMs, tryMs);
+      Outcome outcome = attempt.getOutcome();
+      tryMs = outcome == Outcome.OUTCOME_LOST || outcome == Outcome.OUTCOME_RELEASED ? tryMs : 0;
+    }
+    return Math.min(longestMs, Durations.LONGEST.toMillis());
+  }
+
+  private static long hash(List<String> values) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    values.forEach(value -> hasher.putInt(value.length()).putString(value, UTF_8));
+    return hasher.hash().asLong() & ~TIME_MASK;
+  }
+}
