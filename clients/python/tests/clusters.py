@@ -30,6 +30,11 @@ class Cluster:
     def client(self, give_up_after_s: float = 60) -> Client:
         return Client(self.urls, self.token, give_up_after_s=give_up_after_s)
 
+    def export(self, sweep: str, file: Path) -> None:
+        _squall(
+            "export", sweep, f"--out={file}", f"--servers={self.urls[0]}", f"--token={self.token}"
+        )
+
     @contextlib.contextmanager
     def frozen(self, server: int) -> Iterator[None]:
         """The server's sockets stay open, and silent."""

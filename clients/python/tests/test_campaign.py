@@ -71,6 +71,31 @@ class CampaignTest(unittest.TestCase):
         job = self.run_job(JobSpec([sys.executable, "-c", program], env=path, retry_on=[75]))
         self.assertEqual((job.state, output(job)), (State.SUCCEEDED, "b'step 2'\n"))
 
+    def test_long_jobs_start_first_by_a_column_or_by_an_earlier_sweep(self) -> None:
+        def order(sweep: str) -> list[int | None]:
+            return [job.index for job in self.client.as_ended(sweep)]
+
+        nap = JobSpec(["sleep", "{s}"])
+        by_column = SweepOptions(max_running=1, estimate_column="took")
+        product = {"took": ["1s", "", "1h"], "s": ["0"]}
+        self.assertEqual(
+            order(self.client.sweep(nap, product=product, options=by_column)), [2, 3, 1]
+        )
+
+        earlier = self.client.sweep(nap, rows=[{"test": "a", "s": 0}, {"test": "b", "s": 3}])
+        self.client.wait(earlier, timeout_s=60)
+        with tempfile.TemporaryDirectory() as folder:
+            export = Path(folder, "earlier.jsonl.gz")
+            self.cluster.export(earlier, export)
+            for like in (earlier, export):
+                options = SweepOptions(max_running=1, like=like, match=["TEST"])
+                rows: list[dict[str, str | int]] = [{"test": test, "s": 0} for test in "abc"]
+                self.assertEqual(
+                    order(self.client.sweep(nap, rows=rows, options=options)), [3, 2, 1]
+                )
+        with self.assertRaisesRegex(ValueError, "no column 'seed'"):
+            self.client.sweep(nap, rows=rows, options=SweepOptions(like=earlier, match=["seed"]))
+
     def test_a_key_makes_a_repeat_harmless(self) -> None:
         ids = self.client.submit_all([WAITS, WAITS], key="nightly")
         self.assertEqual(self.client.submit_all([WAITS, WAITS], key="nightly"), ids)

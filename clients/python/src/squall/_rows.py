@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import IO
 
 from ._json import Json, encode
+from ._past_runs import PastRuns
 
 Value = str | int | float
 Row = Mapping[str, Value]
@@ -14,7 +15,7 @@ _ROWS_IN_PAGE = 64
 _BYTES_IN_CALL = 512 << 10
 
 
-def spool(rows: Iterable[Row], file: IO[bytes]) -> Json:
+def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) -> Json:
     """Writes a line for each row, and returns the RowSet, which every call of them must carry."""
     columns: dict[str, None] = {}
     digest = hashlib.sha256()
@@ -32,13 +33,24 @@ def spool(rows: Iterable[Row], file: IO[bytes]) -> Json:
                 f"Row {count} does not have one value for each of the columns {list(columns)}."
                 " Nothing was submitted."
             )
-        line = encode({"values": [str(row[column]) for column in columns]}) + b"\n"
+        values: Json = {"values": [str(row[column]) for column in columns]}
+        line = encode(values) + b"\n"
+        # The digest leaves estimates out, so that a repeat may differ in them.
         digest.update(line)
+        if past:
+            line = encode(values | {"estimateMs": past.estimate_ms(row)}) + b"\n"
         file.write(line)
     if count == 0:
         raise ValueError("There are no rows. Give at least one.")
     file.seek(0)
     return {"columns": list(columns), "count": count, "digest": digest.hexdigest()}
+
+
+def of_product(axes: list[Json]) -> Iterator[Row]:
+    """A row for each combination, with the indexes that a product gives them."""
+    names = [axis["name"] for axis in axes]
+    for values in itertools.product(*(axis["values"] for axis in axes)):
+        yield dict(zip(names, values, strict=True))
 
 
 def chunks(file: IO[bytes]) -> Iterator[tuple[int, list[bytes]]]:

@@ -2,14 +2,16 @@
 
 import itertools
 import os
+import re
 import secrets
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
+from pathlib import Path
 from urllib.parse import quote
 
-from . import _rows, _settings
+from . import _past_runs, _rows, _settings
 from ._batcher import Batcher
 from ._calls import Cluster
 from ._json import Json, encode, encode_with, present
@@ -99,13 +101,16 @@ class Client:
         if sum(source is not None for source in (array, rows, product)) != 1:
             raise ValueError("Give exactly one of array, rows and product.")
         request = _submission(key, files)
-        request |= {"job": job.to_json(), "options": (options or SweepOptions()).to_json()}
+        options = options or SweepOptions()
+        request |= {"job": job.to_json(), "options": options.to_json()}
+        if product is not None:
+            request["product"] = [_axis(name, values) for name, values in product.items()]
+            if options.estimate_column or options.like:
+                rows = _rows.of_product(request.pop("product"))
         if array is not None:
             request["indexes"] = indexes_text(array)
         if rows is not None:
-            request["rows"] = self._stage(rows, request)
-        if product is not None:
-            request["product"] = [_axis(name, values) for name, values in product.items()]
+            request["rows"] = self._stage(rows, request, options)
         return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
 
     def rerun(
@@ -207,14 +212,27 @@ class Client:
         request = _request("/v1/jobs", encode_with(submission, "jobs", jobs), _QUICK_S)
         return list(self._cluster.call(request)["ids"])
 
-    def _stage(self, rows: Iterable[_rows.Row], sweep: Json) -> Json:
+    def _stage(self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions) -> Json:
+        past = None
+        if options.like:
+            past = _past_runs.PastRuns(self._earlier_jobs(options.like), options.match)
         with tempfile.TemporaryFile() as file:
-            row_set = _rows.spool(rows, file)
+            row_set = _rows.spool(rows, file, past)
             request = {"key": sweep["key"], "options": sweep["options"], "rowSet": row_set}
             for offset, chunk in _rows.chunks(file):
                 body = encode_with(request | {"offset": offset}, "rows", chunk)
                 self._cluster.call(_request("/v1/rows", body, _BULK_S))
         return row_set
+
+    def _earlier_jobs(self, like: str | os.PathLike[str]) -> Iterator[Json]:
+        if not isinstance(like, str) or not re.fullmatch(r"s[\w-]+", like) or Path(like).is_file():
+            yield from _past_runs.exported(like)
+            return
+        sweeps = [like]
+        while sweeps:
+            sweep = sweeps.pop()
+            sweeps += self.call(f"/v1/sweeps/{sweep}").get("reruns", [])
+            yield from (job.raw for job in self.results(sweep))
 
     def _pages_after(self, page: Page, request: Json) -> Iterator[Page]:
         while True:

@@ -118,23 +118,36 @@ class File:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class SweepOptions:
-    """Limits on a whole sweep. 0 means none.
+    """Settings of a whole sweep. A limit of 0 means none.
 
     Attributes:
         max_failures: Cancels the rest once this many jobs have failed.
         max_running: The most jobs that may run at once.
         deadline: When it should have ended. Only the forecast uses it.
+        estimate_column: The column with each row's expected run time, such as "90s". Longer jobs
+            start first, and rows with a blank value before all others.
+        like: The same, from the run times of an earlier sweep: its ID, or the path of its export.
+        match: For `like`, the columns in which rows must agree. By default all that both have.
     """
 
     max_failures: int = 0
     max_running: int = 0
     deadline: datetime | None = None
+    estimate_column: str = ""
+    like: str | os.PathLike[str] = ""
+    match: Sequence[str] = ()
+
+    def __post_init__(self) -> None:
+        if self.match and not self.like:
+            raise ValueError("match needs like.")
 
     def to_json(self) -> Json:
         return present(
             maxFailures=self.max_failures,
             maxRunning=self.max_running,
             deadlineMs=self.deadline and round(self.deadline.timestamp() * 1000),
+            estimateColumn=self.estimate_column,
+            rowEstimates=bool(self.like),
         )
 
 

@@ -100,7 +100,8 @@ class EstimateOptionsTest {
 
     assertThat(submit("--estimate {took} --each " + rows).err()).contains("line 4", "'90'");
     assertThat(submit("--product a=1 --like " + cut).err()).contains("not a whole export");
-    assertThat(submit("--product a=1 --dry-run --like " + rows).err()).contains("not a whole export");
+    assertThat(submit("--product a=1 --dry-run --like " + rows).err())
+        .contains("not a whole export");
     assertThat(cluster.received(StageRowsRequest.class)).isEmpty();
   }
 
@@ -125,7 +126,7 @@ class EstimateOptionsTest {
     Desk.Run run = submit(options);
 
     assertThat(run.err()).contains(message);
-    assertThat(run.code()).isEqualTo(2);
+    assertThat(run.exitCode()).isEqualTo(2);
     assertThat(cluster.received(StageRowsRequest.class)).isEmpty();
   }
 }

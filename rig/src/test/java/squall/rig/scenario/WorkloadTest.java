@@ -1,5 +1,6 @@
 package squall.rig.scenario;
 
+import com.google.common.math.StatsAccumulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.rig.scenario.ScenarioReaderTest.shipped;
@@ -31,6 +32,19 @@ class WorkloadTest {
     assertThat(runMs.getAverage()).isBetween(148_000.0, 156_000.0);
     assertThat(jobs.stream().filter(job -> job.exitCode() != 0)).hasSizeBetween(520, 680);
     assertThat(jobs).allMatch(job -> job.nextStopMs(0) > 0 && job.nextStopMs(0) <= 30_000);
+  }
+
+  @Test
+  void estimatesAreOffByTheirSigma() {
+    Workload release = new Workload(shipped("corvane-ordered", 1, 1).sources().getFirst());
+    StatsAccumulator errors = new StatsAccumulator();
+    for (int index = 1; index <= 5_000; index++) {
+      JobSpec job = release.sweep(0, 7).toBuilder().setCommand(4, "" + index).build();
+      double runMs = requireNonNull(Workload.behaviour(job.getCommandList())).runMs();
+      errors.add(Math.log((double) release.estimateMs(0, Workload.tokenAt(7, index)) / runMs));
+    }
+    assertThat(errors.mean()).isBetween(-0.01, 0.01);
+    assertThat(errors.populationStandardDeviation()).isBetween(0.09, 0.11);
   }
 
   @Test

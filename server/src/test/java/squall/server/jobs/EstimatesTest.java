@@ -1,8 +1,5 @@
 package squall.server.jobs;
 
-import squall.api.Sweep;
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static squall.server.jobs.Desk.array;
@@ -11,6 +8,8 @@ import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -25,6 +24,7 @@ import squall.api.Row;
 import squall.api.RowSet;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
+import squall.api.Sweep;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 

@@ -19,7 +19,8 @@ import squall.core.proto.LengthCounts;
 final class EstimatedJobs {
   /**
    * The jobs that start first are those whose estimates err upwards, and the first to end even more
-   * so. Running this much faster than their estimates therefore says nothing of the rest.
+   * so. Running this much faster than their estimates therefore says nothing of the rest, and
+   * where they run slower, the rest may be slower still.
    */
   private static final double EXPECTED_SHORTFALL = 0.15;
 
@@ -104,7 +105,9 @@ final class EstimatedJobs {
       factor = totalMs / (begunMs + trustMs);
     }
     double doubt = EXPECTED_SHORTFALL * (1 - endedShare());
-    return factor >= 1 ? factor : Math.min(1, factor * (1 + doubt));
+    return factor < 1
+        ? Math.min(1, factor * (1 + doubt))
+        : factor + Math.min(factor - 1, factor * doubt / 2);
   }
 
   /** Of the estimates of the jobs that have started, the share that run times have yet to test. */
