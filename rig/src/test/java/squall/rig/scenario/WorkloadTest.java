@@ -1,11 +1,11 @@
 package squall.rig.scenario;
 
-import com.google.common.math.StatsAccumulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.rig.scenario.ScenarioReaderTest.shipped;
 
 import com.google.common.collect.Maps;
+import com.google.common.math.StatsAccumulator;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;

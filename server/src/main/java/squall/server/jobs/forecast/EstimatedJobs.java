@@ -19,8 +19,8 @@ import squall.core.proto.LengthCounts;
 final class EstimatedJobs {
   /**
    * The jobs that start first are those whose estimates err upwards, and the first to end even more
-   * so. Running this much faster than their estimates therefore says nothing of the rest, and
-   * where they run slower, the rest may be slower still.
+   * so. Running this much faster than their estimates therefore says nothing of the rest, and where
+   * they run slower, the rest may be slower still.
    */
   private static final double EXPECTED_SHORTFALL = 0.15;
 
