@@ -36,7 +36,7 @@ call that was taken in the 400 ms before the third was missed.
 
 ## What the model checker broke
 
-We extended the bounded model with marks, two machines for each replica, and the new ways to end a poll. `CounterexamplesTest` and
+We extended the bounded model (its source is in commit d56bfa8) with marks, two machines for each replica, and the new ways to end a poll. `CounterexamplesTest` and
 `MajorityTest` play these traces on the real code, all but the last. Each clause has a test or a planted bug that fails without it.
 
 | What broke | The clause that it gave |

@@ -1,0 +1,37 @@
+# Shedding load before it costs anything
+
+## The problem
+
+Nothing bounded the number of open calls. Under `poll-storm.toml` no job ever ran, nothing was refused, and all three servers died of
+`OutOfMemoryError`. Workers shared their event loops with callers, so a harness that polled twice as fast cost 13,609 healthy leases.
+
+## What was built
+
+Connections are sorted by their first bytes, ahead of Armeria. Calls of every protocol then wait, unparsed, in one fair queue for each class.
+`docs/architecture.md` has the rest. Armeria's gRPC service is gone: with the body already in our hands it only framed it again.
+
+| Option for deciding when a call may begin | Verdict |
+|---|---|
+| A fixed limit on calls in progress | Not built. Calls that wait for a dead partition, and long polls, would fill it and shut out the healthy ones |
+| Credit that an empty task renews by passing through the server's loops | Built first. It paces a cold or starved server with no tuning |
+| That, and a window which a call leaves after 200 ms | Kept. See the third failure below |
+
+## What failed
+
+Each figure is one run, on three servers of 2 cores with TLS.
+
+1. **Answers dwindled as the storm grew.** On separate VMs, 21,000 reads a second were answered of 30,000 offered, 15,000 of 60,000, and 900 of 300,000,
+   while submissions took 13 s. A paused socket was supposed to stop that. But Netty keeps the receive buffer that it chose on the accepting thread, so one
+   read brought 1,600 calls, and each refusal costs 19 µs against about 65 for an answer. Input now reaches the decoder a kilobyte at a time, and there is
+   one refusal for four answers. The same ladder then gave 31,000 answers a second at 60,000 and 25,000 to 30,000 at 300,000.
+2. **The backlog outlasted the storm** by over 10 s, since it lay in sockets. An HTTP/2 client that keeps being paused is now told to open fewer calls.
+3. **A flood of submissions made everybody wait 1.7 s.** The round was quick, because a partition applies its backlog in slices and lets the empty task pass.
+   With a window, the worst p99 was 90 to 320 ms, by the VM.
+4. **Pausing until memory was half free** held up any burst of 32 calls whenever one large body was in hand. A test caught it.
+5. **A connection could take no more memory than was free.** That refused a renewal behind its own connection's large message. It may now take four times as much.
+
+## Wrong guesses
+
+- That less credit for reads would leave submissions more room. Half the credit, and a target of 3 ms for a round in place of 20, cost a third of the answers
+  and left the p99 where it was. The collector's pauses set it: 22 ms at the median, and over 40 ms at the 90th percentile.
+- That a smaller young generation would shorten those. 64 MiB, 128 MiB with a 10 ms goal, and a tenuring threshold of 1 showed nothing that the VMs' own spread did not.
