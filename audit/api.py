@@ -110,6 +110,15 @@ class Api:
             time.sleep(0.05)
         return call
 
+    def persist(self, path: str, request: Json | None = None, within_s: float = 120) -> Call:
+        """Settles a call, and also repeats it as a retry hint says."""
+        deadline = time.monotonic() + within_s
+        while True:
+            call = self.settle(path, request, deadline - time.monotonic())
+            if call.status != 429 or time.monotonic() > deadline:
+                return call
+            time.sleep(call.reply["retryAfterMs"] / 1000)
+
     def all_jobs(self) -> Iterator[Json]:
         return self._pages("/v1/query/list", {"pageSize": 1000}, "jobs")
 

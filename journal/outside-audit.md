@@ -82,6 +82,8 @@ Two faults now bring this about on purpose. `callers-leave` sends to a frozen se
 the calls. `half-core-start` stops the server for half of every 100 ms on one core, as a quota would. Busy loops were ruled out, since the share that they
 leave depends on how many of the server's threads want to run. With calls admitted by class, none of 24 abandoned calls was carried out. At a load
 average near 100, where the core was shared too, the server listened after 67 s, and then answered at least 96% of its calls in every 20 s.
+On a quarter of such a core, two runs broke `starved-start`. The server took 121 s and about 130 s to listen, answered a third of its calls or fewer for
+20 s, and then most. In the first of those runs `starve` also broke `requeue`, with 60.3 s. Neither run had cores of its own. The limits stay as they are.
 
 ## Cuts, reboots and deletes
 
@@ -112,6 +114,7 @@ held them halted when it returned. No run inflicts this, as the two hold nothing
   sent, so that is now allowed, but only for a lease that no worker received.
 - A run passed although one of its real workers crashed at all of 21 starts: the other ran the jobs. A worker that ends by itself now fails the run.
 - The first runs with deleters broke `counts` and `true-counts`, as a count of all jobs includes theirs. Those runs now judge only narrower counts.
+- Users who must succeed gave up on a 429, which failed a run for a lawful refusal. They now obey its hint.
 - We took three missing servers of five for a certain outage. But a member that is silent for 30 s is voted out, so two of the three that are
   left may answer. That raised 307 false alarms of `no-majority` and 16 of `full-term` in one run. An outage is now certain only if the
   running servers are no majority of the fewest voters that may be left. Nothing changes for three replicas.

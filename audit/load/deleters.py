@@ -45,12 +45,12 @@ class Deleter(User):
         old, _ = self._ended_sweep()
         delete = {"verb": "VERB_DELETE", "selector": self._queue, "key": self.mark()}
         first = self.insist("/v1/actions", delete)
-        gone = self.api.settle(f"/v1/sweeps/{old}")
+        gone = self.api.persist(f"/v1/sweeps/{old}")
         self._expect("a deleted sweep is gone", gone.status == 404, gone)
         new, size = self._ended_sweep()
         repeat = self.insist("/v1/actions", delete)
         self._expect("a repeated delete gets its first answer", repeat == first, delete, repeat)
-        kept = self.api.settle("/v1/query/count", {"id": new})
+        kept = self.api.persist("/v1/query/count", {"id": new})
         whole = kept.reply.get("cancelled") == size
         self._expect("a repeated delete spares a later sweep", whole, kept)
 
@@ -77,7 +77,7 @@ class Deleter(User):
         with ThreadPoolExecutor(1) as background:
             deleting = background.submit(self._act, "DELETE", {"id": old})
             time.sleep(self.dice.uniform(0, 0.01))
-            repeat = self._second.settle("/v1/sweeps", submit)
+            repeat = self._second.persist("/v1/sweeps", submit)
             deleting.result()
         right = repeat.status == 400 or repeat.reply.get("id") == old
         if repeat.ok and not right:
@@ -107,7 +107,7 @@ class Deleter(User):
                 raise RuntimeError(f"{job_id} never ended")
             for lease in self.api.call("/v1/leases", pull).reply.get("leases", []):
                 report = {"epoch": lease["epoch"], "exitCode": code}
-                self.api.settle(f"/v1/jobs/{lease['jobId']}/complete", report)
+                self.api.persist(f"/v1/jobs/{lease['jobId']}/complete", report)
         return state
 
     def _act(self, verb: str, selector: Json) -> None:

@@ -32,7 +32,7 @@ class User:
 
     def insist(self, path: str, request: Json | None = None) -> Json:
         """Repeats a call until it succeeds. One that cannot ends this user, and fails the run."""
-        call = self.api.settle(path, request, _INSIST_S)
+        call = self.api.persist(path, request, _INSIST_S)
         if not call.ok:
             raise RuntimeError(f"It never succeeded: {call}")
         return call.reply
