@@ -27,6 +27,13 @@ a very busy VM of 32 cores, so differences under a third mean little.
 
 Grants, results and expiries now pay for the writes that the save used to make.
 
+`deep-backlog.toml` then ran on three servers of that VM, at a tenth of its size on 2 partitions, so that each had about its full load. No promise broke in either run, and the old code was not run.
+
+| Speed | The worst window's submit p99 | Also |
+|---|---|---|
+| 2 | 342 ms | We took a heap histogram during it, and built beside it. Other seconds reached 225 ms |
+| 3 | 79 ms | Goodput was 99.77%, under the gate. Saves took 34 ms of the loops' CPU in 80 s, and compaction came in one burst of 0.7 s |
+
 ## Wrong guesses
 
 - **That the copy of the leases was the stall.** It was a fifth of it. The rest was the batches and records that had changed since the last save. A sweep is one
