@@ -13,6 +13,7 @@ import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.Outputs;
 import squall.api.Result;
 import squall.api.ResultData;
 import squall.core.proto.Ended;
@@ -184,6 +185,12 @@ final class JobViews {
     }
   }
 
+  static ByteString output(Verdict verdict) {
+    return verdict.getDeflated()
+        ? Outputs.inflate(verdict.getOutput()).orElse(ByteString.EMPTY)
+        : verdict.getOutput();
+  }
+
   private static Result.Builder result(Ended record) {
     Verdict verdict = record.getVerdict();
     Result.Builder result =
@@ -191,7 +198,7 @@ final class JobViews {
             .setEpoch(record.getEpoch())
             .setOutcome(verdict.getOutcome())
             .setExitCode(verdict.getExitCode())
-            .setOutputBytes(verdict.getOutput());
+            .setOutputBytes(output(verdict));
     return verdict.hasData()
         ? result.setData(ResultData.readable(Codecs.parse(Struct.parser(), verdict.getData())))
         : result;

@@ -220,7 +220,7 @@ final class Leases {
   }
 
   private static Attempt.Builder attempt(Started job, Verdict verdict) {
-    return JobViews.withVerdict(job.attempt(), verdict).setDetail(tail(verdict.getOutput()));
+    return JobViews.withVerdict(job.attempt(), verdict).setDetail(tail(JobViews.output(verdict)));
   }
 
   private static String tail(ByteString text) {

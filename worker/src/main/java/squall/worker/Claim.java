@@ -8,6 +8,7 @@ import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.api.Outputs;
 import squall.api.ReleaseRequest;
 import squall.api.Report;
 
@@ -129,9 +130,9 @@ final class Claim {
             .setEpoch(ref.getEpoch())
             .setOutcome(ending.outcome())
             .setExitCode(ending.exitCode())
-            .setOutput(ending.output())
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());
+    Outputs.put(complete, ending.output());
     if (ending.data().getFieldsCount() > 0) {
       complete.setData(ending.data());
     }

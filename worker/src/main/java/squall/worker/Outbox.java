@@ -218,7 +218,7 @@ final class Outbox {
     String note = "squall: this job's output and data were refused: " + why;
     if (sent.report().hasComplete() && !sent.report().getComplete().getOutput().equals(note)) {
       Report.Builder bare = sent.report().toBuilder();
-      bare.getCompleteBuilder().clearData().setOutput(note);
+      bare.getCompleteBuilder().clearData().clearDeflatedOutput().setOutput(note);
       sent.claim().last = bare.build();
       repost(sent.claim());
     } else {

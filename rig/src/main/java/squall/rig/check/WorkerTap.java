@@ -10,6 +10,7 @@ import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.Outputs;
 import squall.api.Rejection;
 import squall.api.RenewalAnswer;
 import squall.api.Report;
@@ -119,7 +120,7 @@ public final class WorkerTap {
         result.getExitCode() != 0 || result.getOutcome() != Outcome.OUTCOME_UNSPECIFIED;
     Ending ending =
         Evidence.ending(
-            result.getId(), result.getEpoch(), result.getExitCode(), result.getOutput(), failed);
+            result.getId(), result.getEpoch(), result.getExitCode(), Outputs.of(result), failed);
     if (!ending.getSigned()) {
       history.accept(event(result.getId(), result.getEpoch(), nowMs).setUnsigned(ending).build());
     }

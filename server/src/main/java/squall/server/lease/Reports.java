@@ -11,6 +11,7 @@ import squall.api.CompleteRequest;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.api.Outputs;
 import squall.api.ReleaseRequest;
 import squall.api.ResultData;
 import squall.core.Entry;
@@ -63,12 +64,19 @@ final class Reports {
   }
 
   Checked complete(CompleteRequest request) {
-    ByteString output = request.getOutputBytes();
+    boolean deflated = !request.getDeflatedOutput().isEmpty();
+    ByteString output = deflated ? request.getDeflatedOutput() : request.getOutputBytes();
     requireSize("output", output.size(), Limits.OUTPUT_BYTES);
+    if (deflated && (!request.getOutput().isEmpty() || Outputs.inflate(output).isEmpty())) {
+      throw INVALID.because(
+          "`deflatedOutput` must be raw DEFLATE of at most %d bytes of UTF-8, with no `output`."
+              .formatted(Limits.OUTPUT_BYTES));
+    }
     Verdict.Builder verdict =
         Verdict.newBuilder()
             .setExitCode(request.getExitCode())
             .setOutput(output)
+            .setDeflated(deflated)
             .setOutcome(outcomeOf(request))
             .setWithheldMs(request.getWithheldMs())
             .setCpuMs(request.getCpuMs())
