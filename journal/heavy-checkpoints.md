@@ -1,5 +1,7 @@
 # One queue's checkpoints against everybody else
 
+[Credit](credit.md) has since replaced the rests that this page chose.
+
 ## The problem
 
 Large checkpoints already had their own line to each partition and their own share of every entry, and we took that

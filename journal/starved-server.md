@@ -1,5 +1,7 @@
 # A server that is starved of CPU
 
+[Credit](credit.md) has since replaced the window for checkpoints.
+
 ## The problem
 
 Three servers at x2.4 had lost one, and the host took a quarter of another's CPU for 25 s. The cluster did not come back in the 130 s
