@@ -1,0 +1,61 @@
+# Long jobs start first, by fixed classes of length that are listed in the store
+
+## The problem
+
+A campaign ends with its last result. In index order, a 40-minute test may start last, and `corvane.toml` took 120 minutes where an
+ideal scheduler with that order needs 117. Only another order could help. But a waiting job is a bit in a set, so there is nothing to sort,
+and a sweep is dealt over partitions that know nothing of each other.
+
+## Which classes
+
+A list-scheduling model ran 12,000 jobs on so many slots that the work would fill them for 1.5 times the longest job. The table has how much later than that the
+sweep ended, in percent, as the mean of five seeds. Each cell is for estimates with a log-normal error of sigma 0; 0.1; 0.5.
+
+| Order | Uniform, 1 to 40 min | Log-normal, sigma 1, up to 2 h | Pareto 1.5, 1 to 40 min |
+|---|---|---|---|
+| By index | 43; 43; 43 | 48; 48; 48 | 52; 52; 52 |
+| Sorted by estimate | 11; 13; 42 | 0; 0; 4 | 1; 1; 3 |
+| 4 classes with equal counts | 15; 23; 49 | 7; 7; 6 | 8; 8; 5 |
+| 8 classes with equal counts | 11; 15; 45 | 1; 1; 4 | 1; 1; 3 |
+| 8 classes of equal width | 11; 16; 47 | 6; 7; 36 | 6; 7; 29 |
+| A class for each factor of 4 | 30; 36; 44 | 2; 2; 13 | 2; 3; 5 |
+| 1 for each doubling | 15; 21; 45 | 1; 1; 5 | 1; 2; 3 |
+| 2 for each doubling | 9; 15; 43 | 0; 1; 4 | 1; 1; 3 |
+| 4 for each doubling | 9; 12; 43 | 0; 0; 3 | 1; 1; 3 |
+| **8 for each doubling** | 10; 12; 43 | 0; 0; 4 | 1; 1; 3 |
+
+Equal counts and equal widths both need every row before the first can be classed, and rows are staged in pieces at any server. Fixed
+bounds do not. Four for each doubling order as well as a sort. We took eight for the forecast, which knows only a job's class: rows
+that all say `10m` are then misjudged by 4% at most, not 9%.
+
+Two things surprised us. With uniform times even a perfect sort is 11% late, as the third wave then starts all at once. And there,
+estimates that are off by 50% gain nothing, while with a long tail they gain nearly everything.
+
+## Where the order is kept
+
+These were weighed, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The client sorts the rows | Indexes would change, and partitions would still drift apart |
+| A priority for each class | It would pass other sweeps and other queues' shares |
+| A pool and a lane for each class | 43 times the lanes for 1 to 40 minutes, and each hold, cancel and save would handle them all |
+| Staging lists the rows by class in the store, and a pool remembers one block of that list | |
+
+The next job is a function of the pool and the list, so the place in the list is never saved, and a release or a restart simply finds it again.
+Reruns share their original's rows, and so its list. The price is that a pool is no longer a few ranges: while the sweep runs it takes up to
+2 bytes for each job, as its set of results does.
+
+A lane's hint has the class of its next job, and a grant stops where another partition's is longer. Without that stop, a machine with 64 free slots
+would fill them from one partition, short jobs included. A spread sweep needs lanes of its own for this, so it takes turns with its queue from 1,025 jobs, not 10,001.
+
+`--like` joins in the client, at 8 bytes for each earlier job. So it serves exports and other clusters too, and no server holds a table of rows.
+
+## The forecast
+
+The old forecast supposes that waiting jobs are like those that have started, which this order makes false. The new one plays the classes out on
+at most 64 slots, and scales the estimates by the run times so far.
+
+That scale is biased. The jobs that start first are those whose estimates err upwards, so they run shorter than their estimates, and the rest do not.
+A shortfall of up to 15% is therefore ignored at first. We first corrected only downward scales, and a sweep that ran twice as slow as its estimates was
+forecast 11% early at 15% of its duration. Estimates that are twice too long are the slow case: the test expects 10% only from half way.
