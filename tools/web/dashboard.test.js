@@ -100,6 +100,7 @@ test("a token in the address signs in, and leaves the address", async () => {
   await signIn();
 
   await row("Machines", "all").waitFor();
+  await page.locator(".tile", { hasText: /^Machine-hours\d+\.\d\d/ }).waitFor();
   assert.equal(new URL(page.url()).hash, "#/");
   assert.equal(await page.locator("canvas").count(), 4);
 });

@@ -21,6 +21,7 @@ public final class Methods {
           "Failures",
           "ListActions",
           "GetFleet",
+          "GetGroup",
           "Fit",
           "ListQueues",
           "GetTimeline",

@@ -6,7 +6,12 @@ import java.util.Locale;
 /** Tokens' roles as people write them. */
 public final class Roles {
   private static final List<Role> ALL =
-      List.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY, Role.ROLE_WORKER);
+      List.of(
+          Role.ROLE_ADMIN,
+          Role.ROLE_USER,
+          Role.ROLE_READ_ONLY,
+          Role.ROLE_WORKER,
+          Role.ROLE_AUTOSCALER);
 
   private Roles() {}
 
@@ -23,6 +28,6 @@ public final class Roles {
       }
     }
     throw new IllegalArgumentException(
-        "'" + word + "' is not a role. Use admin, user, read-only or worker.");
+        "'" + word + "' is not a role. Use admin, user, read-only, worker or autoscaler.");
   }
 }

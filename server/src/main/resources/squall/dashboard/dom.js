@@ -40,8 +40,8 @@ export const badge = (text, tone) => element(`span.badge.${tone}`, text);
 export const muted = (text) => element("span.muted", text);
 
 /** @param {string} label @param {Numeric} value @param {string} [note] */
-export const tile = (label, value, note = "") =>
-  element("div.card.tile", muted(label), element("b", count(value)), muted(note));
+export const tile = (label, value, note = "", format = count) =>
+  element("div.card.tile", muted(label), element("b", format(value)), muted(note));
 
 /** The servers set commands between backticks. @param {string[]} lines */
 export const alerts = (lines) =>

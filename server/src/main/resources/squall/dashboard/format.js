@@ -9,6 +9,9 @@ export const number = (value) => Number(value ?? 0);
 /** @param {Numeric} value */
 export const count = (value) => GROUPED.format(number(value));
 
+/** @param {Numeric} value */
+export const hours = (value) => (number(value) < 100 ? number(value).toFixed(2) : count(value));
+
 /** @param {number} value */
 export const compact = (value) => COMPACT.format(value);
 

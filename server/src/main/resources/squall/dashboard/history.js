@@ -1,7 +1,7 @@
 import { call } from "./api.js";
 import { Chart, usual } from "./chart.js";
 import { alerts, element, fill, tile } from "./dom.js";
-import { compact, count, number, percent } from "./format.js";
+import { compact, count, hours, number, percent } from "./format.js";
 
 /** @import { Sample } from "./types.js" */
 
@@ -92,6 +92,7 @@ export class History {
         now.machines,
         `+${count(this.lastMinute("joins"))} −${count(this.lastMinute("losses"))} in a minute`,
       ),
+      tile("Machine-hours", now.machineHours, "so far", hours),
       tile("Slots alive", now.slots, `${percent(now.busySlots, now.slots)} busy`),
       tile("Slots wanted", now.wantedSlots),
       tile("Running", now.running, `${compact(this.lastMinute("ended"))} ended in a minute`),

@@ -10,6 +10,7 @@ export type Sample = Numbers<
   | "slots"
   | "busySlots"
   | "wantedSlots"
+  | "machineHours"
   | "queued"
   | "running"
   | "joins"

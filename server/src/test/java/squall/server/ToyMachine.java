@@ -15,6 +15,7 @@ import squall.api.ReleaseRequest;
 import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
+import squall.api.WorkerStatus;
 import squall.core.EncodedLeases;
 import squall.platform.Loop;
 
@@ -26,6 +27,9 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
 
   public final Set<Lease> running = new LinkedHashSet<>();
   public final List<Lease> granted = new ArrayList<>();
+
+  /** What it says of itself, besides its load. */
+  public final WorkerStatus.Builder status = WorkerStatus.newBuilder();
 
   private final Hello hello;
   private final Loop loop;
@@ -137,6 +141,7 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
         .setMemoryMib(memoryTaken + hello.getMemoryMib() - busyMemory)
         .setSuspects(1);
     message
+        .setStatus(status)
         .getStatusBuilder()
         .setBusySlots(busySlots())
         .setMovable(true)

@@ -24,6 +24,7 @@ final class Claims {
   final Judge judge;
   final Throttle throttle;
   final FailedSetups failedSetups;
+  final SetupProgress setups = new SetupProgress();
 
   private final Troubles troubles;
   private final String worker;
@@ -315,6 +316,15 @@ final class Claims {
       this.claim = claim;
       background = Failure.Background.of(lease, worker);
       setupKey = lease.getSetupKey();
+      if (!setupKey.isEmpty()) {
+        setups.await(claim);
+      }
+    }
+
+    @Override
+    public void setUp() {
+      setups.pass(claim, setupKey);
+      onChange.run();
     }
 
     @Override
@@ -346,6 +356,7 @@ final class Claims {
       claim.endedAtMs = scheduler.nowMs();
       running--;
       room.free(claim);
+      setups.stopAwaiting(claim);
       if (!claim.closed) {
         conclude(ending);
       }
@@ -364,6 +375,7 @@ final class Claims {
         release(claim, ending);
       } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
         failedSetups.add(setupKey, ending.output());
+        setups.fail(setupKey);
         finish(claim, claim.release(ending.outcome(), ending.output(), ending));
       } else {
         claim.verdict = ending;

@@ -39,6 +39,9 @@ public interface Runner {
 
   /** What an attempt reports, on the worker's scheduler. */
   interface Events {
+    /** The job's setup script has succeeded, now or for an earlier job. */
+    default void setUp() {}
+
     void saved(ByteString checkpoint);
 
     /**

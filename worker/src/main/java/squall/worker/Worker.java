@@ -186,6 +186,8 @@ public final class Worker {
         .setQuarantine(claims.quarantine())
         .setLeaving(draining || departure.isAnnounced())
         .addAllFailedSetups(claims.failedSetups.all())
+        .setSetupSlots(claims.setups.slots())
+        .addAllPassedSetups(claims.setups.passed())
         .setMovable(claims.movable())
         .setEmptied(quiet && claims.isEmpty())
         .build();

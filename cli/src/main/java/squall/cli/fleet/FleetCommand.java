@@ -26,7 +26,7 @@ import squall.client.SquallClient;
     },
     footer = {
       "  squall fleet --label zone=a",
-      "  squall fleet --json | jq .wantedSlots",
+      "  squall fleet --json | jq .machineHours",
       "  squall fleet drain worker-17 --wait"
     })
 final class FleetCommand extends ClientCommand {

@@ -1,5 +1,6 @@
 package squall.cli.fleet;
 
+import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import squall.api.Drain;
@@ -36,6 +37,11 @@ final class FleetView {
                 Text.count(total.getSlots(), "slot"),
                 Text.count(total.getBusySlots()),
                 Text.count(fleet.getWantedSlots())));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%,.2f machine-hours so far, in the whole cluster.",
+            fleet.getMachineHours()));
     if (fleet.getBraked()) {
       lines.add("The brake is on, so no job starts. Lift it with 'squall fleet brake off'.");
     }

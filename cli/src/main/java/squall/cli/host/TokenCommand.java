@@ -42,7 +42,7 @@ final class TokenCommand {
     @Option(
         names = "--role",
         paramLabel = "ROLE",
-        description = "admin, user, read-only or worker. Default: user.")
+        description = "admin, user, read-only, worker or autoscaler. Default: user.")
     private String role = "user";
 
     @Option(

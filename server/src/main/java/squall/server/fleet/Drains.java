@@ -46,7 +46,6 @@ final class Drains {
               review();
               return completedFuture(done);
             });
-    sessions.onJoin(this::apply);
     parts.loop().execute(this::keepReviewing);
   }
 
@@ -109,7 +108,8 @@ final class Drains {
     }
   }
 
-  private void apply(Session session) {
+  /** Gives a session the order that the drains call for. */
+  void apply(Session session) {
     Order order = stronger(Order.ORDER_RESUME, byName(session.hello().getWorker()));
     for (var label : session.hello().getLabelsMap().entrySet()) {
       order = stronger(order, byLabel(label.getKey() + "=" + label.getValue()));

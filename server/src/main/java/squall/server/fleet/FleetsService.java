@@ -9,11 +9,15 @@ import squall.api.FitReply;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
+import squall.api.Group;
+import squall.api.GroupRequest;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.ListQueuesReply;
 import squall.api.ListQueuesRequest;
 import squall.api.Queue;
+import squall.api.RetireReply;
+import squall.api.RetireRequest;
 import squall.api.Sample;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
@@ -33,11 +37,15 @@ import squall.server.lease.Sessions;
 
 /** The machines, and how queues share them. */
 public final class FleetsService extends FleetsGrpc.FleetsImplBase {
+  private static final int MAX_RETIRED_AT_ONCE = 20_000;
+
   private final FrontParts parts;
   private final Machines machines;
   private final QueueSettings queues;
   private final Survey<FleetRequest, Fleet> headcounts;
   private final Drains drains;
+  private final Groups groups;
+  private final Retirements retirements;
   private final Consolidator consolidator;
   private final Historian historian;
 
@@ -53,6 +61,13 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
             request -> Headcount.of(parts.cluster().self(), sessions.alive(), request));
     headcounts = new Survey<>(parts, "fleet", FleetRequest.parser(), Fleet.parser(), headcount);
     drains = new Drains(parts, sessions);
+    groups = new Groups(parts, sessions);
+    retirements = new Retirements(parts, sessions, drains::apply);
+    sessions.onJoin(
+        session -> {
+          drains.apply(session);
+          retirements.onJoin(session);
+        });
     consolidator = new Consolidator(parts, sessions);
     historian = new Historian(parts, sessions, new Balancer(parts, sessions)::review);
   }
@@ -94,10 +109,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
         parts.loop(),
         caller,
         () -> {
-          Token token = Caller.TOKEN.get();
-          if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
-            throw Refusal.Kind.FORBIDDEN.because("A limited token cannot steer the whole fleet.");
-          }
+          Token token = unlimitedToken();
           if (request.hasDrain()) {
             Drains.check(request.getDrain());
           }
@@ -105,6 +117,30 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
             Drains.check(request.getUndrain());
           }
           return () -> change(request, token);
+        });
+  }
+
+  @Override
+  public void getGroup(GroupRequest request, StreamObserver<Group> caller) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          checkGroup(request.getName());
+          return () -> groups.describe(request.getName());
+        });
+  }
+
+  @Override
+  public void retire(RetireRequest request, StreamObserver<RetireReply> caller) {
+    Calls.answer(
+        parts.loop(),
+        caller,
+        () -> {
+          var _ = unlimitedToken();
+          checkGroup(request.getGroup());
+          Checks.atMost("Names in `machines`", request.getMachinesCount(), MAX_RETIRED_AT_ONCE);
+          return () -> retirements.retire(request);
         });
   }
 
@@ -136,6 +172,21 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
         parts.loop(), caller, () -> () -> completedFuture(historian.after(request.getAfterMs())));
   }
 
+  private static Token unlimitedToken() {
+    Token token = Caller.TOKEN.get();
+    if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
+      throw Refusal.Kind.FORBIDDEN.because("A limited token cannot steer the whole fleet.");
+    }
+    return token;
+  }
+
+  private static void checkGroup(String name) {
+    if (name.isEmpty()) {
+      throw Refusal.Kind.INVALID.because("Name the group: its workers have the label group=NAME.");
+    }
+    Checks.atMost("Characters in a group's name", name.length(), Limits.NAME_BYTES);
+  }
+
   private CompletableFuture<Fleet> fleet(FleetRequest request) {
     return headcounts
         .ask(request)
@@ -145,6 +196,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
                 Headcount.merge(results.answers().values(), request)
                     .addAllSilentServers(results.silent())
                     .setWantedSlots(Historian.wantedSlots(parts.board()))
+                    .setMachineHours(historian.latest().getMachineHours())
                     .addAllDrains(drains.list())
                     .setBraked(parts.board().braked())
                     .setConsolidate(consolidator.isOn())

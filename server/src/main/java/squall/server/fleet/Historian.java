@@ -20,13 +20,14 @@ import squall.server.board.QueueView;
 import squall.server.lease.Sessions;
 import squall.server.proto.Census;
 
-/** Samples the whole cluster every few seconds, and remembers the last hours. It stores nothing. */
+/** Samples the whole cluster every few seconds, and remembers the last hours in memory. */
 final class Historian {
   private static final int SAMPLE_MS = 2_000;
   private static final int KEPT_SAMPLES = 12 * 3_600_000 / SAMPLE_MS;
   private static final int SAMPLES_IN_REPLY = 1_000;
 
   private final FrontParts parts;
+  private final MachineTime machineTime;
   private final Survey<Done, Census> censuses;
   private final Consumer<Map<String, Integer>> onCensus;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -40,6 +41,7 @@ final class Historian {
   Historian(FrontParts parts, Sessions sessions, Consumer<Map<String, Integer>> onCensus) {
     this.onCensus = onCensus;
     this.parts = parts;
+    machineTime = new MachineTime(parts);
     Recent<Done, Census> census =
         new Recent<>(
             parts.loop(),
@@ -48,6 +50,7 @@ final class Historian {
                 Census.newBuilder()
                     .setCounts(Headcount.total(sessions.alive()))
                     .setJoins(sessions.joins())
+                    .setMachineMs(machineTime.machineMs())
                     .build());
     censuses = new Survey<>(parts, "census", Done.parser(), Census.parser(), census);
     parts.loop().execute(this::sampleLater);
@@ -112,6 +115,9 @@ final class Historian {
     Totals before = totalsBefore == null ? totals : totalsBefore;
     totalsBefore = board.hasHeardAll() ? totals : null;
     long running = board.queues().stream().mapToLong(QueueView::running).sum();
+    machineTime.count(
+        fleet.getMachines(),
+        results.answers().values().stream().mapToLong(Census::getMachineMs).max().orElse(0));
     int joins = newJoins(results.answers());
     // Machines that a silent server had are about to turn up at the others.
     int losses = Math.max(0, latest.getMachines() + joins - fleet.getMachines());
@@ -124,6 +130,7 @@ final class Historian {
             .setWantedSlots(wantedSlots(board))
             .setQueued(board.unfinished() - running)
             .setRunning(running)
+            .setMachineHours(machineTime.hours())
             .setJoins(joins)
             .setLosses(results.silent().size() > silentBefore ? 0 : losses)
             .setRequeues((int) (totals.getRequeued() - before.getRequeued()))

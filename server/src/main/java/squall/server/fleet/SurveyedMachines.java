@@ -72,11 +72,20 @@ public final class SurveyedMachines implements Machines {
       count.setMachines(count.getMachines() + 1);
       if (lack == null) {
         count.setFitting(count.getFitting() + 1);
+        count.setShortOfMemory(
+            count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));
       } else {
         addLack(lacks, lack, 1);
       }
     }
     return count.putAllLacks(lacks).build();
+  }
+
+  private static boolean isShortOfMemory(Pull pull, Shape shape) {
+    long neededMib = Integer.toUnsignedLong(shape.getMemoryMib());
+    return neededMib > 0
+        && pull.freeSlots() >= shape.getSlots()
+        && pull.freeMemoryMib() < neededMib;
   }
 
   private static FitReply merge(Collection<FitCount> counts) {
@@ -91,6 +100,7 @@ public final class SurveyedMachines implements Machines {
     return FitReply.newBuilder()
         .setFitting(fitting)
         .setMachines(machines)
+        .setShortOfMemory(counts.stream().mapToInt(FitCount::getShortOfMemory).sum())
         .setLack(fitting > 0 ? "" : machines == 0 ? "no machine is connected" : lack)
         .build();
   }

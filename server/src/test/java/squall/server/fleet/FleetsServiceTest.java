@@ -1,14 +1,18 @@
 package squall.server.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
 import io.grpc.Status;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.Drain;
+import squall.api.ExplainReply;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
+import squall.api.JobRequest;
 import squall.api.Machine;
 import squall.api.Sample;
 import squall.api.SetFleetRequest;
@@ -62,6 +66,39 @@ class FleetsServiceTest {
 
     var fit = cluster.call(cluster.front(0).fleets()::fit, job("q", 1).setSlots(8).build());
     assertThat(fit.getLack()).isEqualTo("3 of 3 have fewer than 8 slots");
+  }
+
+  @Test
+  void aJobThatWaitsBesideFreeSlotsIsToldThatMemoryIsShort() {
+    fleet.add(hello("m", 4).setMemoryMib(1_000));
+    String sweep = fleet.sweep(job("q", FOR_EVER_MS).setMemoryMib(600), 3);
+    cluster.advance(500);
+    assertThat(fleet.running()).hasSize(1);
+
+    for (String id : List.of(sweep, sweep + ":3")) {
+      assertThat(explain(id).getReason()).isEqualTo("memory");
+      assertThat(explain(id).getText()).contains("free memory", "600 MiB").doesNotContain("slots");
+    }
+    fleet.submit(job("q", FOR_EVER_MS), 3);
+    cluster.advance(500);
+    assertThat(explain(sweep).getText()).startsWith("It waits for free slots");
+  }
+
+  private ExplainReply explain(String id) {
+    return cluster.call(
+        cluster.front(0).jobs()::explain, JobRequest.newBuilder().setId(id).build());
+  }
+
+  @Test
+  void machineHoursCountConnectedTimeAndAServerThatMissedSomeCatchesUp() {
+    fleet.add(2, 4);
+    cluster.setDeaf(2, true);
+    cluster.advance(180_000);
+    cluster.setDeaf(2, false);
+    fleet.machines.forEach(ToyMachine::vanish);
+    cluster.advance(180_000);
+
+    assertThat(look().getMachineHours()).isCloseTo(0.1, withinPercentage(5));
   }
 
   @Test

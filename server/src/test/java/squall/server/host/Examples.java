@@ -56,6 +56,8 @@ final class Examples {
                       + ",'data':{}}}]}"));
       case "SetFleet" -> List.of("{'drain':{'machine':'m'}}");
       case "GetFleet" -> List.of("{'machines':10}");
+      case "GetGroup" -> List.of("{'name':'spot'}");
+      case "Retire" -> List.of("{'group':'spot','machines':['w']}");
       case "Fit" -> List.of(JOB);
       case "SetQueue" -> List.of("{'name':'default','weight':2}");
       case "CreateToken" -> List.of("{'name':'t$N','role':'ROLE_ADMIN'}");

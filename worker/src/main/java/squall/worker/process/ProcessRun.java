@@ -166,6 +166,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   private void launch(@Nullable Path setupFolder) {
     launched = true;
+    if (setupFolder != null) {
+      events.setUp();
+    }
     new Launch(new JobFolder(machine.workspace().newPath("job")), setupFolder).start();
   }
 

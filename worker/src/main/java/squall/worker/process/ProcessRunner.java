@@ -78,6 +78,11 @@ public final class ProcessRunner implements Runner {
   private Events onScheduler(Events events) {
     return new Events() {
       @Override
+      public void setUp() {
+        scheduler.execute(events::setUp);
+      }
+
+      @Override
       public void saved(ByteString checkpoint) {
         scheduler.execute(() -> events.saved(checkpoint));
       }

@@ -15,7 +15,9 @@ import squall.server.call.Refusal;
 /** Which roles may make one kind of call. */
 public record Access(String action, Set<Role> roles) {
   public static final Access METRICS =
-      new Access("/metrics", Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY));
+      new Access(
+          "/metrics",
+          Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY, Role.ROLE_AUTOSCALER));
 
   private static final Set<String> FOR_WORKERS =
       Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet");
@@ -25,6 +27,10 @@ public record Access(String action, Set<Role> roles) {
     Set<Role> roles = EnumSet.of(Role.ROLE_ADMIN);
     if (Methods.isRead(method)) {
       roles.addAll(Set.of(Role.ROLE_USER, Role.ROLE_READ_ONLY));
+    }
+    if (Methods.isRead(method)
+        || method.getFullMethodName().equals(FleetsGrpc.getRetireMethod().getFullMethodName())) {
+      roles.add(Role.ROLE_AUTOSCALER);
     }
     // These services themselves hold a limited token to its queues.
     if (JobsGrpc.SERVICE_NAME.equals(method.getServiceName())

@@ -110,7 +110,8 @@ public final class TokenTable {
       throw Kind.INVALID.because("A token's name is 1 to 64 letters, digits and any of . _ @ -");
     }
     if (token.getRole() == Role.ROLE_UNSPECIFIED || token.getRole() == Role.UNRECOGNIZED) {
-      throw Kind.INVALID.because("A token needs a role: admin, user, read-only or worker.");
+      throw Kind.INVALID.because(
+          "A token needs a role: admin, user, read-only, worker or autoscaler.");
     }
     if (token.getRole() != Role.ROLE_USER
         && (token.hasMaxPriority() || !token.getQueuePrefix().isEmpty())) {

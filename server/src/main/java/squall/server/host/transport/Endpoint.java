@@ -27,7 +27,8 @@ import squall.server.host.security.Access;
 
 /** One method of the API: its handler, who may call it, its class and its meters. */
 public final class Endpoint {
-  private static final Set<String> PAGED = Set.of("ListJobs", "GetJobs", "Failures", "ListActions");
+  private static final Set<String> PAGED =
+      Set.of("ListJobs", "GetJobs", "Failures", "ListActions", "GetGroup");
   private static final Duration[] BUCKETS =
       LongStream.of(1, 5, 10, 25, 50, 100, 250, 1_000, 5_000, 30_000)
           .mapToObj(Duration::ofMillis)

@@ -1,5 +1,6 @@
 package squall.server.jobs.explain;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static squall.server.jobs.explain.Obstacles.because;
@@ -14,13 +15,16 @@ import squall.api.Attempt;
 import squall.api.Counts;
 import squall.api.Durations;
 import squall.api.ExplainReply;
+import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.core.BatchIds;
 import squall.core.JobId;
+import squall.core.Shapes;
 import squall.core.proto.LaneKey;
 import squall.core.proto.Place;
 import squall.core.proto.Query;
+import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.Line;
 import squall.server.board.QueueView;
@@ -89,20 +93,20 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
             capped ->
                 obstacles.of(
                     new Waiting(job.getId(), job.getSpec(), held, place.getBlocked(), capped)))
-        .thenApply(found -> found.isEmpty() ? unhindered(job.getSpec(), place) : together(found));
+        .thenCompose(found -> found.isEmpty() ? unhindered(job.getSpec(), place) : together(found));
   }
 
-  private ExplainReply unhindered(JobSpec spec, Place place) {
+  private CompletableFuture<ExplainReply> unhindered(JobSpec spec, Place place) {
     if (place.getBackoffMs() > 0) {
       String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
-      return because(
-          "backoff", "Its last attempt went wrong. It may start again in " + pause + ".");
+      return completedFuture(
+          because("backoff", "Its last attempt went wrong. It may start again in " + pause + "."));
     }
     String apart =
         place.getLane().getShape().getSuspect()
             ? " It has lost several machines in a row, so it runs apart from others that have."
             : "";
-    return because("behind", turn(spec.getQueue(), spec.getPriority()) + apart);
+    return waitsForRoom(spec.getQueue(), spec.getPriority(), Shapes.of(spec), apart);
   }
 
   private CompletableFuture<ExplainReply> sweep(Standing sweep) {
@@ -123,21 +127,42 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     }
     return obstacles
         .of(sweep)
-        .thenApply(found -> found.isEmpty() ? unhindered(sweep) : together(found));
+        .thenCompose(found -> found.isEmpty() ? unhindered(sweep) : together(found));
   }
 
-  private ExplainReply unhindered(Standing sweep) {
+  private CompletableFuture<ExplainReply> unhindered(Standing sweep) {
     String queue = sweep.header().getSpec().getQueue();
     return sweep.parts().stream()
         .flatMap(part -> part.getLanesList().stream())
-        .map(LaneKey::getPriority)
-        .max(Integer::compare)
-        .map(priority -> because("behind", turn(queue, priority)))
-        .orElseGet(() -> because("backoff", "Its queued jobs are pausing before another attempt."));
+        .max(comparingInt(LaneKey::getPriority))
+        .map(lane -> waitsForRoom(queue, lane.getPriority(), lane.getShape(), ""))
+        .orElseGet(
+            () ->
+                completedFuture(
+                    because("backoff", "Its queued jobs are pausing before another attempt.")));
+  }
+
+  /** It blames memory if a machine would have the slots for it. */
+  private CompletableFuture<ExplainReply> waitsForRoom(
+      String queue, int priority, Shape shape, String note) {
+    CompletableFuture<FitReply> counted =
+        shape.getMemoryMib() == 0
+            ? completedFuture(FitReply.getDefaultInstance())
+            : obstacles.fit(shape);
+    return counted.thenApply(
+        fit -> {
+          if (fit.getShortOfMemory() == 0) {
+            return because("behind", turn("free slots", queue, priority) + note);
+          }
+          String cause =
+              " It needs %d MiB, and less than that is free on %s with cores to spare."
+                  .formatted(shape.getMemoryMib(), count(fit.getShortOfMemory(), "machine"));
+          return because("memory", turn("free memory", queue, priority) + cause + note);
+        });
   }
 
   /** Who comes first, by the order of dispatch: priority, then fair shares, then age. */
-  private String turn(String queue, int priority) {
+  private String turn(String lacking, String queue, int priority) {
     long higher = 0;
     long ownQueue = 0;
     long otherQueues = 0;
@@ -150,8 +175,8 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
       ownQueue += view.name().equals(queue) ? equal : 0;
       otherQueues += !view.name().equals(queue) && equal > 0 ? 1 : 0;
     }
-    return "It waits for free slots, among %s of priority %d in the queue %s."
-            .formatted(count(Math.max(1, ownQueue), "job"), priority, quote(queue))
+    return "It waits for %s, among %s of priority %d in the queue %s."
+            .formatted(lacking, count(Math.max(1, ownQueue), "job"), priority, quote(queue))
         + (otherQueues == 0
             ? ""
             : " That takes turns with " + count(otherQueues, "other queue") + ".")
@@ -159,9 +184,10 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         + " Add workers, or move it up with `squall prioritize`.";
   }
 
-  private static ExplainReply together(List<ExplainReply> obstacles) {
-    return because(
-        obstacles.getFirst().getReason(),
-        obstacles.stream().map(ExplainReply::getText).collect(joining("\n")));
+  private static CompletableFuture<ExplainReply> together(List<ExplainReply> obstacles) {
+    return completedFuture(
+        because(
+            obstacles.getFirst().getReason(),
+            obstacles.stream().map(ExplainReply::getText).collect(joining("\n"))));
   }
 }

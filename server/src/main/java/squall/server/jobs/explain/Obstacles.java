@@ -14,6 +14,7 @@ import squall.api.JobSpec;
 import squall.core.BatchIds;
 import squall.core.Shapes;
 import squall.core.proto.LaneRoom;
+import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
@@ -47,7 +48,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
 
   /** All that apply, with the one to deal with first at the front. */
   CompletableFuture<List<ExplainReply>> of(Waiting jobs) {
-    return fit(jobs.spec)
+    return fit(Shapes.of(jobs.spec))
         .thenApply(
             fit -> {
               List<ExplainReply> found = new ArrayList<>();
@@ -130,9 +131,9 @@ public record Obstacles(FrontParts parts, Machines machines) {
         : because("no_fit", "No connected machine can run it: " + fit.getLack().strip());
   }
 
-  private CompletableFuture<FitReply> fit(JobSpec spec) {
+  CompletableFuture<FitReply> fit(Shape shape) {
     return machines
-        .fit(Shapes.of(spec))
+        .fit(shape)
         .applyToEither(
             Calls.after(parts.loop(), FIT_PATIENCE_MS)
                 .thenApply(_ -> FitReply.getDefaultInstance()),

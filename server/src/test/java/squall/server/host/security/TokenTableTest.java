@@ -74,7 +74,16 @@ class TokenTableTest {
             "Rerun",
             "Act",
             "SetFleet",
+            "Retire",
             "SetQueue");
+  }
+
+  @Test
+  void anAutoscalerMayReadAndRetireMachines() {
+    assertThat(methodsOf(Role.ROLE_AUTOSCALER))
+        .containsAll(methodsOf(Role.ROLE_READ_ONLY))
+        .filteredOn(name -> !methodsOf(Role.ROLE_READ_ONLY).contains(name))
+        .containsExactly("Retire");
   }
 
   private static List<String> methodsOf(Role role) {
