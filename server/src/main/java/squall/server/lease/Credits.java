@@ -44,6 +44,11 @@ final class Credits {
   private final CreditQueue light = new CreditQueue();
   private final CreditQueue heavy = new CreditQueue();
   private long level = IDLE_LEVEL;
+
+  /** Past this the level creeps, or the saves that waited would bring on the next slow spell. */
+  private long safeLevel = Long.MAX_VALUE;
+
+  private boolean wasBehind;
   private long usedBytesPerSecond;
   private long tickedMs;
   private long reviewedMs;
@@ -90,9 +95,15 @@ final class Credits {
   private void review(long elapsedMs) {
     long lately = (light.review() + heavy.review()) * 1000 / elapsedMs;
     usedBytesPerSecond = (3 * usedBytesPerSecond + lately) / 4;
+    boolean behind = wasBehindWithin.test(elapsedMs);
+    if (behind && !wasBehind) {
+      safeLevel = Math.max(IDLE_LEVEL, usedBytesPerSecond * 5 / 4);
+    }
+    wasBehind = behind;
+    long raised = Math.max(level * 21 / 20, Math.min(level * 3 / 2, safeLevel));
     level =
-        wasBehindWithin.test(elapsedMs)
+        behind
             ? Math.max(leastLevel(), Math.min(level, usedBytesPerSecond) / 2)
-            : Math.min(level * 3 / 2, Math.max(IDLE_LEVEL, HEADROOM * usedBytesPerSecond));
+            : Math.min(raised, Math.max(IDLE_LEVEL, HEADROOM * usedBytesPerSecond));
   }
 }
