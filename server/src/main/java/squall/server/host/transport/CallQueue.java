@@ -45,6 +45,8 @@ final class CallQueue {
   /** A call that takes longer is waiting, for a leader or for a job, and leaves the window. */
   private static final int IN_WINDOW_MS = 200;
 
+  private static final int FLOODED_SHARE = 3;
+
   private final CallClass callClass;
   private final PriorityQueue<Flow> flows =
       new PriorityQueue<>(Comparator.comparingLong(flow -> flow.turn));
@@ -100,7 +102,7 @@ final class CallQueue {
     while (!begun.isEmpty() && !staysInWindow(begun.getFirst(), nowMs)) {
       leaveWindow(begun.remove());
     }
-    while (credit > 0 && !flows.isEmpty() && inWindow < callClass.window) {
+    while (credit > 0 && !flows.isEmpty() && inWindow < window(nowMs)) {
       Flow flow = flows.remove();
       IncomingCall call = flow.calls.remove();
       waiting--;
@@ -123,6 +125,12 @@ final class CallQueue {
     if (!flows.isEmpty()) {
       call.loop.wake();
     }
+  }
+
+  /** A flood of changes would keep every replica's loop and collector at their limit. */
+  private int window(long nowMs) {
+    boolean flooded = callClass == CallClass.CHANGE && nowMs - emptyMs > LASTING_MS;
+    return flooded ? callClass.window / FLOODED_SHARE : callClass.window;
   }
 
   private void enterWindow(IncomingCall call, long nowMs) {

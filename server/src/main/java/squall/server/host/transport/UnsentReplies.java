@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Bounds the replies that one event loop's clients have yet to take. Reads get half of the room,
+ * Bounds the replies that one event loop's clients have yet to take. Reads get part of the room,
  * and are refused past it. Other replies, such as leases, must be sent, so past the limit the
  * connection that has been behind for longest is closed.
  */
@@ -18,7 +18,11 @@ final class UnsentReplies {
 
   static final ReadyRefusals FULL = new ReadyRefusals("This server's memory for replies is full.");
 
+  /** Stalled readers are dropped and return, so this also bounds the pages made for nothing. */
+  private static final long MOST_FOR_READS = 64 << 20;
+
   private final long limitBytes;
+  private final long readsLimitBytes;
 
   /** Longest behind first. */
   private final SequencedSet<ClientConnection> behind = new LinkedHashSet<>();
@@ -27,17 +31,18 @@ final class UnsentReplies {
 
   UnsentReplies(long limitBytes) {
     this.limitBytes = limitBytes;
+    readsLimitBytes = Math.min(limitBytes / 2, MOST_FOR_READS);
   }
 
   /** Whether a read's reply may be sent. One of any size may, when nothing else is waiting. */
   boolean hasRoomForRead(ClientConnection connection, long bytes) {
     long stalledMs = CallLoop.nowMs() - STALLED_MS;
-    while (totalBytes + bytes > limitBytes / 2
+    while (totalBytes + bytes > readsLimitBytes
         && !behind.isEmpty()
         && behind.getFirst().tookReplyMs < stalledMs) {
       dropSlowest();
     }
-    return behind.isEmpty() || connection.unsentBytes + bytes <= limitBytes / 2 - totalBytes;
+    return behind.isEmpty() || connection.unsentBytes + bytes <= readsLimitBytes - totalBytes;
   }
 
   void add(ClientConnection connection, long bytes) {
