@@ -13,6 +13,7 @@ import squall.cli.output.JobText;
 import squall.cli.output.ProgressLine;
 import squall.cli.output.Text;
 import squall.client.JobStates;
+import squall.core.Lengths;
 
 /** A sweep, for people. */
 final class SweepView {
@@ -30,7 +31,7 @@ final class SweepView {
             .add("Jobs", JobText.counts(counts))
             .add("Ended", ProgressLine.bar(JobStates.ended(counts), counts.getTotal()))
             .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep, deadlineMs))
-            .add("Could end", range(sweep.getForecast()))
+            .add("Could end", range(sweep))
             .addIf(deadlineMs > 0, "Deadline", Text.time(deadlineMs))
             .add(sweep.getJob())
             .add("Columns", String.join(", ", sweep.getColumnsList()))
@@ -65,16 +66,20 @@ final class SweepView {
   }
 
   /** Empty once the range is too narrow to matter. */
-  private static String range(Forecast forecast) {
+  private static String range(Sweep sweep) {
+    Forecast forecast = sweep.getForecast();
     long nowMs = System.currentTimeMillis();
     long widthMs = forecast.getLatestMs() - forecast.getEarliestMs();
     if (widthMs <= Math.max(NARROW_MS, (forecast.getFinishMs() - nowMs) / NARROW_SHARE)) {
       return "";
     }
-    return "in %s to %s, as its longest jobs have not ended yet"
+    return "in %s to %s, as %s"
         .formatted(
             Text.duration(forecast.getEarliestMs() - nowMs),
-            Text.duration(forecast.getLatestMs() - nowMs));
+            Text.duration(forecast.getLatestMs() - nowMs),
+            Lengths.areGiven(sweep.getOptions())
+                ? "its estimates may be off"
+                : "its longest jobs have not ended yet");
   }
 
   /** How a sweep stands against its deadline. */
