@@ -2,9 +2,25 @@
 # An EC2 Auto Scaling group of Spot workers, for autoscale.py. UNTRIED: it has not been run on AWS.
 #
 #   group.sh GROUP create BOOT_SCRIPT     with IMAGE, SUBNETS and SECURITY_GROUP set
-#   group.sh GROUP size | grow TO | remove INSTANCE_ID...
+#   group.sh GROUP size | list | grow TO | remove INSTANCE_ID... | destroy
 set -euo pipefail
 group=${1:?Name the group.}
+
+autoscaling() {
+  aws autoscaling "$1" --auto-scaling-group-name "$group" "${@:2}"
+}
+
+# Prints a part of the group's description. For an unknown group AWS succeeds, and prints None.
+describe() {
+  local answer
+  answer=$(aws autoscaling describe-auto-scaling-groups --auto-scaling-group-names "$group" \
+    --query "AutoScalingGroups[0].$1" --output text) || return
+  if [[ $answer == None ]]; then
+    echo "There is no group named $group in this region. '$0 $group create' makes one." >&2
+    return 2
+  fi
+  [[ -z $answer ]] || echo "$answer"
+}
 
 create() {
   : "${IMAGE:?An AMI.}" "${SUBNETS:?IDs with commas between.}" "${SECURITY_GROUP:?An ID.}"
@@ -16,8 +32,8 @@ create() {
   aws ec2 create-launch-template --launch-template-name "$group" --launch-template-data "{
     \"ImageId\": \"$IMAGE\", \"SecurityGroupIds\": [\"$SECURITY_GROUP\"],
     \"MetadataOptions\": {\"HttpTokens\": \"required\"}, \"UserData\": \"$(base64 -w0 "$1")\"}"
-  aws autoscaling create-auto-scaling-group --auto-scaling-group-name "$group" \
-    --min-size 0 --max-size "${MAX_MACHINES:-1000}" --desired-capacity 0 \
+  autoscaling create-auto-scaling-group --min-size 0 --max-size 0 --desired-capacity 0 \
+    --new-instances-protected-from-scale-in \
     --vpc-zone-identifier "$SUBNETS" --mixed-instances-policy "{
       \"LaunchTemplate\": {
         \"LaunchTemplateSpecification\": {\"LaunchTemplateName\": \"$group\"},
@@ -25,21 +41,42 @@ create() {
       \"InstancesDistribution\": {\"OnDemandPercentageAboveBaseCapacity\": 0,
         \"SpotAllocationStrategy\": \"price-capacity-optimized\"}}"
   # Evening out the zones would stop busy machines.
-  aws autoscaling suspend-processes --auto-scaling-group-name "$group" --scaling-processes AZRebalance
+  autoscaling suspend-processes --scaling-processes AZRebalance
+}
+
+# The only maximum is the autoscaler's --max-machines.
+resize() {
+  autoscaling update-auto-scaling-group --max-size "$1" --desired-capacity "$1"
+}
+
+remove() {
+  local protected size
+  protected=$(describe NewInstancesProtectedFromScaleIn)
+  if [[ $protected == True ]]; then
+    # AWS stops no protected machine when the size falls, and EC2 takes many names in one call.
+    size=$(describe DesiredCapacity)
+    resize $((size > $# ? size - $# : 0))
+    printf '%s\n' "$@" | xargs -n 500 -P 8 aws ec2 terminate-instances --instance-ids
+  else
+    printf '%s\n' "$@" | xargs -n 1 -P 8 aws autoscaling terminate-instance-in-auto-scaling-group \
+      --should-decrement-desired-capacity --instance-id
+  fi >/dev/null
 }
 
 case ${2:-} in
   create) create "${3:?Name the boot script.}" ;;
-  size)
-    aws autoscaling describe-auto-scaling-groups --auto-scaling-group-names "$group" \
-      --query 'AutoScalingGroups[0].DesiredCapacity' --output text
+  size) describe DesiredCapacity ;;
+  list)
+    describe "Instances[?HealthStatus=='Healthy' && !starts_with(LifecycleState, 'Terminat')].[InstanceId]"
     ;;
-  grow) aws autoscaling set-desired-capacity --auto-scaling-group-name "$group" --desired-capacity "$3" ;;
-  remove)
-    for instance in "${@:3}"; do
-      aws autoscaling terminate-instance-in-auto-scaling-group --instance-id "$instance" \
-        --should-decrement-desired-capacity
-    done
+  grow) resize "${3:?Give the size.}" ;;
+  remove) remove "${3:?Name a machine.}" "${@:4}" ;;
+  destroy)
+    autoscaling delete-auto-scaling-group --force-delete
+    aws ec2 delete-launch-template --launch-template-name "$group"
     ;;
-  *) echo "usage: $0 GROUP create BOOT_SCRIPT | size | grow TO | remove INSTANCE_ID..." >&2 && exit 2 ;;
+  *)
+    echo "usage: $0 GROUP create BOOT_SCRIPT | size | list | grow TO | remove INSTANCE_ID... | destroy" >&2
+    exit 2
+    ;;
 esac

@@ -2,8 +2,8 @@
 # A scale set of Spot workers, for autoscale.py. UNTRIED: it has not been run on Azure. Set
 # RESOURCE_GROUP.
 #
-#   group.sh GROUP create BOOT_SCRIPT     with SUBNET set
-#   group.sh GROUP size | grow TO | remove HOST_NAME...
+#   group.sh GROUP create BOOT_SCRIPT     with SUBNET set; NAT=no leaves a private subnet as it is
+#   group.sh GROUP size | list | grow TO | remove HOST_NAME... | destroy
 set -euo pipefail
 group=${1:?Name the group.}
 : "${RESOURCE_GROUP:?The resource group of the scale set.}"
@@ -12,11 +12,40 @@ vmss() {
   az vmss "$1" --resource-group "$RESOURCE_GROUP" --name "$group" "${@:2}"
 }
 
+# The gateway and its address have this name.
+nat=(--resource-group "$RESOURCE_GROUP" --name "$group-nat")
+
+# Networks made since March 2026 have private subnets, from which no machine can fetch the archive.
+add_way_out() {
+  local outbound gateway
+  outbound=$(az network vnet subnet show --ids "$SUBNET" --query defaultOutboundAccess --output tsv)
+  gateway=$(az network vnet subnet show --ids "$SUBNET" --query natGateway.id --output tsv)
+  if [[ ${outbound,,} == false && -z $gateway && ${NAT:-yes} != no ]]; then
+    echo "The subnet has no way out, so it gets the NAT gateway $group-nat." >&2
+    az network public-ip create "${nat[@]}" --sku Standard
+    az network nat gateway create "${nat[@]}" --public-ip-addresses "$group-nat"
+    gateway=$(az network nat gateway show "${nat[@]}" --query id --output tsv)
+    az network vnet subnet update --ids "$SUBNET" --nat-gateway "$gateway"
+  fi
+}
+
+# Another scale set may have come to rely on the gateway, so that is left to the operator.
+destroy() {
+  vmss delete
+  if az network nat gateway show "${nat[@]}" &>/dev/null; then
+    echo "The NAT gateway $group-nat and its address remain, and are billed until you delete them." >&2
+  fi
+}
+
 remove() {
   local host id ids=() instances
+  local -A named=()
+  for host in "$@"; do
+    named[${host,,}]=yes
+  done
   instances=$(vmss list-instances --query '[].[osProfile.computerName, instanceId]' --output tsv)
   while read -r host id; do
-    if [[ " ${*,,} " == *" ${host,,} "* ]]; then
+    if [[ -n $host && -n ${named[${host,,}]:-} ]]; then
       ids+=("$id")
     fi
   done <<<"$instances"
@@ -27,14 +56,20 @@ remove() {
 
 case ${2:-} in
   create)
+    : "${SUBNET:?The ID of a subnet.}" "${3:?Name the boot script.}"
+    add_way_out
     vmss create --orchestration-mode Uniform --image Ubuntu2204 --vm-sku "${TYPE:-Standard_D16s_v5}" \
       --priority Spot --eviction-policy Delete --max-price -1 --instance-count 0 \
       --disable-overprovision --single-placement-group false --load-balancer '' \
-      --subnet "${SUBNET:?The ID of a subnet.}" --generate-ssh-keys \
-      --custom-data "${3:?Name the boot script.}"
+      --subnet "$SUBNET" --generate-ssh-keys --custom-data "$3"
     ;;
   size) vmss show --query sku.capacity --output tsv ;;
-  grow) vmss scale --no-wait --new-capacity "$3" ;;
-  remove) remove "${@:3}" ;;
-  *) echo "usage: $0 GROUP create BOOT_SCRIPT | size | grow TO | remove HOST_NAME..." >&2 && exit 2 ;;
+  list) vmss list-instances --query "[?provisioningState!='Deleting'].osProfile.computerName" --output tsv ;;
+  grow) vmss scale --no-wait --new-capacity "${3:?Give the size.}" ;;
+  remove) remove "${3:?Name a machine.}" "${@:4}" ;;
+  destroy) destroy ;;
+  *)
+    echo "usage: $0 GROUP create BOOT_SCRIPT | size | list | grow TO | remove HOST_NAME... | destroy" >&2
+    exit 2
+    ;;
 esac

@@ -3,7 +3,7 @@
 # on Google Cloud. Set REGION.
 #
 #   group.sh GROUP create BOOT_SCRIPT
-#   group.sh GROUP size | grow TO | remove INSTANCE_NAME...
+#   group.sh GROUP size | list | grow TO | remove INSTANCE_NAME... | destroy
 set -euo pipefail
 group=${1:?Name the group.}
 : "${REGION:?Such as europe-west4.}"
@@ -23,7 +23,20 @@ case ${2:-} in
       --instance-redistribution-type NONE
     ;;
   size) managed describe --format 'value(targetSize)' ;;
-  grow) managed resize --size "$3" ;;
-  remove) managed delete-instances --instances "$(IFS=, && echo "${*:3}")" ;;
-  *) echo "usage: $0 GROUP create BOOT_SCRIPT | size | grow TO | remove INSTANCE_NAME..." >&2 && exit 2 ;;
+  list) managed list-instances --filter 'currentAction!=DELETING' --format 'value(instance.basename())' ;;
+  grow) managed resize --size "${3:?Give the size.}" ;;
+  remove)
+    # A call takes 1,000 names. One machine that has gone already must not keep the others.
+    printf '%s\n' "${3:?Name a machine.}" "${@:4}" | xargs -n 1000 | tr ' ' , |
+      xargs -n 1 -P 8 gcloud --quiet compute instance-groups managed delete-instances "$group" \
+        --region "$REGION" --skip-instances-on-validation-error --instances >/dev/null
+    ;;
+  destroy)
+    managed delete
+    gcloud --quiet compute instance-templates delete "$group"
+    ;;
+  *)
+    echo "usage: $0 GROUP create BOOT_SCRIPT | size | list | grow TO | remove INSTANCE_NAME... | destroy" >&2
+    exit 2
+    ;;
 esac

@@ -1,0 +1,132 @@
+"""The shell scripts in deploy/, with stand-ins for the programs that they call."""
+
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from clusters import LAUNCHER
+
+DEPLOY = LAUNCHER.parent / "deploy"
+PROGRAMS = ("aws", "az", "gcloud", "systemctl", "journalctl", "useradd", "sleep")
+
+# It records its call, and prints the file that is named as one of its arguments ends.
+STAND_IN = """#!/usr/bin/env bash
+mkdir -p "$WORK/calls" && echo "${0##*/} $*" >"$WORK/calls/$(date +%s%N)-$$"
+for answer in "$WORK"/answers/*; do
+  [[ "$* " != *"${answer##*/} "* ]] || cat "$answer"
+done
+"""
+
+
+@unittest.skipUnless(sys.platform == "linux", "The scripts are for Linux.")
+class DeployScriptsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.work = Path(folder.name)
+        for name in ("bin", "answers"):
+            (self.work / name).mkdir()
+        for program in PROGRAMS:
+            (self.work / "bin" / program).write_text(STAND_IN)
+            (self.work / "bin" / program).chmod(0o755)
+        self.variables = {
+            "PATH": f"{self.work}/bin:{os.environ['PATH']}",
+            "WORK": str(self.work),
+            "DESTDIR": str(self.work),
+            "SQUALL_SERVERS": "https://a:7400",
+            "SQUALL_TOKEN": "token",
+        } | dict.fromkeys(("REGION", "RESOURCE_GROUP", "SUBNET"), "x")
+
+    def answer(self, argument_end: str, text: str) -> None:
+        (self.work / "answers" / argument_end).write_text(text + "\n")
+
+    def script(self, path: str, *arguments: str) -> "subprocess.CompletedProcess[str]":
+        command = [str(DEPLOY / path), *arguments]
+        return subprocess.run(
+            command, env=self.variables, cwd=self.work, capture_output=True, text=True, check=False
+        )
+
+    def calls(self, path: str, *arguments: str) -> list[str]:
+        done = self.script(path, *arguments)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        calls = []
+        for file in sorted((self.work / "calls").iterdir()):
+            calls.append(file.read_text().strip())
+            file.unlink()
+        return calls
+
+    def test_aws_has_no_maximum_of_its_own(self) -> None:
+        (call,) = self.calls("aws/group.sh", "spot", "grow", "40000")
+        self.assertIn("--max-size 40000 --desired-capacity 40000", call)
+
+    def test_aws_names_an_unknown_group(self) -> None:
+        self.answer("text", "None")
+        for verb in (["size"], ["list"], ["remove", "i-1"]):
+            done = self.script("aws/group.sh", "sopt", *verb)
+            self.assertEqual((done.returncode, done.stdout), (2, ""))
+            self.assertIn("no group named sopt", done.stderr)
+
+    def test_aws_lowers_the_size_and_then_stops_many_machines_in_a_call(self) -> None:
+        self.answer("NewInstancesProtectedFromScaleIn", "True")
+        self.answer("DesiredCapacity", "2500")
+        names = [f"i-{number}" for number in range(2_000)]
+        calls = self.calls("aws/group.sh", "spot", "remove", *names)
+        self.assertIn("--desired-capacity 500", calls[2])
+        self.assertEqual(len(calls), 3 + 4)
+        self.assertCountEqual([name for call in calls[3:] for name in call.split()[4:]], names)
+
+    def test_aws_never_lowers_the_size_of_a_group_whose_machines_are_unprotected(self) -> None:
+        self.answer("NewInstancesProtectedFromScaleIn", "False")
+        calls = self.calls("aws/group.sh", "spot", "remove", "i-1", "i-2")
+        self.assertCountEqual([call.split()[-1] for call in calls[1:]], ["i-1", "i-2"])
+
+    def test_google_cloud_gets_at_most_1000_names_in_a_call(self) -> None:
+        names = [f"spot-{number}" for number in range(2_001)]
+        batches = [
+            c.split()[-1].split(",") for c in self.calls("gcp/group.sh", "spot", "remove", *names)
+        ]
+        self.assertCountEqual(map(len, batches), [1_000, 1_000, 1])
+        self.assertCountEqual([name for batch in batches for name in batch], names)
+
+    def test_azure_removes_machines_by_their_host_names(self) -> None:
+        self.answer("list-instances", "spot00000A\t10\nspot00000B\t11")
+        calls = self.calls("azure/group.sh", "spot", "remove", "spot00000b", "gone")
+        self.assertTrue(calls[-1].endswith("--instance-ids 11"), calls)
+
+    def test_azure_gives_only_a_private_subnet_a_way_out(self) -> None:
+        def attaches_gateway() -> bool:
+            calls = self.calls("azure/group.sh", "spot", "create", "boot.sh")
+            return any("--nat-gateway" in call for call in calls)
+
+        self.assertFalse(attaches_gateway())
+        self.answer("defaultOutboundAccess", "false")
+        self.assertTrue(attaches_gateway())
+        self.answer("natGateway.id", "theirs")
+        self.assertFalse(attaches_gateway())
+
+    def test_boot_worker_keeps_the_variables_that_the_worker_needs(self) -> None:
+        (self.work / "ca.pem").touch()
+        awkward = 'two\nlines, "quoted", $HOME, `id`, & a \\\n'
+        self.variables |= {"KEY": awkward, "PROXY": "p", "SQUALL_CA_FILE": "ca.pem", "OTHER": "o"}
+        self.calls("boot-worker.sh", "--secret", "KEY", "--pass-env=PROXY", "--label", "a=OTHER")
+
+        settings = self.work / "etc/squall/worker.env"
+        # Within double quotes, systemd reads such a file as a shell does.
+        show = (
+            f'. {settings}; printf "%s|" "$KEY" "$PROXY" "$SQUALL_CA_FILE" "$SQUALL_TOKEN" "$OTHER"'
+        )
+        shown = subprocess.check_output(["/bin/sh", "-c", show], env={}, text=True)
+        self.assertEqual(shown, f"{awkward}|p|{self.work.resolve()}/ca.pem|token||")
+        self.assertEqual(settings.stat().st_mode & 0o777, 0o600)
+
+    def test_boot_worker_fails_if_the_worker_would_or_does(self) -> None:
+        done = self.script("boot-worker.sh", "--secret", "KEY")
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("KEY is not set", done.stderr)
+        self.assertFalse((self.work / "etc").exists())
+
+        self.answer("show", "failed")
+        self.assertEqual(self.script("boot-worker.sh", "--slost", "4").returncode, 2)
