@@ -1,83 +1,111 @@
 #!/usr/bin/env python3
-"""Keeps a cloud's group of workers as large as the jobs want, and removes only idle machines.
+"""Keeps a cloud's group of workers as large as the jobs that it can run, and no larger.
 
-The cloud is reached through a script that answers `SCRIPT GROUP size`, `SCRIPT GROUP grow TO` and
-`SCRIPT GROUP remove NAME...`. The group's workers carry the label group=GROUP, and have the names
-that the script takes. SQUALL_SERVERS and SQUALL_TOKEN, which may be read-only, name the cluster.
+The cloud is reached through `SCRIPT GROUP size | list | grow TO | remove NAME... | destroy`. The
+group's workers carry the label group=GROUP, and have the names that `list` prints. SQUALL_SERVERS
+and SQUALL_TOKEN, which has the role autoscaler, name the cluster. See docs/deploy.md.
 """
 
 import argparse
 import logging
 import math
-import subprocess
+import sys
 import time
-from dataclasses import dataclass
+from pathlib import Path
 
-from squall import Client, SquallError
+from autoscaler.budget import Budget
+from autoscaler.cloud import Cloud, CloudError
+from autoscaler.cluster import Cluster
+from autoscaler.scaler import Scaler, Settings
+from squall import Client, DeniedError, InvalidError, NotFoundError, SquallError
 
-MACHINES_LISTED = 10_000
-REMOVED_AT_ONCE = 100
-SCRIPT_LIMIT_S = 600
-
-
-@dataclass(frozen=True)
-class Group:
-    script: str
-    name: str
-    slots: int
-    limit: int
-
-    def run(self, *arguments: str) -> str:
-        command = [self.script, self.name, *arguments]
-        return subprocess.check_output(command, text=True, timeout=SCRIPT_LIMIT_S)
+# The budget is not watched while a call waits for the cluster.
+GIVE_UP_AFTER_S = 15
 
 
-def adjust(client: Client, group: Group, idle_before: set[str]) -> set[str]:
-    """Returns the idle machines. One is removed only if it was idle the time before, too."""
-    fleet = client.call(
-        "/v1/query/fleet", {"machines": MACHINES_LISTED, "labels": {"group": group.name}}
-    )
-    if fleet.get("silentServers"):
-        logging.warning("Waiting for these servers to answer: %s", fleet["silentServers"])
-        return set()
-    wanted = min(group.limit, math.ceil(int(fleet.get("wantedSlots", 0)) / group.slots))
-    size = int(group.run("size"))
-    idle = {
-        machine["hello"]["worker"]
-        for machine in fleet.get("machines", [])
-        if not machine.get("status", {}).get("busySlots")
-    }
-    if wanted > size:
-        logging.info("Growing from %d machines to %d", size, wanted)
-        group.run("grow", str(wanted))
-    elif spare := sorted(idle & idle_before)[: min(size - wanted, REMOVED_AT_ONCE)]:
-        logging.info("Removing %d idle machines of %d", len(spare), size)
-        group.run("remove", *spare)
-    return idle
-
-
-def main() -> None:
+def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("script", help="such as deploy/aws/group.sh")
-    parser.add_argument("group")
-    parser.add_argument("--slots", type=int, required=True, help="of one machine")
-    parser.add_argument("--max-machines", type=int, required=True)
-    parser.add_argument("--every", type=float, default=30, help="seconds; default: %(default)s")
+    add = parser.add_argument
+    add("script", help="such as deploy/aws/group.sh")
+    add("group")
+    add("--slots", type=int, metavar="N", help="of one machine")
+    add("--max-machines", type=int, metavar="N")
+    add(
+        "--max-machine-hours",
+        type=float,
+        default=math.inf,
+        metavar="N",
+        help="before it has used so many, hand all jobs back, empty the group and exit",
+    )
+    add("--hours-file", type=Path, metavar="FILE", help="keeps the hours used across restarts")
+    add(
+        "--boot-time",
+        type=float,
+        default=Settings.boot_time_s,
+        metavar="SECONDS",
+        help="remove a machine that has had no worker for so long; default: %(default)s",
+    )
+    add(
+        "--every",
+        type=float,
+        default=Settings.every_s,
+        metavar="SECONDS",
+        help="between looks; default: %(default)s",
+    )
+    add("--tear-down", action="store_true", help="hand all jobs back, delete the group and exit")
     options = parser.parse_args()
-    if min(options.slots, options.max_machines, options.every) <= 0:
-        parser.error("--slots, --max-machines and --every must be above 0.")
+    for name in ("slots", "max_machines", "max_machine_hours", "boot_time", "every"):
+        value, option = getattr(options, name), "--" + name.replace("_", "-")
+        if value is None and not options.tear_down:
+            parser.error(f"{option} is required.")
+        if value is not None and not value > 0:
+            parser.error(f"{option} must be above 0.")
+    if options.every > 3600:
+        parser.error("--every must be at most 3600.")
+    return options
+
+
+def scale(options: argparse.Namespace, budget: Budget, client: Client) -> None:
+    cloud = Cloud(options.script, options.group)
+    cluster = Cluster(client, options.group)
+    # Only at the start is a failure taken for a mistake. Later ones are outlasted.
+    cloud.size()
+    cloud.names()
+    settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
+    scaler = Scaler(cloud, cluster, settings, budget, time)
+    if options.tear_down:
+        scaler.empty()
+        cloud.destroy()
+        logging.info("The group %s is deleted.", options.group)
+        return
+    try:
+        cluster.view(())
+    except (DeniedError, InvalidError, NotFoundError):
+        raise
+    except SquallError as error:
+        logging.warning("%s", error)
+    scaler.run()
+
+
+def main() -> int:
+    options = parse()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    group = Group(options.script, options.group, options.slots, options.max_machines)
-    idle: set[str] = set()
-    with Client() as client:
-        while True:
-            try:
-                idle = adjust(client, group, idle)
-            except (SquallError, subprocess.SubprocessError) as error:
-                logging.warning("Trying again in %g s: %s", options.every, error)
-                idle = set()
-            time.sleep(options.every)
+    try:
+        budget = Budget(options.max_machine_hours, options.hours_file)
+    except (OSError, ValueError) as error:
+        logging.error("--hours-file %s cannot be used: %s", options.hours_file, error)
+        return 2
+    try:
+        with Client(give_up_after_s=GIVE_UP_AFTER_S) as client:
+            scale(options, budget, client)
+    except (CloudError, SquallError, ValueError) as error:
+        logging.error("%s", error)
+        return 3 if isinstance(error, DeniedError) else 2
+    except KeyboardInterrupt:
+        logging.warning("The group keeps its machines. --tear-down removes them.")
+        return 130
+    return 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

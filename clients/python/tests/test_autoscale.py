@@ -1,65 +1,130 @@
-"""deploy/autoscale.py, with a real cluster and a script that stands in for the cloud."""
+"""deploy/autoscale.py as a user runs it, with a real cluster. Its machines are local workers."""
 
+import contextlib
 import os
+import signal
 import subprocess
+import sys
 import time
 import unittest
-from contextlib import ExitStack
+from collections.abc import Callable
 
-from autoscale import Group, adjust
 from clusters import LAUNCHER, local_cluster
 from squall import JobSpec
 
-CLOUD = """#!/bin/sh
-cd "$(dirname "$0")"
-if [ "$2" = size ]; then cat size; else echo "$*" >>orders; fi
+AUTOSCALE = LAUNCHER.parent / "deploy" / "autoscale.py"
+
+# A machine is a file that holds its worker's process ID, or nothing if it has no worker.
+CLOUD = """#!/usr/bin/env bash
+cd "$(dirname "$0")/$1" || exit
+case $2 in
+  size) ls | wc -l ;;
+  list) ls ;;
+  grow)
+    echo "grow $3" >>../orders
+    while (($(ls | wc -l) < $3)); do
+      name=m$RANDOM$RANDOM
+      SQUALL_TOKEN=$WORKER_TOKEN "$LAUNCHER" worker --name "$name" --slots 4 --memory 1G \\
+        --label "group=$1" --work-dir "$PWD/../work" &>/dev/null &
+      echo $! >"$name"
+    done
+    ;;
+  remove)
+    for name in "${@:3}"; do
+      [[ ! -s $name ]] || kill -KILL "$(<"$name")" 2>/dev/null
+      rm "$name"
+    done
+    ;;
+  destroy) rmdir "$PWD" ;;
+esac
 """
 
 
 class AutoscaleTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.stack = ExitStack()
+    def start_cluster(self, servers: int) -> None:
+        self.stack = contextlib.ExitStack()
         self.addCleanup(self.stack.close)
-        self.cluster = self.stack.enter_context(local_cluster("--server-count=1", "--workers=0"))
+        options = (f"--server-count={servers}", "--workers=0")
+        self.cluster = self.stack.enter_context(local_cluster(*options))
         self.client = self.stack.enter_context(self.cluster.client())
-        script = self.cluster.folder / "cloud.sh"
-        script.write_text(CLOUD)
-        script.chmod(0o755)
-        self.group = Group(str(script), "spot", slots=4, limit=10)
-
-    def first_order(self, size: int) -> str:
-        """What the cloud is told, once the cluster's figures have caught up."""
-        orders = self.cluster.folder / "orders"
-        orders.write_text("")
-        (self.cluster.folder / "size").write_text(str(size))
-        idle: set[str] = set()
-        deadline = time.monotonic() + 60
-        while not orders.read_text() and time.monotonic() < deadline:
-            idle = adjust(self.client, self.group, idle)
-            time.sleep(0.1)
-        return orders.read_text().strip()
-
-    def start_worker(self, name: str) -> None:
-        command = [str(LAUNCHER), "worker", f"--name={name}", "--slots=4", "--label=group=spot"]
-        command += [f"--label=host={name}", f"--work-dir={self.cluster.folder / 'work'}"]
-        named = {
-            "SQUALL_SERVERS": self.cluster.urls[0],
-            "SQUALL_TOKEN": self.cluster.worker_token,
+        self.script = self.cluster.folder / "cloud.sh"
+        self.script.write_text(CLOUD)
+        self.script.chmod(0o755)
+        self.group = self.cluster.folder / "spot"
+        self.group.mkdir()
+        self.log = self.cluster.folder / "autoscale.log"
+        self.stack.callback(self.kill_workers)
+        made = self.client.call("/v1/tokens", {"name": "scaler", "role": "ROLE_AUTOSCALER"})
+        self.variables = os.environ | {
+            "SQUALL_SERVERS": ",".join(self.cluster.urls),
+            "SQUALL_TOKEN": made["secret"],
+            "WORKER_TOKEN": self.cluster.worker_token,
+            "LAUNCHER": str(LAUNCHER),
         }
-        worker = subprocess.Popen(command, env=os.environ | named, stderr=subprocess.DEVNULL)
-        self.stack.enter_context(worker)
-        self.stack.callback(worker.terminate)
 
-    def test_it_grows_to_its_limit_and_then_removes_only_the_idle_machine(self) -> None:
-        sweep = self.client.sweep(JobSpec(["true"]), array="1-1000")
-        self.assertEqual(self.first_order(size=0), "spot grow 10")
+    def kill_workers(self) -> None:
+        for machine in self.group.glob("*"):
+            with contextlib.suppress(ValueError, ProcessLookupError):
+                os.kill(int(machine.read_text()), signal.SIGKILL)
+
+    def autoscale(self, *options: str, group: str = "spot") -> "subprocess.Popen[bytes]":
+        command = [sys.executable, str(AUTOSCALE), str(self.script), group, "--every=0.5"]
+        command += ["--slots=4", "--max-machines=4", *options]
+        with self.log.open("a") as log:
+            process = subprocess.Popen(command, env=self.variables, stderr=log)
+        self.stack.enter_context(process)
+        self.stack.callback(process.terminate)
+        return process
+
+    def size(self) -> int:
+        return len(list(self.group.iterdir()))
+
+    def running(self, sweep: str) -> int:
+        return int(self.client.call(f"/v1/sweeps/{sweep}").get("running", 0))
+
+    def until(self, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + 120
+        while not condition():
+            self.assertLess(time.monotonic(), deadline, self.log.read_text())
+            time.sleep(0.2)
+
+    def test_with_a_server_dead_it_grows_only_for_jobs_that_can_run_and_shrinks_again(self) -> None:
+        self.start_cluster(servers=3)
+        os.kill(self.cluster.pids[0], signal.SIGKILL)
+        self.client.sweep(JobSpec(["true"], require={"os": "linx"}), array="1-3000000")
+        self.client.sweep(JobSpec(["true"], setup_script="sleep 2; curll x"), array="1-3000000")
+        self.autoscale()
+        self.until(lambda: "setup script that fails" in self.log.read_text() and not self.size())
+        self.assertEqual((self.cluster.folder / "orders").read_text(), "grow 2\n")
+
+        large = JobSpec(["sleep", "600"], memory_mib=600, setup_script="true")
+        sweep = self.client.sweep(large, array="1-5")
+        self.until(lambda: self.running(sweep) == 4)
+        # The other slots are free once each machine has tried the failing setup.
+        self.until(lambda: self.client.call(f"/v1/jobs/{sweep}/explain")["reason"] == "memory")
+
         self.client.cancel(sweep)
+        self.until(lambda: not self.size())
+        self.assertGreater(self.client.call("/v1/query/fleet", {})["machineHours"], 0)
 
-        self.start_worker("busy")
-        self.client.submit(JobSpec(["sleep", "600"], require={"host": "busy"}))
-        deadline = time.monotonic() + 60
-        while self.client.call("/v1/query/fleet", {})["total"]["busySlots"] != 1:
-            self.assertLess(time.monotonic(), deadline)
-            time.sleep(0.1)
-        self.start_worker("idle")
-        self.assertEqual(self.first_order(size=10), "spot remove idle")
+    def test_it_removes_a_machine_with_no_worker_and_tears_a_busy_group_down(self) -> None:
+        self.start_cluster(servers=1)
+        self.assertEqual(self.autoscale(group="sopt").wait(), 2)
+        self.assertNotIn("Traceback", self.log.read_text())
+
+        sweep = self.client.sweep(JobSpec(["sleep", "600"]), array="1-4")
+        first = self.autoscale()
+        self.until(lambda: self.running(sweep) == 4)
+        first.terminate()
+        first.wait()
+        (self.group / "dud").touch()
+        second = self.autoscale("--boot-time=2")
+        self.until(lambda: not (self.group / "dud").exists())
+        second.terminate()
+        second.wait()
+        self.assertEqual((self.size(), self.running(sweep)), (1, 4))
+
+        self.assertEqual(self.autoscale("--tear-down").wait(), 0)
+        self.assertFalse(self.group.exists())
+        attempts = self.client.call(f"/v1/jobs/{sweep}:1")["attempts"]
+        self.assertEqual([attempt["outcome"] for attempt in attempts], ["OUTCOME_RELEASED"])

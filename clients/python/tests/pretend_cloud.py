@@ -1,0 +1,212 @@
+"""A cloud and a cluster on simulated time, for the autoscaler at sizes that no test could rent.
+
+Each machine runs jobs of one sweep. They never end, until the test ends the sweep.
+"""
+
+import math
+import random
+from dataclasses import dataclass, field
+from typing import Any
+
+from autoscaler.budget import Budget
+from autoscaler.cloud import Cloud, CloudError
+from autoscaler.cluster import Cluster, Json
+from autoscaler.scaler import Scaler, Settings
+from squall import DeniedError, UnavailableError
+
+SLOTS = 16
+KIND: Json = {"slots": SLOTS, "memoryMib": 32_000, "labels": {"group": "spot", "os": "linux"}}
+SETUP_RETRY_S = 45
+EXIT_S = 5
+
+
+@dataclass(eq=False)
+class Sweep:
+    jobs: int
+    needs: Json = field(default_factory=dict)
+    setup_s: float = 0
+    setup_fails: bool = False
+    # Something that the autoscaler cannot see keeps its jobs from starting.
+    stuck: bool = False
+
+    def room(self) -> int:
+        if self.stuck or not self.needs.get("require", {}).items() <= KIND["labels"].items():
+            return 0
+        return int(min(SLOTS, KIND["memoryMib"] // self.needs.get("memoryMib", 1)))
+
+
+@dataclass
+class Machine:
+    joins_s: float
+    sweep: Sweep | None = None
+    jobs: int = 0
+    set_up_s: float = 0
+    failed: Sweep | None = None
+    retry_s: float = 0
+    exits_s: float = math.inf
+    hidden: bool = False
+
+    def let_go(self) -> None:
+        if self.sweep:
+            self.sweep.jobs += self.jobs
+        self.sweep, self.jobs = None, 0
+
+
+@dataclass
+class World:
+    now_s: float = 0
+    machines: dict[str, Machine] = field(default_factory=dict)
+    sweeps: list[Sweep] = field(default_factory=list)
+    size: int = 0
+    # How the cloud and the cluster behave.
+    boot_s: float = 60
+    broken_share: float = 0
+    quota: float = math.inf
+    stock: float = math.inf
+    call_s: float = 2
+    name_prefix: str = ""
+    extras: Json = field(default_factory=dict)
+    is_down: bool = False
+    is_read_only: bool = False
+    # A sweep that arrives just as machines are asked to retire.
+    sudden: Sweep | None = None
+    # What happened.
+    peak: int = 0
+    rented: int = 0
+    hours: float = 0
+    jobs_killed: int = 0
+    dice: random.Random = field(default_factory=lambda: random.Random(1))
+
+    def scaler(self, max_hours: float = math.inf, **settings: Any) -> Scaler:
+        chosen = Settings(**{"slots": SLOTS, "max_machines": 40_000} | settings)
+        return Scaler(PretendCloud(self), Cluster(self, "spot"), chosen, Budget(max_hours), self)
+
+    def run(self, scaler: Scaler, seconds: float) -> None:
+        until_s = self.now_s + seconds
+        while self.now_s < until_s:
+            scaler.look()
+            self.sleep(Settings.every_s)
+
+    def add(self, count: int) -> None:
+        """Machines that are there already."""
+        self.size += count
+        self.deliver(boot_s=0)
+        self.sleep(0)
+
+    def end(self, sweep: Sweep) -> None:
+        self.sweeps.remove(sweep)
+        for machine in self.machines.values():
+            if machine.sweep is sweep:
+                machine.let_go()
+
+    def working(self) -> int:
+        return sum(m.jobs > 0 and m.set_up_s <= self.now_s for m in self.machines.values())
+
+    def monotonic(self) -> float:
+        return self.now_s
+
+    def sleep(self, seconds: float) -> None:
+        self.now_s += seconds
+        self.hours += len(self.machines) * seconds / 3600
+        for machine in self.machines.values():
+            if machine.sweep and machine.sweep.setup_fails and machine.set_up_s <= self.now_s:
+                machine.failed, machine.retry_s = machine.sweep, self.now_s + SETUP_RETRY_S
+                machine.let_go()
+            if not machine.jobs and machine.joins_s <= self.now_s and machine.exits_s == math.inf:
+                self._dispatch(machine)
+
+    def deliver(self, boot_s: float) -> None:
+        while len(self.machines) < min(self.size, self.stock):
+            self.rented += 1
+            is_broken = self.dice.random() < self.broken_share
+            takes_s = math.inf if is_broken else boot_s * self.dice.uniform(0.75, 1.25)
+            self.machines[f"i-{self.rented:017x}"] = Machine(self.now_s + takes_s)
+        self.peak = max(self.peak, len(self.machines))
+
+    def call(self, path: str, body: Json) -> Json:
+        if self.is_down:
+            raise UnavailableError("The cluster did not answer.")
+        return self._retire(body) if path == "/v1/fleet/retire" else self._group()
+
+    def _dispatch(self, machine: Machine) -> None:
+        for sweep in self.sweeps:
+            avoided = machine.failed is sweep and self.now_s < machine.retry_s
+            if sweep.jobs and not avoided and sweep.room():
+                machine.sweep, machine.jobs = sweep, min(sweep.jobs, sweep.room())
+                machine.set_up_s = self.now_s + sweep.setup_s
+                sweep.jobs -= machine.jobs
+                return
+
+    def _retire(self, request: Json) -> Json:
+        if self.is_read_only:
+            raise DeniedError("The token has the role read-only.")
+        if self.sudden and request["machines"]:
+            self.sweeps.append(self.sudden)
+            self.sudden = None
+            self.sleep(0)
+        left = []
+        for name in request["machines"]:
+            machine = self.machines.get(name)
+            if machine and machine.exits_s <= self.now_s:
+                left.append(name)
+            elif machine and (request["now"] or not machine.jobs):
+                machine.let_go()
+                machine.exits_s = min(machine.exits_s, self.now_s + EXIT_S)
+        return {"left": left}
+
+    def _group(self) -> Json:
+        seen = {
+            name: machine
+            for name, machine in self.machines.items()
+            if machine.joins_s <= self.now_s < machine.exits_s and not machine.hidden
+        }
+        machines = [
+            {
+                "name": self.name_prefix + name,
+                "busySlots": machine.jobs,
+                "setupSlots": machine.jobs if self.now_s < machine.set_up_s else 0,
+            }
+            for name, machine in seen.items()
+        ]
+        return {
+            "machines": machines,
+            "kinds": [KIND] if seen else [],
+            "waiting": [self._waiting(sweep, seen) for sweep in self.sweeps if sweep.jobs],
+            "runningSlots": str(sum(machine.jobs for machine in self.machines.values())),
+        } | self.extras
+
+    def _waiting(self, sweep: Sweep, seen: dict[str, Machine]) -> Json:
+        waiting = {"jobs": str(sweep.jobs), "slots": 1} | sweep.needs
+        if sweep.setup_s:
+            machines, now_s = seen.values(), self.now_s
+            waiting["setupKey"] = str(id(sweep))
+            waiting["setupPasses"] = sum(m.sweep is sweep and m.set_up_s <= now_s for m in machines)
+            waiting["setupFailures"] = sum(
+                m.failed is sweep and now_s < m.retry_s for m in machines
+            )
+        return waiting
+
+
+class PretendCloud(Cloud):
+    """It answers in place of the script."""
+
+    def __init__(self, world: World) -> None:
+        super().__init__("group.sh", "spot")
+        self.world = world
+
+    def run(self, verb: str, *arguments: str) -> str:
+        world = self.world
+        world.sleep(world.call_s)
+        if verb == "grow":
+            if int(arguments[0]) > world.quota:
+                raise CloudError("Over the quota.")
+            assert int(arguments[0]) >= len(world.machines), "The cloud would pick its victims."
+            world.size = int(arguments[0])
+            world.deliver(world.boot_s)
+        elif verb == "remove":
+            for name in arguments:
+                machine = world.machines.pop(name)
+                world.jobs_killed += machine.jobs
+                world.size -= 1
+                machine.let_go()
+        return "\n".join(world.machines) if verb == "list" else str(world.size)

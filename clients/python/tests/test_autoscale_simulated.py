@@ -1,0 +1,180 @@
+"""The autoscaler's decisions, on simulated time and with up to 40,000 machines."""
+
+import logging
+import math
+import tempfile
+import unittest
+from pathlib import Path
+
+from autoscaler.budget import Budget
+from pretend_cloud import SLOTS, Sweep, World
+
+HOUR = 3600
+
+
+class SimulatedTest(unittest.TestCase):
+    def setUp(self) -> None:
+        logging.disable(logging.WARNING)
+        self.addCleanup(logging.disable, logging.NOTSET)
+
+    def busy_world(self, machines: int) -> World:
+        world = World(sweeps=[Sweep(machines * SLOTS)])
+        world.add(machines)
+        return world
+
+    def test_it_grows_to_40000_by_steps_and_gives_them_back_in_two_minutes(self) -> None:
+        world = World(sweeps=[Sweep(3_000_000, setup_s=20)])
+        scaler = world.scaler()
+        while world.working() < 40_000 and world.now_s < 20 * 60:
+            size = world.size
+            world.run(scaler, 1)
+            if world.size > size:
+                connected = sum(machine.jobs > 0 for machine in world.machines.values())
+                self.assertLessEqual(world.size, 4 * connected + 10)
+        self.assertEqual((world.working(), world.rented), (40_000, 40_000))
+
+        world.end(world.sweeps[0])
+        world.run(scaler, 90)
+        self.assertEqual((world.size, world.jobs_killed), (0, 0))
+
+    def test_a_mistake_in_3_million_jobs_rents_next_to_nothing(self) -> None:
+        mistakes = {
+            "require": Sweep(3_000_000, {"require": {"os": "linx"}}),
+            "memory": Sweep(3_000_000, {"memoryMib": 64_000}),
+            "setup": Sweep(3_000_000, setup_s=0.1, setup_fails=True),
+            "slow setup": Sweep(3_000_000, setup_s=400, setup_fails=True),
+        }
+        for name, sweep in mistakes.items():
+            for busy, idle in ((0, 0), (0, 3), (200, 0)):
+                with self.subTest(name, busy=busy, idle=idle):
+                    world = self.busy_world(busy)
+                    world.sweeps.append(sweep)
+                    world.add(idle)
+                    world.run(world.scaler(), 2 * HOUR)
+                    self.assertLessEqual(world.peak, busy + 3)
+                    self.assertLess(world.hours - 2 * busy, 3)
+
+    def test_good_work_gets_its_machines_beside_a_mistake(self) -> None:
+        world = World(sweeps=[Sweep(3_000_000, setup_s=1, setup_fails=True)])
+        scaler = world.scaler()
+        world.run(scaler, HOUR)
+        world.sweeps.append(Sweep(500 * SLOTS))
+        world.run(scaler, 15 * 60)
+        self.assertEqual(world.working(), 500)
+        self.assertLessEqual(world.peak, 502)
+
+    def test_a_setup_that_is_mended_is_noticed(self) -> None:
+        world = World(sweeps=[Sweep(100 * SLOTS, setup_s=1, setup_fails=True)])
+        scaler = world.scaler()
+        world.run(scaler, 5 * 60)
+        world.sweeps[0].setup_fails = False
+        world.run(scaler, 20 * 60)
+        self.assertEqual(world.working(), 100)
+
+    def test_it_grows_for_jobs_that_wait_for_memory(self) -> None:
+        world = World(sweeps=[Sweep(200, {"memoryMib": 15_000})])
+        world.run(world.scaler(), 10 * 60)
+        self.assertEqual((world.sweeps[0].jobs, world.rented), (0, 100))
+
+    def test_machines_that_come_for_nothing_stop_the_growth(self) -> None:
+        for world in (
+            World(sweeps=[Sweep(3_000_000)], broken_share=1),
+            World(sweeps=[Sweep(3_000_000, stuck=True)]),
+        ):
+            world.run(world.scaler(), 4 * HOUR)
+            self.assertEqual(world.peak, 10)
+            self.assertLess(world.hours, 10)
+
+    def test_an_image_that_breaks_under_a_large_fleet_costs_one_small_step(self) -> None:
+        world = self.busy_world(1_000)
+        world.broken_share = 1
+        world.sweeps[0].jobs = 3_000_000
+        world.run(world.scaler(), HOUR / 2)
+        self.assertEqual(world.peak, 1_010)
+
+    def test_machines_that_never_boot_are_replaced(self) -> None:
+        world = World(sweeps=[Sweep(1_000 * SLOTS)], broken_share=0.1)
+        world.run(world.scaler(), HOUR)
+        self.assertEqual((world.working(), world.size), (1_000, 1_000))
+
+    def test_a_machine_whose_worker_has_gone_is_removed_after_the_boot_time(self) -> None:
+        world = self.busy_world(20)
+        scaler = world.scaler(boot_time_s=200, max_machines=20)
+        name, machine = next(iter(world.machines.items()))
+        machine.let_go()
+        machine.joins_s = math.inf
+        world.run(scaler, 190)
+        self.assertIn(name, world.machines)
+        world.run(scaler, 200)
+        self.assertNotIn(name, world.machines)
+        self.assertEqual(world.working(), 20)
+
+    def test_it_carries_on_with_a_server_dead(self) -> None:
+        world = World(sweeps=[Sweep(100 * SLOTS)], extras={"unreachableServers": ["b"]})
+        world.broken_share = 0.1
+        scaler = world.scaler()
+        world.run(scaler, HOUR / 2)
+        self.assertEqual((world.working(), world.size), (100, 100))
+        world.end(world.sweeps[0])
+        world.run(scaler, 90)
+        self.assertEqual(world.size, 0)
+
+    def test_busy_machines_that_it_cannot_see_are_kept(self) -> None:
+        for cause in ("slow server", "cut-off server", "outage", "wrong names"):
+            with self.subTest(cause):
+                world = self.busy_world(30)
+                world.is_down = cause == "outage"
+                world.name_prefix = "host-" if cause == "wrong names" else ""
+                if cause.endswith("server"):
+                    slow = cause == "slow server"
+                    world.extras = {"incomplete": True} if slow else {"unreachableServers": ["b"]}
+                    for machine in list(world.machines.values())[:10]:
+                        machine.hidden = True
+                world.run(world.scaler(), HOUR)
+                self.assertEqual((world.size, world.jobs_killed), (30, 0))
+
+    def test_machines_that_get_jobs_as_they_are_retired_are_kept(self) -> None:
+        world = World(sudden=Sweep(40 * SLOTS))
+        world.add(100)
+        world.run(world.scaler(), 120)
+        self.assertEqual((world.size, world.working(), world.jobs_killed), (40, 40, 0))
+
+    def test_a_read_only_token_still_removes_idle_machines(self) -> None:
+        world = self.busy_world(5)
+        world.is_read_only = True
+        world.add(50)
+        world.run(world.scaler(), 120)
+        self.assertEqual((world.size, world.jobs_killed), (5, 0))
+
+    def test_it_fills_a_quota_and_withdraws_an_order_that_is_not_needed(self) -> None:
+        world = World(sweeps=[Sweep(3_000_000)], quota=1_000)
+        world.run(world.scaler(), HOUR / 2)
+        self.assertEqual(world.working(), 1_000)
+
+        world = World(sweeps=[Sweep(3_000_000)], stock=0)
+        scaler = world.scaler()
+        world.run(scaler, 600)
+        self.assertEqual(world.size, 10)
+        world.end(world.sweeps[0])
+        world.run(scaler, 30)
+        self.assertEqual(world.size, 0)
+
+    def test_it_stops_short_of_its_machine_hours_and_jobs_are_handed_back(self) -> None:
+        world = World(sweeps=[Sweep(3_000_000)])
+        world.scaler(max_hours=3_000).run()
+        self.assertEqual((world.peak, world.size, world.jobs_killed), (40_000, 0, 0))
+        self.assertTrue(2_400 < world.hours <= 3_000, world.hours)
+
+    def test_the_machine_hours_hold_while_the_cluster_is_down(self) -> None:
+        world = self.busy_world(100)
+        world.is_down = True
+        world.scaler(max_hours=50).run()
+        self.assertEqual(world.size, 0)
+        self.assertTrue(48 < world.hours <= 50, world.hours)
+
+    def test_the_hours_file_outlasts_a_restart(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            budget = Budget(10, Path(folder, "hours"))
+            budget.count(0, 6)
+            budget.count(HOUR, None)
+            self.assertEqual(Budget(10, Path(folder, "hours")).hours, 6)

@@ -1,0 +1,1 @@
+"""The parts of autoscale.py. Start reading at `scaler`."""

@@ -1,0 +1,217 @@
+"""Looks at the cloud and the cluster in turn, and grows or shrinks the group."""
+
+import logging
+from dataclasses import dataclass
+from typing import Protocol
+
+from squall import DeniedError, SquallError
+
+from .budget import Budget
+from .cloud import Cloud, CloudError
+from .cluster import Cluster, View
+from .demand import Demand, Need
+from .machines import Machines
+from .steps import Steps
+
+IDLE_LOOKS = 3
+# Beside jobs that it should be able to run, a machine may be idle for a passing reason.
+IDLE_LOOKS_BESIDE_JOBS = 9
+RETIRE_POLLS = 10
+POLL_S = 1
+HAND_BACK_S = 120
+
+
+class Clock(Protocol):
+    def monotonic(self) -> float: ...
+
+    def sleep(self, seconds: float, /) -> None: ...
+
+
+@dataclass(frozen=True)
+class Settings:
+    slots: int
+    max_machines: int
+    every_s: float = 15
+    boot_time_s: float = 300
+
+
+class Scaler:
+    def __init__(
+        self, cloud: Cloud, cluster: Cluster, settings: Settings, budget: Budget, clock: Clock
+    ) -> None:
+        self._cloud = cloud
+        self._cluster = cluster
+        self._settings = settings
+        self._budget = budget
+        self._clock = clock
+        self._demand = Demand(settings.slots)
+        self._machines = Machines(settings.boot_time_s)
+        self._steps = Steps(settings.boot_time_s, 2 * settings.boot_time_s + 10 * settings.every_s)
+        # The workers of each machine that was asked to retire, and is not yet removed.
+        self._retiring: dict[str, list[str]] = {}
+        self._may_retire = True
+        self._looked_s: float | None = None
+        self._warnings: set[str] = set()
+
+    def run(self) -> None:
+        """Returns once the budget is used up and the group is empty."""
+        while self.look():
+            self._clock.sleep(self._settings.every_s)
+        logging.warning("Stopping, so as not to pass %g machine-hours.", self._budget.limit_hours)
+        self.empty()
+
+    def look(self) -> bool:
+        """Adjusts the group once. Returns False instead if it must be given back now."""
+        looked_s, self._looked_s = self._looked_s, None
+        try:
+            names = self._list()
+            if not self._is_budget_ending():
+                self._adjust(names, looked_s)
+                return True
+        except (SquallError, CloudError) as error:
+            logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
+        return not self._is_budget_ending()
+
+    def empty(self) -> None:
+        """Removes every machine. Workers first get time to save their jobs and hand them back."""
+        give_up_s = self._clock.monotonic() + HAND_BACK_S
+        while True:
+            try:
+                names = self._list()
+                if not names and not self._cloud.size():
+                    logging.info("Empty, after %.3f machine-hours.", self._budget.hours)
+                    return
+                busy = self._hand_back(names) if self._clock.monotonic() < give_up_s else set()
+                self._remove(names - busy, "to empty the group")
+                if not names:
+                    self._cloud.resize(0)
+                self._clock.sleep(POLL_S)
+            except CloudError as error:
+                logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
+                self._clock.sleep(self._settings.every_s)
+
+    def _is_budget_ending(self) -> bool:
+        """It must last until the next look, and then while the machines are given back."""
+        return self._budget.ends_within(3 * self._settings.every_s)
+
+    def _list(self) -> set[str]:
+        listed = None
+        try:
+            listed = self._cloud.names()
+        finally:
+            self._budget.count(self._clock.monotonic(), None if listed is None else len(listed))
+        return self._machines.keep(listed, self._clock.monotonic())
+
+    def _adjust(self, names: set[str], looked_s: float | None) -> None:
+        view = self._cluster.view(names)
+        now_s = self._looked_s = self._clock.monotonic()
+        need = self._demand.need(view, now_s)
+        working = {
+            name
+            for name, load in view.loads.items()
+            if load.busy_slots > (load.setup_slots if need.doubts_setups else 0)
+        }
+        began = self._machines.observe(view, working, 0 if looked_s is None else now_s - looked_s)
+        self._warn(view, need)
+        wasted = self._shrink(names, view, need)
+        self._steps.record(now_s, began, wasted, len(working))
+        size = self._cloud.size()
+        if need.machines:
+            self._grow(size, len(working), need.machines)
+        elif size and not names and not view.strangers.workers and not view.may_miss_workers:
+            logging.info("Withdrawing the order for %d machines that have not come.", size)
+            self._cloud.resize(0)
+
+    def _shrink(self, names: set[str], view: View, need: Need) -> int:
+        """Returns how many machines it removed that came for nothing."""
+        idle = self._machines.idle(view, IDLE_LOOKS_BESIDE_JOBS if need.machines else IDLE_LOOKS)
+        wasted = 0
+        try:
+            lost = self._machines.without_worker(view)
+            self._remove(lost, "that have no worker")
+            wasted += self._machines.count_new(lost)
+            retired = self._retire(names - lost, view, idle)
+            self._remove(retired, "that are idle")
+            wasted += self._machines.count_new(retired) if need.machines else 0
+        except CloudError as error:
+            logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
+        return wasted
+
+    def _grow(self, size: int, working: int, needed: int) -> None:
+        wanted = self._steps.next_size(self._clock.monotonic(), size, working, needed)
+        wanted = min(wanted, self._settings.max_machines)
+        if wanted > size:
+            logging.info("Growing from %d machines to %d. %d are working.", size, wanted, working)
+            try:
+                self._cloud.resize(wanted)
+            except CloudError:
+                self._steps.on_refused(wanted - size)
+                raise
+            self._steps.on_accepted()
+
+    def _retire(self, names: set[str], view: View, idle: set[str]) -> set[str]:
+        """Returns the machines whose workers have exited, holding no job."""
+        self._retiring = {
+            name: workers
+            for name, workers in self._retiring.items()
+            if name in names and name not in view.loads
+        } | {name: view.loads[name].workers for name in idle if not view.loads[name].unlabelled}
+        left = self._await_exits({worker for name in idle for worker in view.loads[name].workers})
+        gone = {name for name, workers in self._retiring.items() if left.issuperset(workers)}
+        # Those that cannot be asked to exit might still get a job, which their shutdown hands back.
+        unasked = {name for name in idle if not self._may_retire or view.loads[name].unlabelled}
+        if not gone and not unasked:
+            return set()
+        loads = self._cluster.view(names).loads
+        return (gone - loads.keys()) | {
+            n for n in unasked & loads.keys() if not loads[n].busy_slots
+        }
+
+    def _await_exits(self, awaited: set[str]) -> set[str]:
+        asked = {worker for workers in self._retiring.values() for worker in workers}
+        left: set[str] = set()
+        try:
+            for _ in range(RETIRE_POLLS if self._may_retire else 0):
+                left |= self._cluster.retire(asked - left)
+                if awaited & asked <= left:
+                    break
+                self._clock.sleep(min(POLL_S, self._settings.every_s))
+        except DeniedError:
+            self._may_retire = False
+            logging.warning(
+                "This token cannot retire workers, so a machine may get a job just as it is "
+                "removed. Use one from `squall token create autoscaler --role autoscaler`."
+            )
+        return left
+
+    def _hand_back(self, names: set[str]) -> set[str]:
+        """Returns the machines whose workers were told to leave, and have yet to."""
+        try:
+            loads = self._cluster.view(names).loads if names else {}
+            told = {name for name, load in loads.items() if not load.unlabelled}
+            workers = [worker for name in told for worker in loads[name].workers]
+            self._cluster.retire(workers, hand_back=True)
+        except SquallError as error:
+            logging.warning("Jobs are handed back only as their machines shut down: %s", error)
+            return set()
+        return told
+
+    def _remove(self, names: set[str], why: str) -> None:
+        if names:
+            logging.info("Removing %d machines %s.", len(names), why)
+            self._cloud.remove(names)
+            self._machines.on_removed(names, self._clock.monotonic())
+
+    def _warn(self, view: View, need: Need) -> None:
+        """Says each thing once, for as long as it stays true."""
+        group = self._cluster.group
+        warnings = {f"{note} The group does not grow for them." for note in need.notes}
+        if view.strangers.workers and not self._machines.names_match:
+            warnings.add(f"No worker of {group} has a name that the cloud lists. Mend its --name.")
+        if any(load.unlabelled for load in view.loads.values()):
+            warnings.add(f"Some of the group's workers lack --label group={group}.")
+        if view.may_miss_workers:
+            warnings.add("A silent server may have workers, so machines that show none are kept.")
+        for warning in sorted(warnings - self._warnings):
+            logging.warning("%s", warning)
+        self._warnings = warnings

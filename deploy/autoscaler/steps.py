@@ -1,0 +1,52 @@
+"""How many machines may be on order, booting or idle: more as the last ones turn out to work."""
+
+import logging
+import math
+from collections import deque
+
+FIRST_STEP = 10
+# Each machine that has begun to work allows this many more, so a step at most quadruples them.
+EARNED = 3
+LONGEST_PAUSE_BOOTS = 12
+
+
+class Steps:
+    def __init__(self, boot_time_s: float, window_s: float) -> None:
+        self._boot_time_s = boot_time_s
+        self._window_s = window_s
+        # When; the new machines that began to work; those that were removed and never had.
+        self._outcomes: deque[tuple[float, int, int]] = deque()
+        self._paused_until_s = -math.inf
+        self._pause_boots = 1
+        self._cloud_limit = math.inf
+
+    def record(self, now_s: float, began: int, wasted: int, working: int) -> None:
+        self._outcomes.append((now_s, began, wasted))
+        while self._outcomes[0][0] < now_s - self._window_s:
+            self._outcomes.popleft()
+        all_wasted = sum(wasted for _, _, wasted in self._outcomes)
+        if wasted and self._earned() <= 0 and (all_wasted >= FIRST_STEP or not working):
+            pause_s = self._pause_boots * self._boot_time_s
+            logging.warning("%d new machines ran no job. No growth for %g s.", all_wasted, pause_s)
+            self._outcomes.clear()
+            self._paused_until_s = now_s + pause_s
+            self._pause_boots = min(2 * self._pause_boots, LONGEST_PAUSE_BOOTS)
+        elif began and self._earned() > 0:
+            self._paused_until_s, self._pause_boots = -math.inf, 1
+
+    def next_size(self, now_s: float, size: int, working: int, needed: int) -> int:
+        """No more than `size` if the group is not to grow."""
+        if now_s < self._paused_until_s:
+            return size
+        unchecked = min(needed, max(FIRST_STEP, self._earned()))
+        return int(min(working + unchecked, size + self._cloud_limit))
+
+    def on_refused(self, step: int) -> None:
+        """A quota may still leave room for a smaller step."""
+        self._cloud_limit = max(1, step // 2)
+
+    def on_accepted(self) -> None:
+        self._cloud_limit *= 2.0
+
+    def _earned(self) -> int:
+        return sum(EARNED * began - wasted for _, began, wasted in self._outcomes)

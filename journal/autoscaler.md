@@ -1,0 +1,68 @@
+# The autoscaler grows on evidence, and removes only workers that have left
+
+## The problem
+
+The first autoscaler divided the slots wanted by a machine's slots, and asked the cloud for that many. Against a stand-in cloud, 3 million jobs
+with `--setup 'curll x'` or a mistyped `--require` took it from 3 machines to 40,000, and it kept them. Jobs that waited for memory got no machine.
+It did nothing while any server was silent. It knew machines only through their workers, so those without one were never removed. And it removed 100
+at a time, which is three hours for 40,000.
+
+All figures below are from a simulated cloud and cluster (`pretend_cloud.py`), where a machine boots in about 60 s. No real cloud was used, and
+no real server has answered `GetGroup` for 40,000 workers.
+
+## What counts as demand
+
+| Option | Against it |
+|---|---|
+| Leave jobs that fit no connected machine out of slots wanted | An empty group never starts, and another group's machines make a job fit |
+| Leave out setups that workers report as failed | A worker forgets a failure after 30 to 60 s and tries again. While it does, it is busy, so a script that fails after minutes looks like work most of the time. And the evidence leaves with the idle machines |
+| Describe the machine in the autoscaler's options | A second copy of the boot script's labels, with its own typos |
+| Servers list waiting jobs by their needs; the autoscaler compares them with the machines that it has seen, and wants a setup to have *passed* | Taken |
+
+That needed two more fields in a worker's status: the setups that passed, and the slots that wait for one. A setup that fails after 400 s then cost
+1.9 machine-hours in two hours, and one that fails at once 0.6.
+
+The price is the trials. An empty group rents a machine or two every ten minutes for as long as the mistake is queued, since nothing else can show that
+it was mended.
+
+## How large a step
+
+Some reasons why a machine runs nothing cannot be foreseen, such as a broken image. So each new machine that starts a job allows some more.
+
+| Each allows | From 0 to 40,000 | The image breaks in mid-growth: size then, and its peak |
+|---|---|---|
+| 1 | 18.2 minutes | 612, 1,224 |
+| 3 (taken) | 10.8 minutes | 500, 2,000 |
+| 7 | 8.4 minutes | 640, 5,120 |
+
+Going from 3 to 7 saves under three minutes, and a bad step costs over twice as much. Only machines that began to work lately count. Had we counted all that work, a fleet of
+10,000 whose image had since broken would order 30,000. The price is that a large, steady fleet also starts again from a step of 10.
+
+A campaign that needs 40,000 machines in its first minute should size the group itself, with the script's `grow`.
+
+## Removing a machine
+
+Seeing a machine idle proves nothing a moment later, and a status can be five seconds old on a crowded server.
+
+| Option | Against it |
+|---|---|
+| Remove what was idle twice | A job that is granted in between dies with the machine |
+| A stored drain for each name | 40,000 changes of the cluster's settings, which hold 10,000 drains. They outlive an autoscaler that crashes, and catch a later machine of the same name |
+| Drain the worker's stream only | A worker that moves to another server takes jobs again, while the cloud is still stopping it |
+| Drain the stream, await the worker's word that it is empty, have it exit, and look once more | Taken |
+
+One gap is left. If the order to exit is lost with the connection, and the worker reconnects only after that last look, it can get a job. Its
+shutdown then hands the job back.
+
+Retiring is a change, so a read-only token cannot ask for it, and a user's token can run any code on the workers. Hence the role `autoscaler`.
+
+## A silent server
+
+Waiting for it froze the first autoscaler. Ignoring it would be worse: a server that is only slow still has its workers, and a third of a busy fleet would
+seem to have none. Growth and retirement rest on what is seen, so they go on. Only the clock for a missing worker stops: while a reachable server does not answer, or
+while one is out of reach and over 5% of the leased slots are on no visible machine.
+
+## Machine-hours
+
+The budget counts what the cloud lists, not the cluster's `machineHours`: a machine whose worker never starts is billed too, and the budget must hold while
+the cluster is down. It keeps three looks' worth in hand for giving the machines back, so at 40,000 machines it stopped at 2,640 of 3,000.
