@@ -7,8 +7,9 @@ with `--setup 'curll x'` or a mistyped `--require` took it from 3 machines to 40
 It did nothing while any server was silent. It knew machines only through their workers, so those without one were never removed. And it removed 100
 at a time, which is three hours for 40,000.
 
-All figures below are from a simulated cloud and cluster (`pretend_cloud.py`), where a machine boots in about 60 s. No real cloud was used, and
-no real server has answered `GetGroup` for 40,000 workers.
+All figures below are from a simulated cloud and cluster (`pretend_cloud.py`), where a machine boots in about 60 s. No real cloud was used.
+The servers' side was tried once at that size, with three fronts and 40,000 toy workers in one process: `GetGroup` listed them all in 0.9 MB, and `Retire` had
+all of them leave within about a second of simulated time. It has not been tried over 40,000 real connections.
 
 ## What counts as demand
 
