@@ -59,7 +59,13 @@ last. The sum is stored for good: it used to be forgotten after 256 notices, and
 
 An action on a queue first waits for all outboxes, so that it misses no sweep on its way. With a partition down it did nothing at all.
 Simply going on would use up the healthy partitions' keys, and the repeat would skip a sweep that reached them later. So they act
-provisionally: under the step's key if it is unused, without using it up. The repeat then counts only the jobs that were left.
+provisionally: under the step's key if it is unused, without using it up.
+
+**What we got wrong.** At first the repeat counted only the jobs that were left, and the manual excused that. We took it for the rare case of
+a partition that is down, but a slow one is enough. The audit, on a starved cluster, saw cancels time out many times and then answer
+`changed: 0`, having cancelled 35 to 69 jobs. Now a provisional order adds its count to the key's record, in the entry that changes the jobs,
+and the order that uses the key up takes the sum into its reply. A server could not keep the sum: the repeat may go to another, and a
+provisional order's reply may be lost.
 
 ## A queue's delete
 

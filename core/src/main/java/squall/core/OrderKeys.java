@@ -21,17 +21,35 @@ final class OrderKeys {
     if (record == null) {
       return null;
     }
-    return record.getDigest().equals(order.getDigest())
-        ? record.getReply()
-        : OrderReply.newBuilder().setRuling(Ruling.RULING_KEY_CONFLICT).build();
+    if (!record.getDigest().equals(order.getDigest())) {
+      return OrderReply.newBuilder().setRuling(Ruling.RULING_KEY_CONFLICT).build();
+    }
+    return record.getProvisionallyChanged() == 0 ? record.getReply() : null;
   }
 
-  void remember(Order order, OrderReply reply) {
-    if (!order.getKey().isEmpty() && !order.getProvisional()) {
-      KeyRecord record =
-          KeyRecord.newBuilder().setDigest(order.getDigest()).setReply(reply).build();
-      store.put(Keys.orderKey(order.getKey()), record.toByteArray());
+  /** Returns the reply, with the jobs added that provisional orders changed under its key. */
+  OrderReply remember(Order order, OrderReply reply) {
+    if (order.getKey().isEmpty()) {
+      return reply;
     }
+    // Only actions on queues are ever provisional, so submissions are spared this read.
+    KeyRecord earlier = order.hasActOnQueue() ? find(order.getKey()) : null;
+    OrderReply total =
+        earlier == null
+            ? reply
+            : reply.toBuilder()
+                .setChanged(reply.getChanged() + earlier.getProvisionallyChanged())
+                .build();
+    KeyRecord.Builder record = KeyRecord.newBuilder().setDigest(order.getDigest());
+    if (!order.getProvisional()) {
+      record.setReply(total);
+    } else if (reply.getChanged() > 0) {
+      record.setProvisionallyChanged(total.getChanged());
+    } else {
+      return total;
+    }
+    store.put(Keys.orderKey(order.getKey()), record.build().toByteArray());
+    return total;
   }
 
   /** A submission's key is free again once all its batches are deleted. */

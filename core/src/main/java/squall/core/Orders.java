@@ -30,7 +30,7 @@ final class Orders {
     }
     OrderReply reply = carryOut(order).build();
     if (reply.getRuling() == Ruling.RULING_ACCEPTED) {
-      state.keys.remember(order, reply);
+      reply = state.keys.remember(order, reply);
       if (order.hasAudit()) {
         var action = order.getAudit().toBuilder().setAtMs(state.now.wallMs).setBy(order.getBy());
         state.store.put(Keys.action(state.actions++), action.build().toByteArray());

@@ -1,5 +1,6 @@
 package squall.server.jobs;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Verb.VERB_CANCEL;
 import static squall.api.Verb.VERB_DELETE;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.FollowReply;
@@ -210,8 +212,33 @@ class DecideOnceTest {
 
     desk.cluster.partition(down).setDown(false);
     desk.cluster.advance(10_000);
-    desk.act(cancel);
+    assertThat(desk.act(cancel)).isEqualTo(2_000);
     assertThat(desk.sweep(sweep).getCancelled()).isEqualTo(2_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VERB_CANCEL", "VERB_RELEASE", "VERB_PRIORITIZE"})
+  void aRepeatOnAQueueCountsWhatItsFailedAttemptsChanged(Verb verb) {
+    desk.submit(array("1-2000"));
+    SubmitRequest.Builder severalSlices = SubmitRequest.newBuilder();
+    IntStream.range(0, 2_500).forEach(i -> severalSlices.addJobs(job("x").setName("n" + i)));
+    JobId first = requireNonNull(JobId.parse(desk.submit(severalSlices).getFirst(), PARTITIONS));
+    int down = first.partition(PARTITIONS) == 1 ? 2 : 1;
+    desk.act(VERB_HOLD, queue("default").putWhere("state", "queued"));
+    ActRequest.Builder action = act(verb, queue("default"));
+    action.setKey("k").setPriority(verb == Verb.VERB_PRIORITIZE ? 5 : 0);
+
+    desk.cluster.partition(down).setDown(true);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertRefused(503, () -> desk.act(action));
+      desk.cluster.advance(100);
+    }
+    desk.cluster.partition(down).setDown(false);
+    desk.cluster.advance(10_000);
+
+    assertThat(desk.act(action)).isEqualTo(4_500);
+    desk.submit(job("later"));
+    assertThat(desk.act(action)).isEqualTo(4_500);
   }
 
   /** Not partition 0 either, which records actions on queues. */

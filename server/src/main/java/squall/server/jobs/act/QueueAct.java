@@ -101,7 +101,8 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
 
   /**
    * While some partition is down the call fails, but the others need not wait for it. They may lack
-   * a sweep of that one's, so a repeat acts on them again. Once it has, this does nothing.
+   * a sweep of that one's, so a repeat acts on them again. Once it has, this does nothing. All of
+   * these orders have the first slice's key, so that slice's reply counts what they changed.
    */
   private void actMeanwhile(int partition, long fromBatch) {
     Order.Builder order = deed.step("slice", 0).setProvisional(true);
