@@ -33,6 +33,12 @@ final class Link {
   /** Submissions that wait this long count as full pressure. */
   private static final int CONGESTED_MS = 1_000;
 
+  /** A checkpoint that is held back goes back to its worker before that takes us for silent. */
+  private static final int HELD_BACK_MS = 1_500;
+
+  /** About how long that worker is told to keep it. */
+  private static final int HELD_BACK_HINT_MS = 4_000;
+
   private static final int RETRY_PAUSE_MS = 20;
 
   /** With this much waiting, an entry is worth sending at once. */
@@ -124,6 +130,16 @@ final class Link {
       for (Waiting late; (late = line.takeIf(first -> isOverdue(first, now))) != null; ) {
         late.giveUp("it has no leader, or is too far behind");
       }
+      if (line.isHeldBack() && !leaderless) {
+        turnAway(line, now);
+      }
+    }
+  }
+
+  private void turnAway(Waitlist line, long now) {
+    for (Waiting late; (late = line.takeIf(w -> now - w.arrivedMs > HELD_BACK_MS)) != null; ) {
+      String cause = "Partition " + partition + " is too busy for more checkpoints.";
+      late.turnAway(cause, HELD_BACK_HINT_MS, loop.random());
     }
   }
 

@@ -1,5 +1,6 @@
 package squall.server.route;
 
+import java.util.random.RandomGenerator;
 import squall.core.proto.Ruling;
 import squall.server.call.Refusal;
 
@@ -27,6 +28,15 @@ final class Waiting {
     } else {
       reply.answered(ruling);
     }
+  }
+
+  void turnAway(String cause, int meanWaitMs, RandomGenerator random) {
+    command
+        .reply()
+        .failed(
+            maybeApplied
+                ? Refusal.unavailable(cause, meanWaitMs, random)
+                : Refusal.overloaded(cause, meanWaitMs, random));
   }
 
   void giveUp(String reason) {

@@ -48,8 +48,13 @@ final class Waitlist {
     return waiting.isEmpty() || !condition.test(waiting.getFirst()) ? null : take();
   }
 
+  /** It has as much in flight as its kind may. */
+  boolean isHeldBack() {
+    return unansweredBytes >= traffic.unansweredBytes();
+  }
+
   boolean canSend() {
-    return !waiting.isEmpty() && unansweredBytes < traffic.unansweredBytes();
+    return !waiting.isEmpty() && !isHeldBack();
   }
 
   /** Moves its share of one entry there. */

@@ -1,5 +1,6 @@
 package squall.server.lease;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +25,7 @@ import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
 import squall.server.TestCluster;
 import squall.server.ToyMachine;
+import squall.server.call.Refusal;
 
 /** Workers that know nothing of credit meet plain bounds, which leave room for all else. */
 final class SlowPartitionTest {
@@ -46,17 +48,23 @@ final class SlowPartitionTest {
   }
 
   @Test
-  void checkpointsThatASlowPartitionCannotTakeAreRefusedWithinSeconds() {
+  void checkpointsAreTurnedAwayWithAHintBeforeAWorkerWouldLosePatience() {
     cluster.partition(0).setCommitMs(600);
     List<CompletableFuture<Done>> saves = saveAll();
-    cluster.advance(5_000);
+    cluster.advance(2_500);
 
     assertThat(saves).allMatch(CompletableFuture::isDone);
     assertThat(saves)
         .filteredOn(CompletableFuture::isCompletedExceptionally)
         .hasSizeBetween(JOBS / 2, JOBS - 1)
         .allMatch(
-            save -> Status.fromThrowable(save.exceptionNow()).getCode() == Status.Code.UNAVAILABLE);
+            save ->
+                Status.fromThrowable(save.exceptionNow()).getCode()
+                    == Status.Code.RESOURCE_EXHAUSTED)
+        .allMatch(
+            save ->
+                requireNonNull(Status.trailersFromThrowable(save.exceptionNow()))
+                    .containsKey(Refusal.PUSHBACK_MS));
   }
 
   @Test
@@ -98,7 +106,6 @@ final class SlowPartitionTest {
   void allCheckpointsAreTakenOnceItIsQuickAgain() {
     slowDown();
     cluster.partition(0).setCommitMs(10);
-    cluster.advance(2_500);
     List<CompletableFuture<Done>> saves = saveAll();
     cluster.advance(1_400);
 
