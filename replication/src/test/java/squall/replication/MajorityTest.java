@@ -34,6 +34,17 @@ class MajorityTest {
   }
 
   @Test
+  void halfOfAnEvenNumberOfVotersAnswerNothing() {
+    cluster = SimCluster.of(2, 1, 3);
+    Box leader = cluster.leader(0);
+    cluster.write(leader, 1);
+
+    isolate(leader.name);
+
+    assertAnswersNothing(leader);
+  }
+
+  @Test
   void twoOfFiveAnswerNothingWhileLostReplicasAreStillToBeRebuiltOnSpareServers() {
     use(7, 5);
     List<String> voters = a.view().partitions().getFirst().voters();

@@ -111,6 +111,24 @@ class CreditTest {
     assertThat(sequences()).containsOnly(1L);
   }
 
+  @Test
+  void aCheckpointThatIsTurnedAwayIsSentAgainAndHoldsUpNoResult() {
+    time.advance(10_000); // A quicker failure would wait for the worker to judge its machine.
+    cluster.reportsToBounce = 1;
+    machine.copies.get(1).save(SMALL);
+    while (cluster.reportsToBounce > 0) {
+      time.advance(10);
+    }
+    machine.copies.get(2).save(SMALL);
+    machine.copies.get(2).endIn(10, Ending.exited(1, "failed"));
+    time.advance(100);
+    assertThat(jobs.get(2).outcomes()).containsExactly(OUTCOME_FAILED);
+    assertThat(sequences()).containsExactly(0L, 0L, 1L, 0L);
+
+    time.advance(5_000);
+    assertThat(sequences()).containsExactly(0L, 1L, 1L, 0L);
+  }
+
   private List<Long> sequences() {
     return jobs.stream().map(job -> job.checkpoint.getSequence()).toList();
   }
