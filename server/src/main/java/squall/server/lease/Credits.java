@@ -28,6 +28,10 @@ final class Credits {
   private static final int HEADROOM = 4;
 
   private static final long IDLE_LEVEL = 16 << 20;
+
+  /** One stall can touch two reviews. Pacing for it would cost more messages than it saved. */
+  private static final int SLOW_REVIEWS = 3;
+
   private static final int TICK_MS = 50;
   private static final int REVIEW_MS = 1_000;
 
@@ -48,7 +52,7 @@ final class Credits {
   /** Past this the level creeps, or the saves that waited would bring on the next slow spell. */
   private long safeLevel = Long.MAX_VALUE;
 
-  private boolean wasBehind;
+  private int slowReviews;
   private long usedBytesPerSecond;
   private long tickedMs;
   private long reviewedMs;
@@ -95,11 +99,11 @@ final class Credits {
   private void review(long elapsedMs) {
     long lately = (light.review() + heavy.review()) * 1000 / elapsedMs;
     usedBytesPerSecond = (3 * usedBytesPerSecond + lately) / 4;
-    boolean behind = wasBehindWithin.test(elapsedMs);
-    if (behind && !wasBehind) {
+    slowReviews = wasBehindWithin.test(elapsedMs) ? slowReviews + 1 : 0;
+    boolean behind = slowReviews >= SLOW_REVIEWS;
+    if (slowReviews == SLOW_REVIEWS) {
       safeLevel = Math.max(IDLE_LEVEL, usedBytesPerSecond * 5 / 4);
     }
-    wasBehind = behind;
     long raised = Math.max(level * 21 / 20, Math.min(level * 3 / 2, safeLevel));
     level =
         behind

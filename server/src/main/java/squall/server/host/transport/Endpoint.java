@@ -29,6 +29,10 @@ import squall.server.host.security.Access;
 public final class Endpoint {
   private static final Set<String> PAGED =
       Set.of("ListJobs", "GetJobs", "Failures", "ListActions", "GetGroup");
+
+  /** An operator needs it most during a storm of reads. */
+  private static final String OPERATORS_READ = "GetCluster";
+
   private static final Duration[] BUCKETS =
       LongStream.of(1, 5, 10, 25, 50, 100, 250, 1_000, 5_000, 30_000)
           .mapToObj(Duration::ofMillis)
@@ -51,7 +55,7 @@ public final class Endpoint {
     prototype = requireNonNull(requests.getMessagePrototype());
     if (LeasesGrpc.SERVICE_NAME.equals(method().getServiceName())) {
       callClass = CallClass.WORKER;
-    } else if (Methods.isRead(method())) {
+    } else if (Methods.isRead(method()) && !access.action().equals(OPERATORS_READ)) {
       callClass = PAGED.contains(access.action()) ? CallClass.PAGE : CallClass.READ;
     } else {
       callClass = CallClass.CHANGE;
