@@ -1,0 +1,48 @@
+# A lean path for workers, and what still limits capacity
+
+## The problem
+
+Three servers of 4 cores were at their limit at x1. The profile was flat: the largest part, 37%, was the event loops that workers shared with callers,
+and each gRPC stream kept about 24 KB that the collector had to scan.
+
+## The transport
+
+| Option | |
+|---|---|
+| gRPC streams through Armeria | The loser, in commit 359f3ef. It stays for other languages, as an adapter |
+| A port of its own for workers | Not built. Every firewall rule and address list would change |
+| **Frames on the same port,** chosen by the first bytes | Kept. One connection can carry many workers, and any call of the API |
+
+On like VMs, each with a steady fleet and TLS, one run each:
+
+| Build | Scale | A server's cores | Submit p99 of the worst 10 s |
+|---|---|---|---|
+| 359f3ef | 1 | 1.7 | 118 ms |
+| Frames, leases in pages, and one exchange in 5 s | 1.5 | 1.7 | 169 ms |
+
+These changes were not measured apart. A live heap of 507 MB held 1.5 million running jobs, but those machines shared their connections.
+
+## The collector
+
+Each is one or two runs on three servers, before leases lay in pages. The p99 is the median of each second's.
+
+| Collector | 4 cores, x1.5 | 8 cores | Verdict |
+|---|---|---|---|
+| **G1** | 90 to 150 ms; pauses of 25 ms | x2.5: 105 ms | Kept |
+| Generational Shenandoah | 140 to 240 ms; pauses under 16 ms | x2.5: 130 to 200 ms | A tenth more CPU. **It crashed two servers** with SIGSEGV in its marking, in Temurin 25.0.3, as 2.5 million leases ran out |
+| ZGC | Not run | x3: about 1,000 ms, before the exchange in 5 s | Its heap gets no huge pages where `shmem_enabled` is `never`, as here. On 2 cores it doubled the p99 |
+
+The other two are launcher flags, so no commit holds them: `-XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational`, and `-XX:+UseZGC -XX:-UseCompressedOops`.
+Taking the pauses away did not lower the p99, which was our first wrong guess.
+
+## What the slow entries were
+
+We logged every task over 15 ms and every entry over 70 ms, and laid the three servers' logs side by side.
+
+- **Every ten seconds one pair of servers took 200 ms longer, with no loop busy.** The hosts use BBR, which then all but stops a connection to measure its
+  round trip. Links between servers now ask for CUBIC. That pattern went, but the worst window did not improve, because of the next.
+- **Every five seconds the fleet sent up to ten times its mean.** A renewal that joined another message moved its worker's phase for good, so the bursts of a cold
+  start stayed. Renewals now keep their phase, which costs more messages.
+- **Spreading the links' reports over the beat,** in place of sending them together, gave 462 and 203 ms in the worst window against 344 and 119 ms. It was not kept.
+- **Credit swung.** One slow second halved it, and the saves that had waited then came at four times the usual rate and made the next. Checkpoints took 30 to 80 s at
+  loads that had been held. It now waits for three slow seconds, and creeps past the last safe level.
