@@ -6,7 +6,6 @@
   <description>The clock, network, files and key-value store: as seams, real and simulated.</description>
 
   <dependencies>
-    <dependency><groupId>squall</groupId><artifactId>squall-api</artifactId></dependency>
     <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>

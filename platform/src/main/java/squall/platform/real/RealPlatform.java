@@ -16,7 +16,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import squall.api.FileTrees;
 import squall.platform.Disk;
 import squall.platform.KeyValueStore;
 import squall.platform.Loop;
@@ -184,7 +183,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   private void deleteDiscarded() {
     try {
-      FileTrees.delete(discardedFolder);
+      OwnFolders.delete(discardedFolder);
     } catch (IOException e) {
       throw new StoreException(StoreException.Kind.OTHER, "cannot delete " + discardedFolder, e);
     }

@@ -14,7 +14,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import squall.api.FileTrees;
 
 /** How RocksDB is set up. Memory is at most three write buffers and the cache: 448 MiB. */
 final class RocksSettings {
@@ -112,7 +111,7 @@ final class RocksSettings {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       } finally {
-        FileTrees.delete(folder);
+        OwnFolders.delete(folder);
       }
       return true;
     } catch (IOException e) {
