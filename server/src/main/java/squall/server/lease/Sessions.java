@@ -21,6 +21,11 @@ import squall.server.route.Partitions;
 public final class Sessions {
   private static final int RENEWALS_IN_LEASE = 6;
 
+  /** Renewals are then most of what is left to shed, and the lease clock must keep time. */
+  private static final int RENEWALS_IN_OVERLOAD = 3;
+
+  private static final int SLOW_SWEEPS_IN_OVERLOAD = 5;
+
   /** A small fleet renews this often, which is how soon a job hears that it was cancelled. */
   private static final int BRISK_RENEWAL_MS = 1_000;
 
@@ -51,6 +56,8 @@ public final class Sessions {
   private final Map<Long, Session> open = new LinkedHashMap<>();
   private Consumer<Session> onJoin = _ -> {};
   private volatile int count;
+  private int slowSweeps;
+  private long overloadedUntilMs = Long.MIN_VALUE;
   private long lastId;
   private long slots;
   private long joins;
@@ -101,7 +108,8 @@ public final class Sessions {
   }
 
   int renewEveryMs() {
-    int usual = leaseMs / RENEWALS_IN_LEASE;
+    boolean overloaded = areMany() && loop.nowMs() < overloadedUntilMs;
+    int usual = leaseMs / (overloaded ? RENEWALS_IN_OVERLOAD : RENEWALS_IN_LEASE);
     return slots <= thresholds.smallFleetSlots() ? Math.min(usual, BRISK_RENEWAL_MS) : usual;
   }
 
@@ -159,6 +167,10 @@ public final class Sessions {
 
   private void sweep() {
     partitions.beat().setWorkers(count);
+    slowSweeps = partitions.wasBehindWithin(SWEEP_MS) ? slowSweeps + 1 : 0;
+    if (slowSweeps >= SLOW_SWEEPS_IN_OVERLOAD) {
+      overloadedUntilMs = loop.nowMs() + leaseMs;
+    }
     long silentSinceMs = loop.nowMs() - leaseMs;
     List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();
     for (Session session : silent) {
