@@ -65,6 +65,10 @@ final class CreditQueue {
     return bytes;
   }
 
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
   long waitingBytes() {
     return waiting.stream().mapToLong(request -> request.credit.getBytes()).sum();
   }

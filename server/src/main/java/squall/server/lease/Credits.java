@@ -1,5 +1,6 @@
 package squall.server.lease;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import squall.api.Credit;
@@ -45,6 +46,10 @@ final class Credits {
   private final Loop loop;
   private final long heavyBytesPerSecond;
   private final LongPredicate wasBehindWithin;
+
+  /** Saves that have waited come as soon as they are granted, so this slows them at once. */
+  private final BooleanSupplier isQueueing;
+
   private final CreditQueue light = new CreditQueue();
   private final CreditQueue heavy = new CreditQueue();
   private long level = IDLE_LEVEL;
@@ -57,7 +62,12 @@ final class Credits {
   private long tickedMs;
   private long reviewedMs;
 
-  Credits(Loop loop, long heavyBytesPerSecond, LongPredicate wasBehindWithin) {
+  Credits(
+      Loop loop,
+      long heavyBytesPerSecond,
+      LongPredicate wasBehindWithin,
+      BooleanSupplier isQueueing) {
+    this.isQueueing = isQueueing;
     this.loop = loop;
     this.heavyBytesPerSecond = heavyBytesPerSecond;
     this.wasBehindWithin = wasBehindWithin;
@@ -87,7 +97,8 @@ final class Credits {
     }
     long elapsedMs = Math.min(REVIEW_MS, now - tickedMs);
     tickedMs = now;
-    light.earn(level, elapsedMs);
+    boolean catchingUpTooFast = light.hasWaiting() && isQueueing.getAsBoolean();
+    light.earn(catchingUpTooFast ? Math.max(leastLevel(), level / 8) : level, elapsedMs);
     heavy.earn(Math.min(level, heavyBytesPerSecond), elapsedMs);
     loop.schedule(TICK_MS, this::tick);
   }

@@ -78,7 +78,8 @@ public final class Sessions {
         new Credits(
             loop,
             parts.config().heavySaveBytesPerSecond(),
-            ms -> partitions.wasBehindWithin(ms) || partitions.mostAreLeaderless());
+            ms -> partitions.wasBehindWithin(ms) || partitions.mostAreLeaderless(),
+            partitions::areQueueing);
     loop.execute(this::sweep);
   }
 

@@ -159,7 +159,11 @@ final class Link {
   }
 
   private boolean stalled() {
-    return !inFlight.isEmpty() && loop.nowMs() - inFlight.getFirst().sentMs > STALLED_MS;
+    return hasEntryOlderThan(STALLED_MS);
+  }
+
+  boolean hasEntryOlderThan(int ms) {
+    return !inFlight.isEmpty() && loop.nowMs() - inFlight.getFirst().sentMs > ms;
   }
 
   private static boolean isOverdue(Waiting waiting, long now) {

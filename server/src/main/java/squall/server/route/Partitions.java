@@ -25,6 +25,7 @@ import squall.server.call.Refusal;
 public final class Partitions {
   private static final int QUERY_TIMEOUT_MS = 4_000;
   private static final int REVIEW_MS = 100;
+  private static final int QUEUEING_MS = 120;
 
   /** A query is small, but its answer need not be. */
   private static final int MAX_QUERIES = 50_000;
@@ -58,6 +59,12 @@ public final class Partitions {
   /** Whether a partition that has a leader has lately been slow to commit. */
   public boolean wasBehindWithin(long ms) {
     return links.stream().anyMatch(link -> !link.leaderless && link.slowAtMs > loop.nowMs() - ms);
+  }
+
+  /** Whether entries wait just now on most links, as they do behind a disk that is at its limit. */
+  public boolean areQueueing() {
+    return links.stream().filter(link -> link.hasEntryOlderThan(QUEUEING_MS)).count()
+        > links.size() / 2;
   }
 
   public boolean mostAreLeaderless() {

@@ -18,7 +18,8 @@ class CreditsTest {
   private final Loop loop = world.newLoop("front");
   private final List<Worker> workers = new ArrayList<>();
   private boolean behind;
-  private final Credits credits = new Credits(loop, RATE, _ -> behind);
+  private boolean queueing;
+  private final Credits credits = new Credits(loop, RATE, _ -> behind, () -> queueing);
 
   /** Asks for credit for a save, and again once it has both that and its next save. */
   private final class Worker implements Credits.Asker {
@@ -130,6 +131,26 @@ class CreditsTest {
     measure(5);
     assertThat(bytes(LIGHT)).isLessThan(10_000_000L);
     measure(20);
+    measure(10);
+    assertThat(longestWaitMs(LIGHT)).isZero();
+  }
+
+  @Test
+  void savesThatWaitedSlowAtOnceWhenEntriesQueueAndOthersDoNot() {
+    add(10_000, LIGHT, 10_000, 5_000);
+    measure(20);
+    queueing = true;
+    measure(10);
+    assertThat(longestWaitMs(LIGHT)).isZero();
+
+    behind = true;
+    measure(4);
+    behind = false;
+    measure(3);
+    assertThat(bytes(LIGHT)).isLessThan(10_000_000L);
+
+    queueing = false;
+    measure(30);
     measure(10);
     assertThat(longestWaitMs(LIGHT)).isZero();
   }
