@@ -53,8 +53,7 @@ public final class Tidier {
   private void round() {
     boolean large = stage.oneIn(3);
     submit(
-        job(name),
-        large ? SPREAD : stage.between(1, 3),
+        sweep(job(name), large ? SPREAD : stage.between(1, 3)),
         build -> repeatAny(build, () -> addTestAndEnd(build, large)));
   }
 
@@ -62,11 +61,33 @@ public final class Tidier {
   private void addTestAndEnd(String build, boolean cancel) {
     boolean afterAny = stage.oneIn(3);
     JobSpec.Builder job = job(name + " tests").setAfter(build).setAfterAny(afterAny);
+    SubmitSweepRequest request = sweep(job, 1);
+    Runnable testLast =
+        () -> end(build, cancel, () -> submit(request, test -> tidy(build, test, afterAny)));
     if (stage.oneIn(2)) {
-      submit(job, 1, test -> end(build, cancel, () -> tidy(build, test, afterAny)));
+      // Builds can fill the memory for waiting jobs, and then only their end makes room.
+      offer(request, test -> end(build, cancel, () -> tidy(build, test, afterAny)), testLast);
     } else {
-      end(build, cancel, () -> submit(job, 1, test -> tidy(build, test, afterAny)));
+      testLast.run();
     }
+  }
+
+  /** Submits, but gives up if a server is short of memory. */
+  private void offer(SubmitSweepRequest request, Consumer<String> done, Runnable noRoom) {
+    wire.<SubmitSweepReply>call(
+        (front, caller) -> front.jobs().submitSweep(request, caller),
+        reply -> {
+          if (reply.isShortOfMemory()) {
+            noRoom.run();
+          } else if (reply.isInDoubt() || reply.isOverloaded()) {
+            stage.after(stage.between(20, 600), () -> offer(request, done, noRoom));
+          } else {
+            stage.trace().require(reply.isOk(), Check.KEYS, "A submission got %s", reply);
+            if (reply.isOk()) {
+              done.accept(reply.value().getId());
+            }
+          }
+        });
   }
 
   private void end(String build, boolean cancel, Runnable done) {
@@ -160,13 +181,15 @@ public final class Tidier {
   }
 
   /** A label keeps its jobs from other workers, and from this one in other rounds. */
-  private void submit(JobSpec.Builder job, int total, Consumer<String> done) {
-    SubmitSweepRequest request =
-        SubmitSweepRequest.newBuilder()
-            .setKey(nextKey())
-            .setJob(job.putRequire(name, "" + roundsLeft))
-            .setIndexes("1-" + total)
-            .build();
+  private SubmitSweepRequest sweep(JobSpec.Builder job, int total) {
+    return SubmitSweepRequest.newBuilder()
+        .setKey(nextKey())
+        .setJob(job.putRequire(name, "" + roundsLeft))
+        .setIndexes("1-" + total)
+        .build();
+  }
+
+  private void submit(SubmitSweepRequest request, Consumer<String> done) {
     wire.<SubmitSweepReply>demand(
         "A submission",
         Check.KEYS,

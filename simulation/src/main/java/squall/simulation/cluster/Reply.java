@@ -39,4 +39,9 @@ public record Reply<T>(@Nullable T content, StatusRuntimeException end, long sen
   public String toString() {
     return String.valueOf(content == null ? end.getMessage() : content);
   }
+
+  public boolean isShortOfMemory() {
+    return isOverloaded()
+        && String.valueOf(end.getStatus().getDescription()).contains("short of memory");
+  }
 }
