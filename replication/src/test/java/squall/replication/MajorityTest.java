@@ -45,6 +45,21 @@ class MajorityTest {
   }
 
   @Test
+  void aLeaderThatHearsOnlyHalfOfItsVotersMakesWayForTheRest() {
+    cluster = SimCluster.of(4, 1, 5);
+    Box leader = cluster.leader(0);
+    cluster.write(leader, 1);
+
+    cluster.others(leader).stream()
+        .skip(1)
+        .forEach(unheard -> cluster.world.network().cut(unheard.host, leader.host));
+    cluster.world.runFor(15_000);
+
+    assertThat(cluster.leader(0)).isNotSameAs(leader);
+    cluster.write(cluster.leader(0), 1);
+  }
+
+  @Test
   void twoOfFiveAnswerNothingWhileLostReplicasAreStillToBeRebuiltOnSpareServers() {
     use(7, 5);
     List<String> voters = a.view().partitions().getFirst().voters();

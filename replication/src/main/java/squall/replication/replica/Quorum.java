@@ -20,6 +20,9 @@ final class Quorum {
   /** Those whose last word was that they follow this leader. */
   private final Set<String> following = new HashSet<>();
 
+  /** The library would keep it in office with two of four voters, who can commit nothing. */
+  private boolean lacksMajority;
+
   Quorum(Seat seat, Consensus consensus, Feeds feeds) {
     this.seat = seat;
     this.consensus = consensus;
@@ -30,7 +33,7 @@ final class Quorum {
     // The library would count a learner toward the majority that keeps a leader in office.
     if (follows && Memberships.votes(seat.log.membership(), server)) {
       following.add(server);
-      consensus.acknowledge(server, 0);
+      acknowledge(server);
     } else {
       following.remove(server);
     }
@@ -38,14 +41,21 @@ final class Quorum {
 
   void tick() {
     List<Feed> others = feeds.voters();
-    List<String> left =
+    List<String> near =
         others.stream()
             .map(Feed::server)
-            .filter(seat.site.roster::admitted)
             .filter(server -> seat.site.roster.apartMs(server) < PATIENCE_MS)
             .toList();
+    lacksMajority = 2 * (near.size() + 1) <= others.size() + 1;
+    List<String> left = near.stream().filter(seat.site.roster::admitted).toList();
     if (2 * left.size() <= others.size() + 1) {
-      left.stream().filter(following::contains).forEach(voter -> consensus.acknowledge(voter, 0));
+      left.stream().filter(following::contains).forEach(this::acknowledge);
+    }
+  }
+
+  private void acknowledge(String voter) {
+    if (!lacksMajority) {
+      consensus.acknowledge(voter, 0);
     }
   }
 }
