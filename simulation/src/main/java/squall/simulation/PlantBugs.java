@@ -36,7 +36,7 @@ public final class PlantBugs implements Callable<Integer> {
   List<String> names = new ArrayList<>();
 
   @Option(names = "--seeds", description = "The most for one bug. Default: ${DEFAULT-VALUE}.")
-  long seeds = 20_000;
+  long seeds = 100_000;
 
   @Option(names = "--threads", description = "Seeds at once. Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
