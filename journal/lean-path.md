@@ -46,3 +46,22 @@ We logged every task over 15 ms and every entry over 70 ms, and laid the three s
 - **Spreading the links' reports over the beat,** in place of sending them together, gave 462 and 203 ms in the worst window against 344 and 119 ms. It was not kept.
 - **Credit swung.** One slow second halved it, and the saves that had waited then came at four times the usual rate and made the next. Checkpoints took 30 to 80 s at
   loads that had been held. It now waits for three slow seconds, and creeps past the last safe level.
+
+## Credit against the old windows
+
+Near saturation credit lost. One run each, on the same VMs:
+
+| Load | Windows on each link | Credit |
+|---|---|---|
+| 3 × 4 cores, x1.25: worst submit p99, and checkpoint p99 | 508 ms, 5 s | 1,326 ms, 41 s |
+| 3 × 8 cores, x2.5 | No such spikes | Spikes of 2 to 3 s |
+
+Saves that have waited all come at once when the level rises, and the level learns of it a second later. They are now granted at an eighth of the level while most links
+queue. On other VMs x1.25 then gave 653 ms and 31 s, so **checkpoints are still slower near saturation than before.** Credit stays for what it does past
+capacity. Whether that is the better trade is not settled: it needs alternating runs on quiet machines.
+
+## Twice the capacity, and a lost server
+
+With checkpoints held back, renewals alone kept the two servers so busy that the lease clock ran slow. The longest requeue took 98 s at x2 and 113 s at x2.5, which breaks promise 5.
+Having workers renew every third of a lease in place of every sixth, while the server is behind, gave 42.9 and 45.2 s at x2. It does not help a server that is starved
+from outside and has few workers, where the audit still sees 69 s.
