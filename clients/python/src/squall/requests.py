@@ -34,6 +34,7 @@ class JobSpec:
         retries: Further attempts after a failure. A lost machine uses none.
         retry_on: Exit codes that are tried again without using `retries`.
         checkpoint_signal: The signal that asks the job to save on a reclaim warning, as "USR1".
+        save_time_s: How long the job needs between that signal and its save. 0 means 8.
         keep_checkpoint: Keeps the last checkpoint of a job that fails.
         cwd: An existing folder to run in, instead of a fresh one.
         setup_script: For `sh -c`, run once on a machine before the first job that needs it.
@@ -58,6 +59,7 @@ class JobSpec:
     retries: int = 0
     retry_on: Sequence[int] = ()
     checkpoint_signal: str = ""
+    save_time_s: float = 0
     keep_checkpoint: bool = False
     cwd: str = ""
     setup_script: str = ""
@@ -88,6 +90,7 @@ class JobSpec:
             retries=self.retries,
             retryOn=list(self.retry_on),
             checkpointSignal=self.checkpoint_signal,
+            saveTimeMs=math.ceil(self.save_time_s * 1000),
             keepCheckpoint=self.keep_checkpoint,
             cwd=self.cwd,
             setupScript=self.setup_script,

@@ -38,6 +38,11 @@ public final class Limits {
   /** Any duration. A century leaves room to add it to any clock. */
   public static final int DURATION_DAYS = 36_500;
 
+  /** Between a job's checkpoint signal and its save, unless it asks for another time. */
+  public static final int DEFAULT_SAVE_TIME_MS = 8_000;
+
+  public static final int SAVE_TIME_MS = 3_600_000;
+
   public static final int SLOTS = 65_536;
 
   /** IDs in one read, leases in one renewal, and jobs in one page. */

@@ -36,6 +36,7 @@ public final class Facts {
         .addIf(spec.getRetries() > 0, "Retries", Text.count(spec.getRetries()))
         .add("Retry on", retryOn)
         .add("Save signal", spec.getCheckpointSignal())
+        .addIf(spec.getSaveTimeMs() > 0, "Save time", Text.duration(spec.getSaveTimeMs()))
         .add("Folder", spec.getCwd())
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())

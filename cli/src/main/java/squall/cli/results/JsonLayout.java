@@ -97,6 +97,7 @@ final class JsonLayout implements Layout {
     json.writeEndArray();
     unsigned(json, "retryOnLimit", spec.getRetryOnLimit());
     json.writeStringField("checkpointSignal", spec.getCheckpointSignal());
+    unsigned(json, "saveTimeMs", spec.getSaveTimeMs());
     json.writeBooleanField("keepCheckpoint", spec.getKeepCheckpoint());
     json.writeStringField("cwd", spec.getCwd());
     json.writeStringField("setupScript", spec.getSetupScript());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Durations;
 import squall.api.JobSpec;
+import squall.api.Limits;
 import squall.cli.CliException;
 import squall.cli.Converters;
 import squall.cli.Quantities;
@@ -151,8 +152,15 @@ final class JobOptions {
   private String checkpointSignal = "";
 
   @Option(
-      names = "--keep-checkpoint",
+      names = "--save-time",
+      paramLabel = "DURATION",
       order = 141,
+      description = "How long the job needs between that signal and its save. Default: 8s.")
+  private @Nullable String saveTime;
+
+  @Option(
+      names = "--keep-checkpoint",
+      order = 149,
       description = "Keep a failed job's last checkpoint, for 'squall reproduce'.")
   private boolean keepCheckpoint;
 
@@ -181,6 +189,7 @@ final class JobOptions {
       throw CliException.usage("--secret takes only a name. Start workers with that --secret.");
     }
     addTimeout(spec);
+    addSaveTime(spec);
     addAfter(spec);
     return spec.build();
   }
@@ -204,6 +213,21 @@ final class JobOptions {
     } else {
       spec.setTimeoutMs(Durations.parse(timeout).toMillis());
     }
+  }
+
+  private void addSaveTime(JobSpec.Builder spec) {
+    if (saveTime == null) {
+      return;
+    }
+    if (checkpointSignal.isEmpty()) {
+      throw CliException.usage(
+          "--save-time needs --checkpoint-signal, the signal that asks the job to save.");
+    }
+    long ms = Durations.parse(saveTime).toMillis();
+    if (ms == 0 || ms > Limits.SAVE_TIME_MS) {
+      throw CliException.usage("--save-time must be from 1ms to 1h, not %s.", saveTime);
+    }
+    spec.setSaveTimeMs((int) ms);
   }
 
   private void addAfter(JobSpec.Builder spec) {

@@ -99,6 +99,11 @@ public final class Specs {
     Checks.inRange("slots", job.getSlots(), Limits.SLOTS);
     Checks.inRange("memory_mib", job.getMemoryMib(), Integer.MAX_VALUE);
     Checks.inRange("timeout_ms", job.getTimeoutMs(), Durations.LONGEST.toMillis());
+    Checks.inRange("save_time_ms", job.getSaveTimeMs(), Limits.SAVE_TIME_MS);
+    if (job.getSaveTimeMs() != 0 && job.getCheckpointSignal().isEmpty()) {
+      throw INVALID.because(
+          "`save_time_ms` needs `checkpoint_signal`, the signal that asks the job to save.");
+    }
     Checks.inRange("retries", job.getRetries(), MAX_RETRIES);
     Checks.inRange("retry_on_limit", job.getRetryOnLimit(), MAX_RETRIES);
     Checks.atMost("Required labels", job.getRequireCount(), MAX_NEEDS);
