@@ -19,6 +19,8 @@ public final class JobStates {
         .setCancelled(sweep.getCancelled())
         .setHeld(sweep.getHeld())
         .setFlaky(sweep.getFlaky())
+        .setSkipped(sweep.getSkipped())
+        .setWaived(sweep.getWaived())
         .build();
   }
 
