@@ -111,6 +111,12 @@ final class JsonLayout implements Layout {
     list(json, "afterAll", spec.getAfterAllList());
     list(json, "afterEnded", spec.getAfterEndedList());
     json.writeStringField("afterEach", spec.getAfterEach());
+    json.writeObjectFieldStart("use");
+    for (var resource : spec.getUseMap().entrySet()) {
+      unsigned(json, resource.getKey(), resource.getValue());
+    }
+    json.writeEndObject();
+    json.writeStringField("pool", spec.getPool());
     json.writeEndObject();
   }
 
