@@ -28,7 +28,6 @@ class Result:
         data: The JSON object that it wrote to SQUALL_RESULT.
         outcome: Such as "succeeded", "failed", "timeout" or "out_of_memory".
         epoch: The lease that wrote it.
-        skipped: Its exit code is one of `skip_on`.
     """
 
     exit_code: int
@@ -36,7 +35,6 @@ class Result:
     data: Json
     outcome: str
     epoch: int
-    skipped: bool = False
 
     @staticmethod
     def from_json(result: Json) -> "Result":
@@ -46,20 +44,7 @@ class Result:
             data=result.get("data", {}),
             outcome=result.get("outcome", "").removeprefix("OUTCOME_").lower(),
             epoch=result.get("epoch", 0),
-            skipped=result.get("skipped", False),
         )
-
-
-@dataclass(frozen=True, slots=True)
-class Waiver:
-    """A decision that a failure fails no gate or dependency. `by` is the name of a token."""
-
-    by: str
-    reason: str
-
-    @staticmethod
-    def from_json(waiver: Json) -> "Waiver":
-        return Waiver(waiver.get("by", ""), waiver.get("reason", ""))
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +57,6 @@ class Job:
         params: Its row, by column.
         result: Present once it has succeeded or failed.
         flaky: It succeeded only after a failure: its own, or that of a job that it reruns.
-        waiver: Present if it failed, and somebody has waived that.
         raw: The whole job object of the protocol, with its attempts and settings.
     """
 
@@ -84,7 +68,6 @@ class Job:
     result: Result | None
     raw: Json
     flaky: bool = False
-    waiver: Waiver | None = None
 
     @staticmethod
     def from_json(job: Json) -> "Job":
@@ -97,7 +80,6 @@ class Job:
             result=Result.from_json(job["result"]) if "result" in job else None,
             raw=job,
             flaky=job.get("flaky", False),
-            waiver=Waiver.from_json(job["waiver"]) if "waiver" in job else None,
         )
 
     def __repr__(self) -> str:
@@ -110,8 +92,6 @@ class Counts:
 
     Attributes:
         flaky: Part of `succeeded`.
-        skipped: Part of `succeeded`.
-        waived: Part of `failed`.
         filtered_by_state: The selection named states, so jobs that did not pass may be left out.
     """
 
@@ -123,8 +103,6 @@ class Counts:
     cancelled: int
     flaky: int = 0
     filtered_by_state: bool = False
-    skipped: int = 0
-    waived: int = 0
 
     @property
     def ended(self) -> bool:
@@ -132,15 +110,12 @@ class Counts:
 
     @property
     def all_succeeded(self) -> bool:
-        """A gate: every job has succeeded, or its failure is waived.
-
-        It is false also if there are no jobs, or if they were chosen by their state.
-        """
-        return self.succeeded + self.waived == self.total > 0 and not self.filtered_by_state
+        """A gate: false also if there are no jobs, or if they were chosen by their state."""
+        return self.succeeded == self.total > 0 and not self.filtered_by_state
 
     @staticmethod
     def from_json(counts: Json) -> "Counts":
-        names = ("total", *(state.value for state in State), "flaky", "skipped", "waived")
+        names = ("total", *(state.value for state in State), "flaky")
         numbers = {name: int(counts.get(name, 0)) for name in names}
         return Counts(**numbers, filtered_by_state=counts.get("filteredByState", False))
 

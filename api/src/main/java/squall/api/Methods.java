@@ -24,7 +24,6 @@ public final class Methods {
           "GetGroup",
           "Fit",
           "ListQueues",
-          "ListPools",
           "GetTimeline",
           "GetCluster");
 

@@ -52,7 +52,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.cli.output.Text;
 import squall.client.JobStates;
-import squall.core.IndexRanges;
+import squall.core.model.IndexRanges;
 import squall.server.host.http.LoopbackServer;
 
 /** Serves jobs that a test lays out, in pages of two, and records what commands send. */
@@ -172,8 +172,6 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
         .setSucceeded((int) counts.getSucceeded())
         .setFailed((int) counts.getFailed())
         .setCancelled((int) counts.getCancelled())
-        .setSkipped((int) counts.getSkipped())
-        .setWaived((int) counts.getWaived())
         .build();
   }
 

@@ -7,6 +7,12 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.core.command.Grants;
+import squall.core.command.Leases;
+import squall.core.command.Orders;
+import squall.core.model.Entry;
+import squall.core.model.Footprints;
+import squall.core.model.Store;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Grant;
@@ -20,6 +26,15 @@ import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
 import squall.core.proto.StateCheck;
+import squall.core.query.JobViews;
+import squall.core.query.Queries;
+import squall.core.query.Read;
+import squall.core.query.RowFilters;
+import squall.core.state.Branches;
+import squall.core.state.Now;
+import squall.core.state.PartitionView;
+import squall.core.state.State;
+import squall.core.state.StateHashes;
 
 /**
  * One shard of the queue, as a pure function of its log: the same entries give the same jobs on
@@ -28,7 +43,7 @@ import squall.core.proto.StateCheck;
  */
 public final class Partition {
   /** How often a leader is to advance the lease clock while {@link #hasTimers} holds. */
-  public static final int TICK_MS = 200;
+  public static final int TICK_MS = Now.TICK_MS;
 
   private final State state;
   private final Leases leases;
@@ -37,10 +52,7 @@ public final class Partition {
   private final Queries queries;
   private final StateHashes hashes;
   private boolean overdue;
-  private @Nullable Comparison comparison;
-
-  /** Whether this replica's state after an entry was that of the leader named. */
-  public record Comparison(String leader, long index, boolean equal) {}
+  private StateHashes.@Nullable Comparison comparison;
 
   private Partition(State state) {
     this.state = state;
@@ -53,9 +65,11 @@ public final class Partition {
             state.checkpoints,
             state.records,
             state.failureLimits);
-    grants = new Grants(state.batches, state.queues, state.ledger, state.views);
-    orders = new Orders(state, leases);
-    queries = new Queries(state);
+    PartitionView view = new PartitionView(state);
+    RowFilters rowFilters = new RowFilters(view);
+    grants = new Grants(state.batches, state.queues, state.ledger, new JobViews(view));
+    orders = new Orders(state, leases, rowFilters);
+    queries = new Queries(view, rowFilters);
     hashes = new StateHashes(state);
   }
 
@@ -66,20 +80,14 @@ public final class Partition {
 
   /** Is told when a lease cannot be described. It is then granted to nobody, and runs out. */
   public void onLeaseFailure(Consumer<RuntimeException> listener) {
-    grants.onFailure = listener;
+    grants.onFailure(listener);
   }
 
   /** Applies one {@link Entry}. Without {@code answering} the replies are not to be used. */
   public Replies.Builder apply(long index, ByteString bytes, boolean answering) {
     Entry entry = Entry.decode(bytes);
     Commands commands = entry.commands();
-    Now now = state.now;
-    now.index = index;
-    now.entry = bytes;
-    now.format = entry.format();
-    now.wallMs = commands.getWallMs();
-    now.leaseMs = commands.getLeaseMs();
-    now.shipment = commands.getShipment();
+    state.beginEntry(index, bytes, entry);
     Replies.Builder replies = Replies.newBuilder();
     if (commands.hasRollCall()) {
       Branches.hear(commands.getRollCall(), state);
@@ -101,8 +109,7 @@ public final class Partition {
       replies.setHints(state.queues.hints(commands.getHintsSince()));
     }
     comparison = commands.hasCheck() ? hashes.check(commands.getCheck()) : null;
-    now.entry = ByteString.EMPTY;
-    state.writeAhead();
+    state.endEntry();
     return replies;
   }
 
@@ -195,7 +202,7 @@ public final class Partition {
   }
 
   /** What the last entry showed, if it had a check that this replica could compare. */
-  public @Nullable Comparison comparison() {
+  public StateHashes.@Nullable Comparison comparison() {
     return comparison;
   }
 

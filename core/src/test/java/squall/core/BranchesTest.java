@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Lease;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
 import squall.core.proto.Notice;

@@ -8,6 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import squall.core.model.BatchIds;
+import squall.core.model.IndexRanges;
+import squall.core.model.JobId;
 
 class IdsTest {
   @Test

@@ -22,6 +22,8 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Verb;
+import squall.core.model.Entry;
+import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Commands;
 import squall.core.proto.Query;

@@ -11,11 +11,13 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.Entry;
+import squall.core.model.Store;
 
 /** A store and a log in memory. Reading an entry that was released fails the test. */
-final class MemoryStore implements Store {
-  final TreeMap<byte[], byte[]> keys = new TreeMap<>(Arrays::compareUnsigned);
-  final TreeMap<Long, ByteString> log = new TreeMap<>();
+public final class MemoryStore implements Store {
+  public final TreeMap<byte[], byte[]> keys = new TreeMap<>(Arrays::compareUnsigned);
+  public final TreeMap<Long, ByteString> log = new TreeMap<>();
   private final List<Runnable> promised = new ArrayList<>();
   private boolean saving;
 
@@ -47,7 +49,7 @@ final class MemoryStore implements Store {
   }
 
   /** Runs a save, once what the last one left for later is seen not to have changed since. */
-  void inSave(Runnable save) {
+  public void inSave(Runnable save) {
     promised.forEach(Runnable::run);
     promised.clear();
     saving = true;
@@ -73,7 +75,7 @@ final class MemoryStore implements Store {
     return part::toByteArray;
   }
 
-  long bytes() {
+  public long bytes() {
     return keys.entrySet().stream().mapToLong(e -> e.getKey().length + e.getValue().length).sum();
   }
 }

@@ -17,6 +17,7 @@ import squall.api.Lease;
 import squall.api.SetQueueRequest;
 import squall.api.SweepOptions;
 import squall.api.Verb;
+import squall.core.model.BatchIds;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.Filter;

@@ -17,6 +17,7 @@ import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobState;
 import squall.api.Verb;
+import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.Filter;
 import squall.core.proto.FollowQuery;
@@ -25,6 +26,7 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
 import squall.core.proto.SweepDefinition;
+import squall.core.query.Read;
 
 /** A read may be stopped after any step, and entries may be applied between any two. */
 class ReadStepsTest {

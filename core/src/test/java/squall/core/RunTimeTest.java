@@ -8,6 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Verdict;
 

@@ -18,6 +18,10 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Row;
+import squall.core.model.EncodedLeases;
+import squall.core.model.Entry;
+import squall.core.model.IndexRanges;
+import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
 import squall.core.proto.ActOnQueue;
@@ -51,17 +55,20 @@ import squall.core.proto.Scope;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
+import squall.core.query.Read;
+import squall.core.query.Selection;
+import squall.core.state.StateHashes;
 
 /**
  * One partition for tests, as three replicas. One never saves; one saves, cuts its log and restarts
  * at random; one does the same but never answers commands. Every test thereby also checks that they
  * give the same answers.
  */
-final class Shard {
-  static final int LEASE_MS = 30_000;
+public final class Shard {
+  public static final int LEASE_MS = 30_000;
 
-  final Replica restless;
-  final Replica steady;
+  public final Replica restless;
+  public final Replica steady;
   private final Replica follower;
   private final int number;
   private final int partitions;
@@ -70,10 +77,10 @@ final class Shard {
   private long wallMs = 1_000_000;
 
   /** One copy of the partition. */
-  final class Replica {
-    final MemoryStore store = new MemoryStore();
+  public final class Replica {
+    public final MemoryStore store = new MemoryStore();
     private Partition partition = Partition.open(number, partitions, store);
-    private Partition.@Nullable Comparison comparison;
+    private StateHashes.@Nullable Comparison comparison;
 
     private Replies apply(ByteString entry, boolean answering) {
       Replies replies = partition.apply(index, entry, answering).build();
@@ -82,7 +89,7 @@ final class Shard {
       return replies;
     }
 
-    void restart(long releaseThrough) {
+    public void restart(long releaseThrough) {
       save(releaseThrough);
       reopen();
     }
@@ -93,11 +100,11 @@ final class Shard {
       return done[0];
     }
 
-    boolean wantsSave() {
+    public boolean wantsSave() {
       return partition.wantsSave();
     }
 
-    void reopen() {
+    public void reopen() {
       partition = Partition.open(number, partitions, store);
     }
 
@@ -124,16 +131,16 @@ final class Shard {
   }
 
   /** The format of the entries that follow. */
-  byte format = Entry.FORMAT;
+  public byte format = Entry.FORMAT;
 
   /** Whether two of the replicas save and restart at random. */
-  boolean fidgets = true;
+  public boolean fidgets = true;
 
-  Shard() {
+  public Shard() {
     this(0, 1);
   }
 
-  Shard(int number, int partitions) {
+  public Shard(int number, int partitions) {
     this.number = number;
     this.partitions = partitions;
     steady = new Replica();
@@ -141,7 +148,7 @@ final class Shard {
     follower = new Replica();
   }
 
-  Replies apply(Commands.Builder commands, ByteString... checkpoints) {
+  public Replies apply(Commands.Builder commands, ByteString... checkpoints) {
     index++;
     commands.setWallMs(++wallMs).setLeaseMs(LEASE_MS);
     ByteString encoded = Entry.encode(commands.build(), List.of(checkpoints));
@@ -155,15 +162,15 @@ final class Shard {
   }
 
   /** Whether each replica that could compare its hash with the steady one's found it equal. */
-  List<Boolean> check() {
+  public List<Boolean> check() {
     apply(Commands.newBuilder().setCheck(steady.partition.nextCheck().setSeed(random.nextLong())));
     return Stream.of(restless, follower)
         .flatMap(replica -> Stream.ofNullable(replica.comparison))
-        .map(Partition.Comparison::equal)
+        .map(StateHashes.Comparison::equal)
         .toList();
   }
 
-  QueryReply query(Query.Builder query) {
+  public QueryReply query(Query.Builder query) {
     QueryReply reply = steady.partition.query(query.build()).build();
     assertThat(restless.partition.query(query.build()).build()).isEqualTo(reply);
     assertThat(follower.partition.query(query.build()).build()).isEqualTo(reply);
@@ -171,16 +178,16 @@ final class Shard {
   }
 
   /** Begins a read at the replica that never restarts. */
-  Read read(Query.Builder query) {
+  public Read read(Query.Builder query) {
     return steady.partition.read(query.build());
   }
 
-  OrderReply order(Order.Builder order) {
+  public OrderReply order(Order.Builder order) {
     return apply(Commands.newBuilder().addOrders(order)).getOrders(0);
   }
 
   /** Carries the next parcel twice, and gives a way to do so again. Null if there is none. */
-  @Nullable Runnable deliverParcel(Shard to) {
+  public @Nullable Runnable deliverParcel(Shard to) {
     Query.Builder ask = Query.newBuilder().setOutbox(OutboxQuery.newBuilder().setTo(to.number));
     Parcel parcel = query(ask).getOutbox().getParcel();
     if (parcel.getNoticesCount() == 0) {
@@ -202,12 +209,12 @@ final class Shard {
     return again;
   }
 
-  static JobSpec.Builder spec() {
+  public static JobSpec.Builder spec() {
     return JobSpec.newBuilder().setQueue("default").setSlots(1);
   }
 
   /** A submission of jobs whose commands are "run 0", "run 1" and so on. */
-  static Order.Builder jobs(JobSpec.Builder spec, int count) {
+  public static Order.Builder jobs(JobSpec.Builder spec, int count) {
     List<Row> commands =
         IntStream.range(0, count)
             .mapToObj(i -> Row.newBuilder().addValues("run").addValues("" + i).build())
@@ -220,34 +227,34 @@ final class Shard {
     return Order.newBuilder().setSubmit(Submit.newBuilder().addBatches(batch));
   }
 
-  static Order.Builder sweep(JobSpec.Builder spec, SweepDefinition.Builder sweep) {
+  public static Order.Builder sweep(JobSpec.Builder spec, SweepDefinition.Builder sweep) {
     sweep.setTotal(IndexRanges.parse(sweep.getIndexes()).getCardinality());
     BatchHeader.Builder header = BatchHeader.newBuilder().setSpec(spec).setSweep(sweep);
     return Order.newBuilder()
         .setSubmit(Submit.newBuilder().addBatches(NewBatch.newBuilder().setHeader(header)));
   }
 
-  static List<ByteString> pages(List<Row> rows) {
+  public static List<ByteString> pages(List<Row> rows) {
     return Lists.partition(rows, 64).stream()
         .map(page -> Page.newBuilder().addAllRows(Lists.transform(page, Row::toByteString)))
         .map(page -> page.build().toByteString())
         .toList();
   }
 
-  long submit(Order.Builder order) {
+  public long submit(Order.Builder order) {
     return order(order).getBatches(0);
   }
 
-  JobId submitOne(JobSpec.Builder spec) {
+  public JobId submitOne(JobSpec.Builder spec) {
     return new JobId(submit(jobs(spec, 1)), 0);
   }
 
-  Hints hints() {
+  public Hints hints() {
     return query(Query.newBuilder().setHints(HintsQuery.getDefaultInstance())).getHints();
   }
 
   /** Leases up to this many jobs, most urgent lane first. */
-  List<Lease> lease(int count) {
+  public List<Lease> lease(int count) {
     List<Lease> leases = new ArrayList<>();
     List<LaneHint> lanes = new ArrayList<>(hints().getLanesList());
     lanes.sort((a, b) -> Integer.compare(b.getKey().getPriority(), a.getKey().getPriority()));
@@ -260,18 +267,18 @@ final class Shard {
     return leases;
   }
 
-  Lease lease() {
+  public Lease lease() {
     List<Lease> leases = lease(1);
     assertThat(leases).hasSize(1);
     return leases.getFirst();
   }
 
-  JobId id(Lease lease) {
+  public JobId id(Lease lease) {
     return Objects.requireNonNull(JobId.parse(lease.getJobId(), partitions));
   }
 
   /** Returns whether the lease still holds. */
-  boolean renew(Lease lease) {
+  public boolean renew(Lease lease) {
     JobId job = id(lease);
     Renewals.Builder renewals =
         Renewals.newBuilder()
@@ -281,12 +288,12 @@ final class Shard {
     return apply(Commands.newBuilder().setRenewals(renewals)).getLostCount() == 0;
   }
 
-  Ruling checkpoint(Lease lease, long sequence, String text) {
+  public Ruling checkpoint(Lease lease, long sequence, String text) {
     ByteString data = ByteString.copyFromUtf8(text);
     return apply(Commands.newBuilder().addSaves(save(lease, sequence, data)), data).getSaves(0);
   }
 
-  Save.Builder save(Lease lease, long sequence, ByteString data) {
+  public Save.Builder save(Lease lease, long sequence, ByteString data) {
     return Save.newBuilder()
         .setBatch(id(lease).batch())
         .setIndex(id(lease).index())
@@ -296,7 +303,7 @@ final class Shard {
         .setCrc32C(Entry.checksum(data));
   }
 
-  Ruling complete(Lease lease, int exitCode, String output) {
+  public Ruling complete(Lease lease, int exitCode, String output) {
     Verdict.Builder verdict =
         Verdict.newBuilder()
             .setExitCode(exitCode)
@@ -305,12 +312,12 @@ final class Shard {
     return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
   }
 
-  Ruling release(Lease lease) {
+  public Ruling release(Lease lease) {
     Verdict.Builder verdict = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
     return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
   }
 
-  Finish.Builder finish(Lease lease, Verdict.Builder verdict) {
+  public Finish.Builder finish(Lease lease, Verdict.Builder verdict) {
     return Finish.newBuilder()
         .setBatch(id(lease).batch())
         .setIndex(id(lease).index())
@@ -318,13 +325,13 @@ final class Shard {
         .setVerdict(verdict);
   }
 
-  OrderReply act(long batch, Act.Builder act) {
+  public OrderReply act(long batch, Act.Builder act) {
     return order(
         Order.newBuilder().setActOnBatch(ActOnBatch.newBuilder().setBatch(batch).setAct(act)));
   }
 
   /** Asks for all of a queue in one step, naming at most this many of its set-aside batches. */
-  OrderReply actAtOnce(String queue, Act.Builder act, int named) {
+  public OrderReply actAtOnce(String queue, Act.Builder act, int named) {
     List<Long> setAside = query(Query.newBuilder().setSetAside(queue)).getBatchesList();
     AtOnce.Builder atOnce = AtOnce.newBuilder().addAllSetAside(Iterables.limit(setAside, named));
     return order(
@@ -333,7 +340,7 @@ final class Shard {
   }
 
   /** Every job, by the order of its batch. */
-  List<Job> jobs() {
+  public List<Job> jobs() {
     List<Job> jobs = new ArrayList<>();
     ScanQuery.Builder page = ScanQuery.newBuilder().setLimit(1_000);
     QueryReply reply;
@@ -345,31 +352,31 @@ final class Shard {
     return jobs;
   }
 
-  void advance(int ms) {
+  public void advance(int ms) {
     for (int left = ms; left > 0; left -= 1_000) {
       apply(Commands.newBuilder().setTickMs(Math.min(1_000, left)));
     }
   }
 
-  void letLeasesLapse() {
+  public void letLeasesLapse() {
     advance(LEASE_MS + 1_000);
   }
 
-  Job job(JobId id) {
+  public Job job(JobId id) {
     return query(Query.newBuilder().setJobs(JobsQuery.newBuilder().addJobs(id.toRef()))).getJobs(0);
   }
 
-  Counts count(Scope.Builder scope) {
+  public Counts count(Scope.Builder scope) {
     return query(Query.newBuilder().setCount(ScanQuery.newBuilder().setScope(scope))).getCounts();
   }
 
   /** A filter, though it passes every job, makes the partition read each batch. */
-  Counts countByScan(String queue) {
+  public Counts countByScan(String queue) {
     Filter.Builder all = Filter.newBuilder().putWhere("state", String.join(",", Selection.STATES));
     return count(Scope.newBuilder().setQueue(queue).setFilter(all));
   }
 
-  Counts counts(long batch) {
+  public Counts counts(long batch) {
     Query.Builder query = Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch));
     return query(query).getParts(0).getCounts();
   }

@@ -16,6 +16,7 @@ import squall.api.FollowReply;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Selector;
+import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
 import squall.core.proto.Query;

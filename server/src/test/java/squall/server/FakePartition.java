@@ -12,7 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.core.Entry;
+import squall.core.model.Entry;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Keyspace;

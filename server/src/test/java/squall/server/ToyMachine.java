@@ -16,7 +16,7 @@ import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
-import squall.core.EncodedLeases;
+import squall.core.model.EncodedLeases;
 import squall.platform.Loop;
 
 /**

@@ -11,7 +11,7 @@ import squall.api.GetJobsRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Outcome;
-import squall.core.Entry;
+import squall.core.model.Entry;
 import squall.core.proto.Commands;
 import squall.simulation.check.Check;
 import squall.simulation.check.ServerLogs;

@@ -24,7 +24,7 @@ import squall.cli.output.Text;
 import squall.client.PastRuns;
 import squall.client.Rows;
 import squall.client.SquallClient;
-import squall.core.IndexRanges;
+import squall.core.model.IndexRanges;
 
 /** A submission that has been read, and can be shown or sent. */
 sealed interface Plan extends Closeable {

@@ -13,7 +13,7 @@ import squall.cli.output.JobText;
 import squall.cli.output.ProgressLine;
 import squall.cli.output.Text;
 import squall.client.JobStates;
-import squall.core.Lengths;
+import squall.core.model.Lengths;
 
 /** A sweep, for people. */
 final class SweepView {

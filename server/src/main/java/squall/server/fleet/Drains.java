@@ -12,7 +12,7 @@ import squall.api.Done;
 import squall.api.Drain;
 import squall.api.Limits;
 import squall.api.Order;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
 import squall.server.lease.Session;

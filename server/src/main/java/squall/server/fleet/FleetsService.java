@@ -24,7 +24,7 @@ import squall.api.SetQueueRequest;
 import squall.api.Timeline;
 import squall.api.TimelineRequest;
 import squall.api.Token;
-import squall.core.Shapes;
+import squall.core.model.Shapes;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;

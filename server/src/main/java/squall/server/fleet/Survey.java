@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.replication.Answer;
 import squall.replication.Cluster;
 import squall.server.FrontParts;

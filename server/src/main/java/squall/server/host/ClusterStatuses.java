@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
 import squall.api.ClusterStatus;
 import squall.api.PartitionStatus;
 import squall.api.ServerStatus;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.ClusterView;

@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import squall.core.Partition.Comparison;
+import squall.core.state.StateHashes.Comparison;
 import squall.server.partition.Comparisons;
 
 /**

@@ -9,7 +9,7 @@ import squall.api.Hello;
 import squall.api.Lease;
 import squall.api.LeaseReply;
 import squall.api.Limits;
-import squall.core.EncodedLeases;
+import squall.core.model.EncodedLeases;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;

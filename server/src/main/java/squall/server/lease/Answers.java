@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Rejection;
 import squall.api.ServerMessage;
-import squall.core.EncodedLeases;
+import squall.core.model.EncodedLeases;
 import squall.core.proto.Ruling;
 import squall.platform.Loop;
 import squall.server.call.Refusal;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.RenewalAnswer;
-import squall.core.JobId;
+import squall.core.model.JobId;
 import squall.platform.Loop;
 import squall.server.call.Refusal;
 import squall.server.route.Partitions;

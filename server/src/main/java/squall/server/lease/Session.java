@@ -15,7 +15,7 @@ import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
-import squall.core.EncodedLeases;
+import squall.core.model.EncodedLeases;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
 import squall.server.jobs.input.Checks;

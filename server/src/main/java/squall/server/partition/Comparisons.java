@@ -1,6 +1,6 @@
 package squall.server.partition;
 
-import squall.core.Partition.Comparison;
+import squall.core.state.StateHashes.Comparison;
 
 /** Hears how one server's replicas compare with their leaders'. It is called on their loops. */
 public interface Comparisons {

@@ -12,12 +12,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import squall.core.Codecs;
 import squall.core.Partition;
+import squall.core.model.Codecs;
 import squall.core.proto.Hints;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.Replies;
+import squall.core.state.StateHashes;
 import squall.platform.Loop;
 import squall.platform.StoreException;
 import squall.replication.Machine;
@@ -78,7 +79,7 @@ public final class PartitionMachine implements Machine {
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     Replies.Builder replies = partition.apply(index, command, wantsAnswer);
     slices.noteEntry();
-    Partition.Comparison comparison = partition.comparison();
+    StateHashes.Comparison comparison = partition.comparison();
     if (comparison != null) {
       comparisons.compared(number, comparison);
     }

@@ -3,9 +3,9 @@ package squall.server.partition;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.core.Partition;
-import squall.core.Read;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
+import squall.core.query.Read;
 
 /** A query that a replica has yet to answer. The replica's loop owns it. */
 final class PendingRead {

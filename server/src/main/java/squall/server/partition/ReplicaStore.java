@@ -3,7 +3,7 @@ package squall.server.partition;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.core.Store;
+import squall.core.model.Store;
 import squall.replication.Keyspace;
 import squall.replication.Machine.CommandLog;
 

@@ -3,7 +3,7 @@ package squall.server.partition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import squall.core.Entry;
+import squall.core.model.Entry;
 import squall.core.proto.Commands;
 import squall.core.proto.RollCall;
 import squall.platform.Loop;

@@ -1,8 +1,8 @@
 package squall.server.partition;
 
 import java.util.List;
-import squall.core.Entry;
 import squall.core.Partition;
+import squall.core.model.Entry;
 import squall.core.proto.Commands;
 import squall.platform.Loop;
 import squall.replication.Machine.Leadership;

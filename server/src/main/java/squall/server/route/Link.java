@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;

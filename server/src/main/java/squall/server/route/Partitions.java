@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;

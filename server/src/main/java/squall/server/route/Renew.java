@@ -3,7 +3,7 @@ package squall.server.route;
 import java.util.Arrays;
 import java.util.List;
 import squall.api.LeaseRef;
-import squall.core.JobId;
+import squall.core.model.JobId;
 import squall.core.proto.Renewals;
 
 /**

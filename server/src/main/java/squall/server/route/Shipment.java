@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import squall.api.LeaseRef;
-import squall.core.Entry;
+import squall.core.model.Entry;
 import squall.core.proto.Commands;
 import squall.core.proto.Renewals;
 import squall.core.proto.Replies;

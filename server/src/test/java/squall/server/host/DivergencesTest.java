@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import squall.api.ClusterStatus;
 import squall.api.ClusterStatusRequest;
-import squall.core.Partition.Comparison;
+import squall.core.state.StateHashes.Comparison;
 
 class DivergencesTest {
   @Test

@@ -34,8 +34,8 @@ import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.api.Verb;
-import squall.core.BatchIds;
-import squall.core.JobId;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
 
 /** What a repeat, a delete or an outage does between the steps of a call. */
 class DecideOnceTest {

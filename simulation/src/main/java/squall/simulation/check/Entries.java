@@ -2,8 +2,8 @@ package squall.simulation.check;
 
 import java.util.StringJoiner;
 import squall.api.Lease;
-import squall.core.EncodedLeases;
-import squall.core.JobId;
+import squall.core.model.EncodedLeases;
+import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Granted;

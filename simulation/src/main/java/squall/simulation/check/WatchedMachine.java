@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import squall.api.Job;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.OutboxQuery;
 import squall.core.proto.Query;

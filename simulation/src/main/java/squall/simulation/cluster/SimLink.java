@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
-import squall.core.EncodedLeases;
+import squall.core.model.EncodedLeases;
 import squall.rig.check.WorkerTap;
 import squall.simulation.check.Trace;
 import squall.worker.Link;

@@ -4,7 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.platform.sim.SimNetwork;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Frame;

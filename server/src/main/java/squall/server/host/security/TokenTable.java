@@ -16,7 +16,7 @@ import squall.api.Limits;
 import squall.api.ListTokensReply;
 import squall.api.Role;
 import squall.api.Token;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
 

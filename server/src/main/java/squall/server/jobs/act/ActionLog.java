@@ -15,7 +15,7 @@ import squall.api.Limits;
 import squall.api.ListActionsReply;
 import squall.api.ListActionsRequest;
 import squall.api.Selector;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Query;
 import squall.server.call.Calls;
@@ -33,7 +33,7 @@ public record ActionLog(Finder finder) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ListActionsReply>> list(ListActionsRequest request) {
-    Selector selector = request.getSelector().toBuilder().clearWhere().clearWhereNot().build();
+    Selector selector = request.getSelector().toBuilder().clearWhere().build();
     Target target = Target.of(selector, finder.partitionCount());
     long[] positions = Cursor.ACTIONS.decode(request.getPageToken(), finder.partitionCount());
     return () ->

@@ -2,7 +2,7 @@ package squall.server.jobs.find;
 
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.core.proto.Query;
 
 /** The indexes of a sweep's selected jobs. */

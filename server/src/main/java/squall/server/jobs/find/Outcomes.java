@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 
 /** How many jobs and sweeps stand, whichever each ID names, in a few queries. */
 public final class Outcomes {

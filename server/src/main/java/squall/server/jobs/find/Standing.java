@@ -6,8 +6,8 @@ import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import squall.api.Counts;
 import squall.api.JobCounts;
-import squall.core.BatchIds;
-import squall.core.Codecs;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Part;
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;

@@ -8,7 +8,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import squall.api.ListSweepsRequest;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.Part;
 import squall.core.proto.Query;
 import squall.core.proto.SweepsQuery;

@@ -1,6 +1,6 @@
 package squall.server.jobs.find;
 
-import static squall.core.Selection.STATES;
+import static squall.core.query.Selection.STATES;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Selector;
-import squall.core.BatchIds;
-import squall.core.IndexRanges;
-import squall.core.JobId;
+import squall.core.model.BatchIds;
+import squall.core.model.IndexRanges;
+import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Filter;
 import squall.core.proto.Scope;

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
-import squall.core.Codecs;
-import squall.core.Lengths;
+import squall.core.model.Codecs;
+import squall.core.model.Lengths;
 import squall.core.proto.LengthCounts;
 
 /**

@@ -2,7 +2,7 @@ package squall.server.jobs.read;
 
 import java.util.List;
 import squall.api.Job;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
 

@@ -7,7 +7,7 @@ import static squall.api.Limits.ROWS_IN_PAGE;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.JobRef;
 import squall.core.proto.Query;

@@ -11,7 +11,7 @@ import squall.api.Job;
 import squall.api.Limits;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;

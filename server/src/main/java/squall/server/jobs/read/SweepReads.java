@@ -16,7 +16,7 @@ import squall.api.ListSweepsRequest;
 import squall.api.Spread;
 import squall.api.Sweep;
 import squall.api.Usage;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.LengthCounts;
 import squall.core.proto.Part;
@@ -187,8 +187,6 @@ public final class SweepReads {
         .setCancelled(toIntExact(counts.getCancelled()))
         .setHeld(toIntExact(counts.getHeld()))
         .setFlaky(toIntExact(counts.getFlaky()))
-        .setSkipped(toIntExact(counts.getSkipped()))
-        .setWaived(toIntExact(counts.getWaived()))
         .setJob(header.getSpec())
         .setOptions(header.getSweep().getOptions())
         .addAllColumns(header.getSweep().getColumnsList())

@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.replication.Answer;

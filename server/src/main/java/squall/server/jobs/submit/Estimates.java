@@ -8,7 +8,7 @@ import java.util.List;
 import squall.api.Durations;
 import squall.api.Row;
 import squall.api.SweepOptions;
-import squall.core.Lengths;
+import squall.core.model.Lengths;
 import squall.server.jobs.input.Checks;
 
 /**

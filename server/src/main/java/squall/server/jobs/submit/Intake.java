@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.SubmitSweepReply;
-import squall.core.BatchIds;
+import squall.core.model.BatchIds;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import squall.api.JobSpec;
-import squall.core.Footprints;
+import squall.core.model.Footprints;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Submit;
 

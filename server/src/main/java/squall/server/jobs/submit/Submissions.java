@@ -13,7 +13,7 @@ import squall.api.SubmitRequest;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.api.Token;
-import squall.core.JobId;
+import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;

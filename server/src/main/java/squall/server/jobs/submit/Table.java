@@ -9,7 +9,7 @@ import squall.api.Durations;
 import squall.api.Limits;
 import squall.api.RowSet;
 import squall.api.SweepOptions;
-import squall.core.JobId;
+import squall.core.model.JobId;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.Keys;

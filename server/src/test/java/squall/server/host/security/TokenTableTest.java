@@ -75,8 +75,7 @@ class TokenTableTest {
             "Act",
             "SetFleet",
             "Retire",
-            "SetQueue",
-            "SetPool");
+            "SetQueue");
   }
 
   @Test

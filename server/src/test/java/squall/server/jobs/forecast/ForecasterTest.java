@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import squall.api.Forecast;
 import squall.api.JobSpec;
 import squall.api.Sweep;
-import squall.core.Codecs;
+import squall.core.model.Codecs;
 
 class ForecasterTest {
   private static final int MINUTE = 60_000;

@@ -18,8 +18,8 @@ import org.HdrHistogram.Histogram;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Sweep;
-import squall.core.Codecs;
-import squall.core.Lengths;
+import squall.core.model.Codecs;
+import squall.core.model.Lengths;
 import squall.core.proto.LengthCounts;
 
 /** Sets the forecast against sweeps that are played out job by job. */

@@ -1,0 +1,172 @@
+package squall.core.command;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Verb;
+import squall.core.model.BatchIds;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnBatch;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.Notice;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.Watch;
+import squall.core.query.RowFilters;
+import squall.core.query.Selection;
+import squall.core.state.Batch;
+import squall.core.state.Batches;
+import squall.core.state.Ledger;
+import squall.core.state.Pool;
+import squall.core.state.State;
+
+/**
+ * Cancels, holds, releases, reprioritises and deletes: one job, one batch, a slice of a queue, or
+ * all of it.
+ */
+final class Actions {
+  private static final int BATCHES_IN_SLICE = 1_000;
+
+  private final State state;
+  private final Submissions submissions;
+  private final RowFilters rowFilters;
+
+  Actions(State state, Submissions submissions, RowFilters rowFilters) {
+    this.rowFilters = rowFilters;
+    this.state = state;
+    this.submissions = submissions;
+  }
+
+  OrderReply.Builder onBatch(ActOnBatch order) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    Act act = order.getAct();
+    Batch batch = state.batches.find(order.getBatch());
+    if (batch == null || (order.hasIndex() && !batch.all().contains(order.getIndex()))) {
+      return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
+    }
+    if (!batch.queue().startsWith(order.getQueuePrefix())) {
+      return reply.setRuling(Ruling.RULING_FORBIDDEN);
+    }
+    if (act.getVerb() == Verb.VERB_DELETE && !batch.hasEnded()) {
+      return reply.setRuling(Ruling.RULING_UNFINISHED);
+    }
+    if (order.hasIndex()) {
+      return reply.setChanged(
+          apply(act, batch, RoaringBitmap.bitmapOf(order.getIndex()), select(act)));
+    }
+    return onWhole(batch, act);
+  }
+
+  /** Acts on a batch whose home this is, here and in its other partitions. */
+  OrderReply.Builder onWhole(Batch batch, Act act) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    if (BatchIds.isSpread(batch.id)) {
+      reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(batch.id).setAct(act)));
+    }
+    return reply.setChanged(apply(act, batch, batch.all(), select(act)));
+  }
+
+  /** Does here what a sweep's home has committed. */
+  long onPart(long sweep, Act act) {
+    Batch batch = state.batches.find(sweep);
+    return batch == null ? 0 : apply(act, batch, batch.all(), select(act));
+  }
+
+  OrderReply.Builder onQueue(ActOnQueue order) {
+    Act act = order.getAct();
+    boolean deleting = act.getVerb() == Verb.VERB_DELETE;
+    Selection selection = select(act);
+    if (order.hasAtOnce()) {
+      OptionalLong changed =
+          state.wholeQueues.act(order, batch -> apply(act, batch, batch.all(), selection));
+      if (changed.isPresent()) {
+        return OrderReply.newBuilder().setChanged(changed.getAsLong());
+      }
+    }
+    Batches.Slice slice =
+        state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, !deleting);
+    OrderReply.Builder reply = OrderReply.newBuilder().setNextBatch(slice.next());
+    return reply.setChanged(
+        state.batches.sum(
+            slice,
+            batch ->
+                deleting && BatchIds.isSweep(batch.id)
+                    ? deleteOrName(batch, reply)
+                    : apply(act, batch, batch.all(), selection)));
+  }
+
+  /** Only a server can see that a spread sweep has ended everywhere, so its home just names it. */
+  private long deleteOrName(Batch sweep, OrderReply.Builder reply) {
+    if (state.now.format() < 3) {
+      return 0;
+    }
+    if (!BatchIds.isSpread(sweep.id)) {
+      return delete(sweep);
+    }
+    if (state.now.isHomeOf(sweep.id) && sweep.hasEnded()) {
+      reply.addBatches(sweep.id);
+    }
+    return 0;
+  }
+
+  /** Counts their jobs in all partitions. One that somebody else has deleted counts as none. */
+  OrderReply.Builder deleteSweeps(List<Long> sweeps) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    Act delete = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
+    for (long id : sweeps) {
+      Batch sweep = state.batches.find(id);
+      if (sweep != null) {
+        reply.setChanged(reply.getChanged() + sweep.header().getSweep().getTotal());
+        reply.setNotice(onWhole(sweep, delete).getNotice());
+      }
+    }
+    return reply;
+  }
+
+  private Selection select(Act act) {
+    return rowFilters.selection(act.getFilter());
+  }
+
+  private long apply(Act act, Batch batch, RoaringBitmap among, Selection selection) {
+    Ledger ledger = state.ledger;
+    if (act.getVerb() == Verb.VERB_RELEASE) {
+      state.dependants.beforeRelease(batch);
+    }
+    long changed =
+        switch (act.getVerb()) {
+          case VERB_CANCEL -> ledger.cancel(batch, selection.pick(batch, among), act.getReason());
+          case VERB_HOLD, VERB_RELEASE ->
+              ledger.reclassify(
+                  batch,
+                  selection.pick(batch, among),
+                  kind ->
+                      new Pool.Kind(
+                          kind.priority(), act.getVerb() == Verb.VERB_HOLD, kind.suspect()));
+          case VERB_PRIORITIZE ->
+              ledger.reclassify(
+                  batch,
+                  selection.pick(batch, among),
+                  kind -> new Pool.Kind(act.getPriority(), kind.held(), kind.suspect()));
+          case VERB_DELETE -> delete(batch);
+          case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
+        };
+    if (act.getUnblock()) {
+      ledger.unblock(batch);
+      state.watches.change(batch.id, Watch.Builder::clearAfter);
+    }
+    if (act.getUnwatch()) {
+      state.watches.change(batch.id, Watch.Builder::clearMaxFailures);
+    }
+    return changed;
+  }
+
+  private int delete(Batch batch) {
+    if (!batch.hasEnded()) {
+      return 0;
+    }
+    state.wholeQueues.list(batch);
+    submissions.delete(batch);
+    state.pruner.deleted(batch.total);
+    return batch.total;
+  }
+}

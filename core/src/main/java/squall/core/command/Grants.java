@@ -1,0 +1,92 @@
+package squall.core.command;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.Grant;
+import squall.core.proto.Granted;
+import squall.core.query.JobViews;
+import squall.core.state.Batch;
+import squall.core.state.Batches;
+import squall.core.state.Lane;
+import squall.core.state.Ledger;
+import squall.core.state.Pool;
+import squall.core.state.QueueState;
+import squall.core.state.Queues;
+import squall.core.state.Started;
+
+/** Leases jobs from the head of a lane. Which lane is the dispatcher's choice; whether, is ours. */
+public final class Grants {
+  /** About the most that the leases of one entry may weigh. */
+  private static final long ENTRY_BYTES = 8 << 20;
+
+  /** Entries of a lane that one entry of the log may find empty and drop. */
+  private static final int SKIPS_IN_ENTRY = 2_000;
+
+  private final Batches batches;
+  private final Queues queues;
+  private final Ledger ledger;
+  private final JobViews views;
+  private Consumer<RuntimeException> onFailure =
+      failure -> {
+        throw failure;
+      };
+
+  private long bytesLeft;
+  private int skipsLeft;
+
+  public Grants(Batches batches, Queues queues, Ledger ledger, JobViews views) {
+    this.batches = batches;
+    this.queues = queues;
+    this.ledger = ledger;
+    this.views = views;
+  }
+
+  public void onFailure(Consumer<RuntimeException> listener) {
+    onFailure = listener;
+  }
+
+  public void beginEntry() {
+    bytesLeft = ENTRY_BYTES;
+    skipsLeft = SKIPS_IN_ENTRY;
+  }
+
+  /** Only a replica that is to answer describes the leases, which may take reads. */
+  public void grant(Grant grant, Granted.@Nullable Builder answer) {
+    Lane lane = queues.lane(grant.getLane());
+    QueueState queue = lane == null ? null : queues.find(lane.key.getQueue());
+    if (lane == null || queue == null || queues.isBraked()) {
+      return;
+    }
+    queues.changed(lane);
+    Pool.Kind kind = lane.poolKind();
+    int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room()));
+    long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
+    while (left > 0 && lane.waiting() > 0 && bytesLeft > stopAt && skipsLeft > 0) {
+      if (lane.length() < grant.getMinLength()) {
+        break;
+      }
+      Batch batch = batches.find(lane.firstBatch());
+      Pool pool = batch == null ? null : batch.pool(kind);
+      if (batch == null || pool == null) {
+        lane.removeFirst();
+        skipsLeft--;
+        continue;
+      }
+      Started job = ledger.start(lane, batch, pool, grant.getWorker());
+      left--;
+      bytesLeft -= views.leaseBytesAtMost(job);
+      if (answer != null) {
+        describe(job, answer);
+      }
+    }
+  }
+
+  /** Describing changes nothing, so the replica is sound however it fails. */
+  private void describe(Started job, Granted.Builder answer) {
+    try {
+      answer.addLeases(views.lease(job));
+    } catch (RuntimeException e) {
+      onFailure.accept(e);
+    }
+  }
+}

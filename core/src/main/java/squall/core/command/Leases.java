@@ -1,0 +1,240 @@
+package squall.core.command;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.JobSpec;
+import squall.api.Outcome;
+import squall.core.proto.Ended;
+import squall.core.proto.Finish;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+import squall.core.proto.Verdict;
+import squall.core.query.JobViews;
+import squall.core.state.Batch;
+import squall.core.state.Batches;
+import squall.core.state.Checkpoints;
+import squall.core.state.FailureLimits;
+import squall.core.state.Ledger;
+import squall.core.state.Now;
+import squall.core.state.Records;
+import squall.core.state.Started;
+import squall.core.state.Timers;
+
+/**
+ * What may be done with a lease. Every report passes one fence: the job is running, and the epoch
+ * is its current one. The lease clock decides only how soon a silent holder is replaced.
+ */
+public final class Leases {
+  /** Leases expired by one tick, so that other commands get through a mass expiry. */
+  private static final int EXPIRIES_IN_TICK = 1_000;
+
+  private static final int DEFAULT_EXCUSES = 10;
+  private static final long FIRST_PAUSE_MS = 1_000;
+  private static final long LONGEST_PAUSE_MS = 60_000;
+
+  /** How much of its output an attempt keeps if it gave no result. */
+  private static final int DETAIL_BYTES = 1_024;
+
+  private final Now now;
+  private final Batches batches;
+  private final Ledger ledger;
+  private final Timers timers;
+  private final Checkpoints checkpoints;
+  private final Records records;
+  private final FailureLimits failureLimits;
+
+  public Leases(
+      Now now,
+      Batches batches,
+      Ledger ledger,
+      Timers timers,
+      Checkpoints checkpoints,
+      Records records,
+      FailureLimits failureLimits) {
+    this.now = now;
+    this.batches = batches;
+    this.ledger = ledger;
+    this.timers = timers;
+    this.checkpoints = checkpoints;
+    this.records = records;
+    this.failureLimits = failureLimits;
+  }
+
+  /** The fence. Returns the job if that is its lease, and otherwise null. */
+  private @Nullable Started holder(long batch, int index, int epoch) {
+    Started job = batches.started(batch, index);
+    return job != null && job.isRunning() && job.epoch() == epoch ? job : null;
+  }
+
+  public Ruling renew(long batch, int index, int epoch) {
+    Started job = holder(batch, index, epoch);
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    ledger.renew(job);
+    return Ruling.RULING_ACCEPTED;
+  }
+
+  /** One with the accepted sequence changes nothing either way, so only its sender need be told. */
+  public Ruling save(Save save, int dataOffset, boolean answering) {
+    Started job = holder(save.getBatch(), save.getIndex(), save.getEpoch());
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    if (save.getSequence() > job.checkpointSequence()) {
+      ledger.acceptCheckpoint(job, save, dataOffset);
+      return Ruling.RULING_ACCEPTED;
+    }
+    return answering && isRepeat(job, save, dataOffset)
+        ? Ruling.RULING_ACCEPTED
+        : Ruling.RULING_OLD_SEQUENCE;
+  }
+
+  private boolean isRepeat(Started job, Save save, int dataOffset) {
+    return job.checkpointSequence() != 0
+        && save.getSequence() == job.checkpointSequence()
+        && save.getCrc32C() == job.checkpointCrc()
+        && now.entry()
+            .substring(dataOffset, dataOffset + save.getSize())
+            .equals(checkpoints.read(job).getData());
+  }
+
+  public Ruling finish(Finish finish) {
+    Started job = holder(finish.getBatch(), finish.getIndex(), finish.getEpoch());
+    if (job == null) {
+      return Ruling.RULING_STALE;
+    }
+    Verdict verdict = finish.getVerdict();
+    if (isRelease(verdict)) {
+      ledger.requeue(job, attempt(job, verdict), 0);
+    } else if (chargeRetry(job, verdict)) {
+      long endedMs = now.wallMs() - ledger.withheldMs(job, verdict);
+      ledger.requeue(job, attempt(job, verdict).setEndedMs(endedMs), pauseMs(job));
+    } else {
+      ledger.finish(job, verdict);
+      if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
+        failureLimits.enforce(job.batch);
+      }
+    }
+    return Ruling.RULING_ACCEPTED;
+  }
+
+  /** Says more of a report that met a stale epoch. It only reads, and may read the disk. */
+  public Ruling whyStale(long batchId, int index) {
+    Batch batch = batches.find(batchId);
+    if (batch == null || !batch.all().contains(index)) {
+      return Ruling.RULING_NO_SUCH_JOB;
+    }
+    return batch.cancelReason(index) == null ? Ruling.RULING_STALE : Ruling.RULING_CANCELLED;
+  }
+
+  /** Likewise, but the winner may repeat its result: our first answer may have been lost. */
+  public Ruling whyStale(Finish finish) {
+    Ruling why = whyStale(finish.getBatch(), finish.getIndex());
+    if (why != Ruling.RULING_STALE || isRelease(finish.getVerdict())) {
+      return why;
+    }
+    Ended record = records.find(finish.getBatch(), finish.getIndex());
+    return record != null && record.getEpoch() == finish.getEpoch() ? Ruling.RULING_ACCEPTED : why;
+  }
+
+  /** Requeues, uncharged, the jobs whose leases went astray with a shipment's answer. */
+  void recall(long shipment) {
+    List<Started> astray = new ArrayList<>();
+    if (shipment != 0) {
+      batches.started().forEachShippedIn(shipment, astray::add);
+    }
+    astray.removeIf(job -> !job.isRunning());
+    astray.sort(Started.BY_ID);
+    for (Started job : astray) {
+      Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_RELEASED);
+      ledger.requeue(job, attempt.setDetail("The lease never reached its worker."), 0);
+    }
+  }
+
+  /** Advances the lease clock, and returns whether it left deadlines that have passed. */
+  public boolean tick(int elapsedMs) {
+    ledger.advanceClock(elapsedMs);
+    for (int expired = 0; expired < EXPIRIES_IN_TICK; expired++) {
+      Started job = timers.nextDue();
+      if (job == null) {
+        return false;
+      }
+      if (job.isRunning()) {
+        expire(job);
+      } else {
+        ledger.resume(job);
+      }
+    }
+    return true;
+  }
+
+  /** A suspect is started only after a renewal, so without one it cannot have killed anything. */
+  private void expire(Started job) {
+    if (!job.progressed() && (job.confirmed() || !job.isSuspect())) {
+      ledger.countLoss(job);
+    }
+    ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_LOST), 0);
+  }
+
+  private static boolean isRelease(Verdict verdict) {
+    return switch (verdict.getOutcome()) {
+      case OUTCOME_RELEASED, OUTCOME_SETUP_FAILED, OUTCOME_MACHINE_IN_DOUBT -> true;
+      case OUTCOME_UNSPECIFIED,
+          OUTCOME_SUCCEEDED,
+          OUTCOME_FAILED,
+          OUTCOME_TIMEOUT,
+          OUTCOME_OUT_OF_MEMORY,
+          OUTCOME_CHECKPOINT_TOO_LARGE,
+          OUTCOME_LAUNCH_FAILED,
+          OUTCOME_KILLS_MACHINES,
+          OUTCOME_CANCELLED,
+          OUTCOME_LOST,
+          UNRECOGNIZED ->
+          false;
+    };
+  }
+
+  /** Uses up a retry, if the attempt failed and the job has one. */
+  private boolean chargeRetry(Started job, Verdict verdict) {
+    Outcome outcome = verdict.getOutcome();
+    if (outcome == Outcome.OUTCOME_SUCCEEDED || outcome == Outcome.OUTCOME_KILLS_MACHINES) {
+      return false;
+    }
+    JobSpec spec = job.batch.spec();
+    int excuses = spec.getRetryOnLimit() == 0 ? DEFAULT_EXCUSES : spec.getRetryOnLimit();
+    boolean excusable =
+        outcome == Outcome.OUTCOME_FAILED && spec.getRetryOnList().contains(verdict.getExitCode());
+    if (excusable && job.excuses() < excuses) {
+      ledger.countRetry(job, true);
+      return true;
+    }
+    if (job.failures() < spec.getRetries()) {
+      ledger.countRetry(job, false);
+      return true;
+    }
+    return false;
+  }
+
+  /** Doubles with each try, and differs between jobs so that they do not all return at once. */
+  private static long pauseMs(Started job) {
+    int doublings = Math.min(16, job.failures() + job.excuses() - 1);
+    long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << doublings);
+    return pauseMs - pauseMs * Math.floorMod(job.batch.id / 4_096 * 7 + job.index * 13L, 32) / 128;
+  }
+
+  private static Attempt.Builder attempt(Started job, Verdict verdict) {
+    return JobViews.withVerdict(job.attempt(), verdict).setDetail(tail(JobViews.output(verdict)));
+  }
+
+  private static String tail(ByteString text) {
+    int from = Math.max(0, text.size() - DETAIL_BYTES);
+    while (from < text.size() && (text.byteAt(from) & 0xc0) == 0x80) {
+      from++; // The middle of a character.
+    }
+    return text.substring(from).toStringUtf8();
+  }
+}

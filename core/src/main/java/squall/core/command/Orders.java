@@ -1,0 +1,143 @@
+package squall.core.command;
+
+import java.util.List;
+import squall.core.model.Codecs;
+import squall.core.proto.Act;
+import squall.core.proto.Delivered;
+import squall.core.proto.Notice;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.Watch;
+import squall.core.query.RowFilters;
+import squall.core.state.Batch;
+import squall.core.state.State;
+
+/** Carries out every command that is not about a lease, at most once for each key. */
+public final class Orders {
+  private final State state;
+  private final Leases leases;
+  private final Submissions submissions;
+  private final Actions actions;
+
+  public Orders(State state, Leases leases, RowFilters rowFilters) {
+    this.leases = leases;
+    this.state = state;
+    submissions = new Submissions(state);
+    actions = new Actions(state, submissions, rowFilters);
+  }
+
+  public OrderReply obey(Order order) {
+    OrderReply earlier = state.keys.earlierReply(order);
+    if (earlier != null) {
+      return earlier;
+    }
+    OrderReply reply = carryOut(order).build();
+    if (reply.getRuling() == Ruling.RULING_ACCEPTED) {
+      reply = state.keys.remember(order, reply);
+      if (order.hasAudit()) {
+        state.record(
+            order.getAudit().toBuilder().setAtMs(state.now.wallMs()).setBy(order.getBy()).build());
+      }
+    }
+    return reply;
+  }
+
+  /** Passes on what an entry has brought about, and carries on with the dependants that are due. */
+  public void followUp(boolean inTick) {
+    if (state.now.format() < 3) {
+      return;
+    }
+    if (inTick) {
+      state.watches.take().forEach(this::convert);
+    }
+    state.dependants.settleSome(inTick, this::settle);
+    state.dependants.ask();
+    state.prerequisites.announce();
+  }
+
+  /** A sweep's part that was released may have waited for room by itself. */
+  private void settle(Batch dependant, Act act) {
+    if (state.now.isHomeOf(dependant.id)) {
+      actions.onWhole(dependant, act);
+    } else {
+      actions.onPart(dependant.id, act);
+    }
+  }
+
+  /** Whether ticks have some following up to do. */
+  public boolean isBehind() {
+    return !state.dependants.due().isEmpty() || !state.watches.isEmpty();
+  }
+
+  private void convert(Watch watch) {
+    Batch batch = state.batches.find(watch.getBatch());
+    if (batch != null) {
+      state.dependants.add(batch);
+    }
+    if (batch != null && watch.getMaxFailures() > 0) {
+      state.outbox.post(Notice.newBuilder().setSweep(batch.id).setRecount(true));
+      state.failureLimits.enforce(batch);
+    }
+  }
+
+  private OrderReply.Builder carryOut(Order order) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    switch (order.getKindCase()) {
+      case SUBMIT -> reply = submissions.submit(order);
+      case STAGE -> state.rows.stage(order.getStage());
+      case ACT_ON_BATCH -> reply = actions.onBatch(order.getActOnBatch());
+      case ACT_ON_QUEUE -> reply = actions.onQueue(order.getActOnQueue());
+      case SET_POLICY ->
+          reply
+              .setNotice(state.policies.set(order.getSetPolicy()))
+              .setChanged(order.getSetPolicy().getChanged());
+      case SET_BRAKED -> {
+        state.queues.changeTotals().setBraked(order.getSetBraked());
+        reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
+      }
+      case DELETE_SWEEPS -> reply = actions.deleteSweeps(order.getDeleteSweeps().getSweepsList());
+      case DELIVER -> reply.setChanged(state.outbox.hear(List.of(order.getDeliver()), this::heed));
+      case PARCEL ->
+          reply.setChanged(state.outbox.hear(order.getParcel().getNoticesList(), this::heed));
+      case DELIVERED -> delivered(order.getDelivered());
+      case RECALL -> leases.recall(order.getRecall());
+      case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
+      case LEND -> state.policies.lend(order.getLend());
+      case KIND_NOT_SET -> {}
+    }
+    return reply;
+  }
+
+  /** Returns the figure that the notice's sender adds up. */
+  private long heed(Notice notice) {
+    switch (notice.getKindCase()) {
+      case ACT -> {
+        return actions.onPart(notice.getSweep(), notice.getAct());
+      }
+      case POLICY -> {
+        return state.policies.adopt(notice.getPolicy());
+      }
+      case INSTALL -> submissions.install(notice.getSweep(), notice.getInstall());
+      case BRAKED -> state.queues.changeTotals().setBraked(notice.getBraked());
+      case PERMITS -> state.policies.receive(notice.getPermits());
+      case AWAIT ->
+          state.prerequisites.await(
+              notice.getSweep(), Codecs.bitmap(notice.getAwait()), notice.getFrom());
+      case ENDINGS ->
+          state.dependants.hear(notice.getSweep(), notice.getEndings(), notice.getFrom());
+      case FAILURES ->
+          state.failureLimits.hear(notice.getSweep(), notice.getFailures(), notice.getFrom());
+      case RECOUNT -> state.failureLimits.enforce(notice.getSweep());
+      case KIND_NOT_SET -> {}
+    }
+    return 0;
+  }
+
+  private void delivered(Delivered delivered) {
+    Notice notice = state.outbox.delivered(delivered);
+    if (notice != null && notice.hasPolicy()) {
+      state.policies.delivered(notice.getPolicy(), state.outbox.changed(notice.getSequence()));
+    }
+  }
+}

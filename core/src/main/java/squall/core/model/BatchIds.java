@@ -1,0 +1,73 @@
+package squall.core.model;
+
+import java.util.OptionalLong;
+
+/**
+ * A batch's ID is a number that says where its jobs live: from the top, a serial number in its home
+ * partition, whether it is a sweep, whether it is spread, and that home. It is never 0. Serial
+ * numbers rise, and {@code Branches} says where they start.
+ */
+public final class BatchIds {
+  public static final int MAX_PARTITIONS = 1 << 10;
+
+  /** Serial numbers stay below this, so that an ID has at most 12 digits. */
+  public static final long SERIALS = 1L << 50;
+
+  private static final long SPREAD = 1 << 10;
+  private static final long SWEEP = 1 << 11;
+  private static final int SERIAL_SHIFT = 12;
+
+  private BatchIds() {}
+
+  public static long of(long serial, int home, boolean sweep, boolean spread) {
+    return serial << SERIAL_SHIFT | (sweep ? SWEEP : 0) | (spread ? SPREAD : 0) | home;
+  }
+
+  public static int home(long batch) {
+    return (int) (batch & (MAX_PARTITIONS - 1));
+  }
+
+  public static boolean isSweep(long batch) {
+    return (batch & SWEEP) != 0;
+  }
+
+  public static boolean isSpread(long batch) {
+    return (batch & SPREAD) != 0;
+  }
+
+  /** The ID of a sweep as users see it. */
+  public static String sweepText(long batch) {
+    return "s" + Long.toString(batch, Character.MAX_RADIX);
+  }
+
+  /** Empty if no sweep of a cluster with this many partitions could have that ID. */
+  public static OptionalLong parseSweep(String text, int partitions) {
+    long batch = text.startsWith("s") ? parseNumber(text, 1, text.length(), 36) : -1;
+    return isSweep(batch) && couldExist(batch, partitions)
+        ? OptionalLong.of(batch)
+        : OptionalLong.empty();
+  }
+
+  static boolean couldExist(long batch, int partitions) {
+    return batch >> SERIAL_SHIFT > 0
+        && home(batch) < partitions
+        && (isSweep(batch) || !isSpread(batch));
+  }
+
+  /** Reads the one way that we write a number, so that no job has two IDs. Otherwise -1. */
+  static long parseNumber(String text, int from, int to, int radix) {
+    if (to <= from || to - from > 12 || (text.charAt(from) == '0' && to - from > 1)) {
+      return -1;
+    }
+    long value = 0;
+    for (int i = from; i < to; i++) {
+      char c = text.charAt(i);
+      int digit = c >= '0' && c <= '9' ? c - '0' : c >= 'a' && c <= 'z' ? c - 'a' + 10 : radix;
+      if (digit >= radix) {
+        return -1;
+      }
+      value = value * radix + digit;
+    }
+    return value;
+  }
+}

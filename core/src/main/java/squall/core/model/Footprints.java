@@ -1,0 +1,71 @@
+package squall.core.model;
+
+import squall.api.Axis;
+import squall.api.JobSpec;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.LaneKey;
+import squall.core.proto.Shape;
+
+/** Estimates of the heap that a partition's objects take, in bytes. They err on the high side. */
+public final class Footprints {
+  /** A started job, the copy that a save may make of it, and a short attempt. */
+  public static final int STARTED_JOB = 300;
+
+  /** A batch that has no set of indexes of its own, as when it is one running job. */
+  public static final int BARE_BATCH = 130;
+
+  /** A set of indexes, besides its encoded size. */
+  public static final int INDEX_SET = 250;
+
+  /** A sweep's histograms. */
+  public static final int USAGE = 4_000;
+
+  public static final int QUEUE = 1_200;
+
+  private static final int LANE = 1_200;
+  private static final int HEADER = 500;
+  private static final int MAP_ENTRY = 150;
+  private static final int TEXT = 50;
+
+  // For each cache: in one partition, and in all together.
+  private static final int CACHE_BYTES = 4 << 20;
+  private static final int ALL_CACHES_BYTES = 96 << 20;
+
+  private Footprints() {}
+
+  /** Its bytes count twice, since a parsed message may keep those that it came from. */
+  public static long of(BatchHeader header) {
+    JobSpec spec = header.getSpec();
+    long entries = (long) spec.getEnvCount() + spec.getTagsCount() + spec.getRequireCount();
+    long texts = (long) spec.getCommandCount() + header.getSweep().getColumnsCount();
+    for (Axis axis : header.getSweep().getProductList()) {
+      texts += axis.getValuesCount();
+    }
+    return HEADER + 2L * header.getSerializedSize() + MAP_ENTRY * entries + TEXT * texts;
+  }
+
+  /** Of the lane and the queue in which such jobs wait. */
+  public static long ofLaneFor(JobSpec spec) {
+    return of(
+            LaneKey.newBuilder()
+                .setQueue(spec.getQueue())
+                .setShape(
+                    Shape.newBuilder()
+                        .putAllRequire(spec.getRequireMap())
+                        .addAllSecrets(spec.getSecretsList()))
+                .build())
+        + QUEUE;
+  }
+
+  /** Of a lane with this key. */
+  public static long of(LaneKey key) {
+    Shape shape = key.getShape();
+    long needs = (long) shape.getRequireCount() + shape.getSecretsCount();
+    return LANE + 2L * key.getSerializedSize() + MAP_ENTRY * needs;
+  }
+
+  /** What each of a partition's caches may take. */
+  public static int cacheBytes(int partitions) {
+    return Math.min(CACHE_BYTES, ALL_CACHES_BYTES / partitions);
+  }
+}

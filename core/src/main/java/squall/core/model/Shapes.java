@@ -1,0 +1,38 @@
+package squall.core.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import squall.api.JobSpec;
+import squall.core.proto.Shape;
+
+/** What a job needs of a machine. */
+public final class Shapes {
+  private Shapes() {}
+
+  public static Shape of(JobSpec spec) {
+    return Shape.newBuilder()
+        .setSlots(Math.max(1, spec.getSlots()))
+        .setMemoryMib(spec.getMemoryMib())
+        .putAllRequire(spec.getRequireMap())
+        .addAllSecrets(spec.getSecretsList())
+        .setSetupKey(setupKey(spec))
+        .build();
+  }
+
+  /** Jobs share one run of a setup script only if it would see the same inputs for each. */
+  private static String setupKey(JobSpec spec) {
+    if (spec.getSetupScript().isEmpty()) {
+      return "";
+    }
+    var hasher = Hashing.sha256().newHasher();
+    hasher.putString(spec.getSetupScript(), UTF_8).putByte((byte) 0);
+    hasher.putString(spec.getFilesDigest(), UTF_8).putByte((byte) 0);
+    spec.getSecretsList().forEach(name -> hasher.putString(name, UTF_8).putByte((byte) 0));
+    spec.getEnvMap().entrySet().stream()
+        .map(variable -> variable.getKey() + "=" + variable.getValue())
+        .sorted()
+        .forEach(variable -> hasher.putString(variable, UTF_8).putByte((byte) 0));
+    return hasher.hash().toString().substring(0, 32);
+  }
+}

@@ -1,0 +1,40 @@
+package squall.core.query;
+
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Counts;
+import squall.api.JobCounts;
+import squall.core.proto.Filter;
+import squall.core.proto.ScanQuery;
+import squall.core.state.Batch;
+import squall.core.state.PartitionView;
+
+/** Counts the selected jobs by state. */
+final class CountScan extends Scan {
+  private final Counts.Builder counts = reply.getCountsBuilder();
+
+  CountScan(PartitionView state, RowFilters rowFilters, ScanQuery query) {
+    super(state, rowFilters, query);
+  }
+
+  @Override
+  boolean visitWhole(Family family) {
+    boolean whole =
+        index == 0
+            && scope.getRerunsCount() == 0
+            && scope.getFilter().equals(Filter.getDefaultInstance());
+    if (whole) {
+      Batch only = family.original();
+      JobCounts.add(counts, only.counts(state.isHeld(only.queue())));
+    }
+    return whole;
+  }
+
+  @Override
+  void visit(Family family, RoaringBitmap window) {
+    for (Family.Share share : family.pick(window, selection)) {
+      if (!share.jobs().isEmpty()) {
+        JobCounts.add(counts, selection.count(share));
+      }
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package squall.core.query;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Struct;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.Columns;
+import squall.api.Durations;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.JobState;
+import squall.api.Lease;
+import squall.api.Outputs;
+import squall.api.Result;
+import squall.api.ResultData;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.JobId;
+import squall.core.model.Parameters;
+import squall.core.model.Templates;
+import squall.core.proto.Ended;
+import squall.core.proto.Verdict;
+import squall.core.state.Batch;
+import squall.core.state.PartitionView;
+import squall.core.state.Pool;
+import squall.core.state.Settings;
+import squall.core.state.Started;
+
+/** Describes jobs as users and workers see them. It changes nothing. */
+public final class JobViews {
+  private static final int ATTEMPT_BYTES = 1_400;
+
+  private final PartitionView state;
+
+  /** That of the last lease. */
+  private SharedPart shared = new SharedPart(0, 0, ByteString.EMPTY);
+
+  private record SharedPart(long batch, int priority, ByteString bytes) {}
+
+  public JobViews(PartitionView state) {
+    this.state = state;
+  }
+
+  /** Every replica works it out, without building the lease. Earlier releases left out columns. */
+  public long leaseBytesAtMost(Started job) {
+    Settings settings = job.batch.settings();
+    return settings.leaseBytesAtMost()
+        + (state.now().format() < 3 ? 0 : settings.columnBytes())
+        + job.checkpointSize()
+        + (long) ATTEMPT_BYTES * job.attemptCount();
+  }
+
+  /** A serialized Lease. Two messages end to end are read as one, so neighbours share a part. */
+  public ByteString lease(Started job) {
+    Batch batch = job.batch;
+    Map<String, String> params = params(batch, job.index);
+    Lease.Builder own =
+        Lease.newBuilder()
+            .setJobId(new JobId(batch.id, job.index).toString())
+            .setEpoch(job.epoch())
+            .setAttempt(job.epoch() - job.skippedEpochs())
+            .setTtlMs(state.now().leaseMs())
+            .setLosses(job.losses());
+    state.attempts(job).forEach(own::addAttempts);
+    if (batch.header().hasSweep()) {
+      own.setIndex(job.index).putAllParams(params).addAllCommand(command(batch, job.index, params));
+    } else {
+      state.command(batch, job.index).forEach(own::addCommandBytes);
+    }
+    if (job.checkpointSequence() != 0) {
+      own.setCheckpoint(state.checkpoint(job));
+    }
+    return own.build().toByteString().concat(sharedPart(job, params));
+  }
+
+  private ByteString sharedPart(Started job, Map<String, String> params) {
+    Batch batch = job.batch;
+    boolean alike =
+        batch.spec().getTimeoutColumn().isEmpty() && batch.spec().getPerJobEnvCount() == 0;
+    if (!alike || shared.batch != batch.id || shared.priority != job.priority()) {
+      Lease.Builder lease =
+          Lease.newBuilder()
+              .setSpec(settings(batch, job.index, job.priority(), params))
+              .setSetupKey(batch.settings().shape().getSetupKey());
+      shared = new SharedPart(batch.id, job.priority(), lease.build().toByteString());
+    }
+    return shared.bytes;
+  }
+
+  /** The batch must have that job. */
+  Job job(Batch batch, int index, boolean brief) {
+    Job.Builder job = Job.newBuilder().setId(new JobId(batch.id, index).toString());
+    if (BatchIds.isSweep(batch.id)) {
+      job.setIndex(index);
+    }
+    Started started = batch.started(index);
+    Pool pool = started == null ? batch.poolOf(index) : null;
+    int priority;
+    if (started != null) {
+      describe(job, started);
+      priority = started.priority();
+    } else if (pool != null) {
+      job.setState(JobState.JOB_STATE_QUEUED).setHeld(pool.kind().held());
+      priority = pool.kind().priority();
+    } else {
+      Ended record = state.record(batch.id, index);
+      describe(job, batch, index, record);
+      priority = record == null ? batch.spec().getPriority() : record.getPriority();
+    }
+    if (brief) {
+      return job.clearAttempts().clearCheckpoint().build();
+    }
+    if (job.getState() == JobState.JOB_STATE_QUEUED && state.isHeld(batch.queue())) {
+      job.setHeld(true);
+    }
+    Map<String, String> params = params(batch, index);
+    return job.setSpec(
+            settings(batch, index, priority, params).toBuilder()
+                .addAllCommand(command(batch, index, params)))
+        .putAllParams(params)
+        .setSubmittedMs(batch.header().getSubmittedMs())
+        .setSubmittedBy(batch.header().getSubmittedBy())
+        .build();
+  }
+
+  Map<String, String> params(Batch batch, int index) {
+    return batch.header().hasSweep()
+        ? Parameters.of(batch.header().getSweep(), index, state.row(batch, index))
+        : Map.of();
+  }
+
+  public static Attempt.Builder withVerdict(Attempt.Builder attempt, Verdict verdict) {
+    return attempt
+        .setOutcome(verdict.getOutcome())
+        .setExitCode(verdict.getExitCode())
+        .setCpuMs(verdict.getCpuMs())
+        .setPeakMemoryMib(verdict.getPeakMemoryMib());
+  }
+
+  private void describe(Job.Builder job, Started started) {
+    job.setEpoch(started.epoch()).addAllAttempts(state.attempts(started));
+    if (started.isRunning()) {
+      job.setState(JobState.JOB_STATE_RUNNING).addAttempts(started.attempt());
+    } else {
+      job.setState(JobState.JOB_STATE_QUEUED).setHeld(started.held());
+    }
+    if (started.checkpointSequence() != 0) {
+      job.setCheckpoint(started.checkpointInfo());
+    }
+  }
+
+  private static void describe(Job.Builder job, Batch batch, int index, @Nullable Ended record) {
+    String cancelReason = batch.cancelReason(index);
+    if (cancelReason != null) {
+      job.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(cancelReason);
+    } else {
+      boolean succeeded = batch.succeeded().contains(index);
+      job.setState(succeeded ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED)
+          .setFlaky(batch.flaky().contains(index))
+          .setResult(result(Objects.requireNonNull(record, "A result is missing")));
+    }
+    if (record == null) {
+      return;
+    }
+    job.setEpoch(record.getEpoch()).addAllAttempts(record.getEarlierList());
+    if (record.hasVerdict()) {
+      job.addAttempts(
+          withVerdict(Attempt.newBuilder(), record.getVerdict())
+              .setEpoch(record.getEpoch())
+              .setWorker(record.getWorker())
+              .setStartedMs(record.getStartedMs())
+              .setEndedMs(record.getStartedMs() + record.getTookMs()));
+    }
+    if (record.hasCheckpoint()) {
+      job.setCheckpoint(record.getCheckpoint());
+    }
+  }
+
+  public static ByteString output(Verdict verdict) {
+    return verdict.getDeflated()
+        ? Outputs.inflate(verdict.getOutput()).orElse(ByteString.EMPTY)
+        : verdict.getOutput();
+  }
+
+  private static Result.Builder result(Ended record) {
+    Verdict verdict = record.getVerdict();
+    Result.Builder result =
+        Result.newBuilder()
+            .setEpoch(record.getEpoch())
+            .setOutcome(verdict.getOutcome())
+            .setExitCode(verdict.getExitCode())
+            .setOutputBytes(output(verdict));
+    return verdict.hasData()
+        ? result.setData(ResultData.readable(Codecs.parse(Struct.parser(), verdict.getData())))
+        : result;
+  }
+
+  private List<String> command(Batch batch, int index, Map<String, String> params) {
+    if (!batch.header().hasSweep()) {
+      return state.row(batch, index);
+    }
+    return batch.spec().getCommandList().stream().map(Columns.filler(index, params)).toList();
+  }
+
+  /** Its spec without the command. A sweep's timeouts were checked when it was submitted. */
+  private static JobSpec settings(
+      Batch batch, int index, int priority, Map<String, String> params) {
+    JobSpec settings =
+        batch.header().hasSweep() ? batch.spec().toBuilder().clearCommand().build() : batch.spec();
+    if (priority != settings.getPriority()) {
+      settings = settings.toBuilder().setPriority(priority).build();
+    }
+    if (settings.getPerJobEnvCount() > 0) {
+      settings = Templates.withEnvFilled(settings, index, params);
+    }
+    String column = settings.getTimeoutColumn();
+    String timeout = column.isEmpty() ? null : Columns.lookUp(params, column);
+    if (timeout == null || timeout.isBlank()) {
+      return settings;
+    }
+    try {
+      return settings.toBuilder().setTimeoutMs(Durations.parseCapped(timeout).toMillis()).build();
+    } catch (IllegalArgumentException notADuration) {
+      return settings; // Throwing here would halt every replica that ever describes this job.
+    }
+  }
+}

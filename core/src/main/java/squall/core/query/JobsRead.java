@@ -1,0 +1,42 @@
+package squall.core.query;
+
+import squall.api.Job;
+import squall.core.model.JobId;
+import squall.core.proto.JobRef;
+import squall.core.proto.JobsQuery;
+import squall.core.state.Batch;
+import squall.core.state.PartitionView;
+
+/** Describes jobs by ID, one in a step. */
+final class JobsRead extends Read {
+  private final PartitionView state;
+  private final JobsQuery query;
+  private final JobPage page;
+  private int next;
+
+  JobsRead(PartitionView state, JobsQuery query) {
+    this.state = state;
+    this.query = query;
+    page = new JobPage(reply, new JobViews(state), 0, 0, query.getBrief());
+  }
+
+  @Override
+  boolean advance() {
+    if (next == query.getJobsCount()) {
+      return false;
+    }
+    JobRef job = query.getJobs(next++);
+    Batch batch = state.holding(job);
+    if (batch == null) {
+      page.add(Job.newBuilder().setId(JobId.of(job).toString()).build());
+    } else {
+      page.add(batch, job.getIndex());
+    }
+    return next < query.getJobsCount() && !page.isFull();
+  }
+
+  @Override
+  boolean stop() {
+    return true;
+  }
+}

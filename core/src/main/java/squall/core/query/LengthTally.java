@@ -1,0 +1,65 @@
+package squall.core.query;
+
+import com.google.protobuf.ByteString;
+import org.HdrHistogram.Histogram;
+import org.roaringbitmap.RoaringBitmap;
+import squall.core.model.Codecs;
+import squall.core.model.Lengths;
+import squall.core.proto.LengthCounts;
+import squall.core.proto.Part;
+import squall.core.proto.Phase;
+import squall.core.state.Batch;
+import squall.core.state.LengthIndex;
+import squall.core.state.PartitionView;
+import squall.core.state.Pool;
+import squall.core.state.Started;
+import squall.core.state.Usage;
+
+/** Counts a sweep's jobs of one class of length, for the forecast. */
+final class LengthTally {
+  private final Batch sweep;
+  private final long clockMs;
+  private final LengthCounts.Builder counts = LengthCounts.newBuilder();
+  private final Histogram startedMs = Codecs.histogram(ByteString.EMPTY);
+
+  private LengthTally(Batch sweep, long clockMs) {
+    this.sweep = sweep;
+    this.clockMs = clockMs;
+  }
+
+  /** Adds the next class that the part lacks, and returns whether there was one. */
+  static boolean addNext(PartitionView state, Batch sweep, Part.Builder part) {
+    int classes = part.getLengthsCount();
+    int from = classes == 0 ? Lengths.UNKNOWN : part.getLengths(classes - 1).getLength() - 1;
+    LengthTally tally = new LengthTally(sweep, state.now().clockMs());
+    state.scanLengths(sweep, LengthIndex.firstOf(from), tally::add);
+    if (tally.counts.getLength() != 0) {
+      part.addLengths(tally.counts.setStartedMs(Codecs.encode(tally.startedMs)));
+    }
+    return tally.counts.getLength() != 0;
+  }
+
+  /** Returns false at a block of another class. */
+  private boolean add(LengthIndex.Block block) {
+    if (counts.getLength() != 0 && counts.getLength() != block.length()) {
+      return false;
+    }
+    RoaringBitmap rows = block.rows();
+    int waiting = 0;
+    for (Pool pool : sweep.pools()) {
+      waiting += RoaringBitmap.andCardinality(rows, pool.jobs());
+    }
+    for (Started job : sweep.startedAmong(rows)) {
+      Usage.record(startedMs, job.heldMs(clockMs));
+      waiting -= job.phase() == Phase.PHASE_WAITING ? 1 : 0;
+    }
+    int ended =
+        RoaringBitmap.andCardinality(rows, sweep.succeeded())
+            + RoaringBitmap.andCardinality(rows, sweep.failed());
+    counts
+        .setLength(block.length())
+        .setWaiting(counts.getWaiting() + waiting)
+        .setEnded(counts.getEnded() + ended);
+    return true;
+  }
+}

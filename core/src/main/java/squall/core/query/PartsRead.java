@@ -1,0 +1,88 @@
+package squall.core.query;
+
+import com.google.protobuf.ByteString;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.RoaringBitmap;
+import squall.core.model.Codecs;
+import squall.core.proto.Part;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.UsageHistograms;
+import squall.core.state.Batch;
+import squall.core.state.PartitionView;
+import squall.core.state.Started;
+import squall.core.state.Usage;
+
+/** Describes what this partition holds of some batches, one batch in a step. */
+final class PartsRead extends Read {
+  private static final int AGES_IN_STEP = 1_024;
+
+  private final PartitionView state;
+  private final PartsQuery query;
+
+  // For the last part's detail: the jobs that had started when it was counted, and their ages.
+  private IntIterator started = new RoaringBitmap().getIntIterator();
+  private @Nullable Histogram heldMs;
+  private boolean hasMoreLengths;
+
+  PartsRead(PartitionView state, PartsQuery query) {
+    this.state = state;
+    this.query = query;
+  }
+
+  @Override
+  boolean advance() {
+    if (heldMs != null) {
+      addAges(heldMs);
+    } else if (hasMoreLengths) {
+      addLength();
+    } else if (reply.getPartsCount() < query.getBatchesCount()) {
+      describe(query.getBatches(reply.getPartsCount()), reply.addPartsBuilder());
+    }
+    return heldMs != null || hasMoreLengths || reply.getPartsCount() < query.getBatchesCount();
+  }
+
+  private void describe(long id, Part.Builder part) {
+    Batch batch = state.batch(id);
+    part.setBatch(id).setMissing(batch == null);
+    if (batch == null) {
+      return;
+    }
+    part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
+    batch.pools().stream()
+        .filter(pool -> batch.isStartable(pool.kind()))
+        .forEach(pool -> part.addLanes(batch.laneKey(pool.kind())));
+    if (query.getHeader() && state.now().isHomeOf(batch.id)) {
+      part.setHeader(batch.header());
+    }
+    part.addAllReruns(batch.reruns());
+    UsageHistograms usage = query.getDetail() ? batch.usage() : null;
+    if (usage != null) {
+      part.setUsage(usage);
+      started = batch.startedIndexes().getIntIterator();
+      heldMs = Codecs.histogram(ByteString.EMPTY);
+      hasMoreLengths = batch.hasEstimates();
+    }
+  }
+
+  private void addLength() {
+    Part.Builder part = reply.getPartsBuilder(reply.getPartsCount() - 1);
+    Batch batch = state.batch(part.getBatch());
+    hasMoreLengths = batch != null && LengthTally.addNext(state, batch, part);
+  }
+
+  private void addAges(Histogram ages) {
+    Part.Builder part = reply.getPartsBuilder(reply.getPartsCount() - 1);
+    for (int i = 0; i < AGES_IN_STEP && started.hasNext(); i++) {
+      Started job = state.started(part.getBatch(), started.next());
+      if (job != null) {
+        Usage.record(ages, job.heldMs(state.now().clockMs()));
+      }
+    }
+    if (!started.hasNext()) {
+      part.setStartedMs(Codecs.encode(ages));
+      heldMs = null;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package squall.core.query;
+
+import java.util.LinkedHashMap;
+import org.roaringbitmap.RoaringBitmap;
+import squall.core.model.Footprints;
+import squall.core.proto.Filter;
+import squall.core.state.Batch;
+import squall.core.state.PartitionView;
+
+/**
+ * The {@link RowFilter}s that were used last. A sweep's rows never change, so someone who asks
+ * again and again about the same value has them read only once.
+ */
+public final class RowFilters {
+  private final PartitionView state;
+  private final long maxBytes;
+  private final LinkedHashMap<Key, RowFilter> filters = new LinkedHashMap<>();
+  private long bytes;
+
+  private record Key(long sweep, int column, String value) {}
+
+  public RowFilters(PartitionView state) {
+    long maxBytes = Footprints.cacheBytes(state.now().partitions);
+    this.state = state;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Those of some of a sweep's jobs whose rows have a value in a column. */
+  RoaringBitmap pick(Batch sweep, int column, String value, RoaringBitmap among) {
+    Key key = new Key(sweep.id, column, value);
+    RowFilter kept = filters.remove(key);
+    bytes -= kept == null ? 0 : kept.bytes();
+    RowFilter filter = kept == null ? new RowFilter(column, value) : kept;
+    RoaringBitmap picked = filter.pick(among, page -> state.rowPage(sweep, page));
+    filters.put(key, filter);
+    bytes += filter.bytes();
+    while (bytes > maxBytes) {
+      bytes -= filters.pollFirstEntry().getValue().bytes();
+    }
+    return picked;
+  }
+
+  public Selection selection(Filter filter) {
+    return new Selection(state, this, filter);
+  }
+}

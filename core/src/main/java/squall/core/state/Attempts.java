@@ -1,0 +1,70 @@
+package squall.core.state;
+
+import java.util.List;
+import java.util.Objects;
+import squall.api.Attempt;
+import squall.core.model.Codecs;
+import squall.core.model.Store;
+import squall.core.proto.EarlierAttempts;
+
+/**
+ * The attempts that started jobs made before the one in hand. A few lost leases are kept in memory.
+ * More than that, or an attempt's output, goes to the store.
+ */
+final class Attempts {
+  private static final int KEPT = 20;
+  private static final int BYTES_IN_MEMORY = 128;
+
+  private final Store store;
+
+  Attempts(Store store) {
+    this.store = store;
+  }
+
+  /** Oldest first. */
+  List<Attempt> of(Started job) {
+    if (job.attemptCount() == 0) {
+      return List.of();
+    }
+    byte[] bytes = job.attempts() != null ? job.attempts() : store.get(key(job));
+    return decode(Objects.requireNonNull(bytes, "A job's attempts are missing"));
+  }
+
+  /** Leaves room for the last attempt among those that are kept. */
+  void add(Started job, Attempt attempt) {
+    List<Attempt> before = of(job);
+    EarlierAttempts.Builder kept =
+        EarlierAttempts.newBuilder()
+            .addAllAttempts(before.subList(Math.max(0, before.size() + 2 - KEPT), before.size()))
+            .addAttempts(attempt);
+    byte[] bytes = kept.build().toByteArray();
+    boolean stored = isStored(job) || bytes.length > BYTES_IN_MEMORY;
+    if (stored) {
+      store.put(key(job), bytes);
+    }
+    job.setAttempts(kept.getAttemptsCount(), stored ? null : bytes);
+  }
+
+  /** For a job that ends. */
+  void drop(Started job) {
+    if (isStored(job)) {
+      store.delete(key(job));
+    }
+  }
+
+  static byte[] encode(List<Attempt> attempts) {
+    return EarlierAttempts.newBuilder().addAllAttempts(attempts).build().toByteArray();
+  }
+
+  static List<Attempt> decode(byte[] attempts) {
+    return Codecs.parse(EarlierAttempts.parser(), attempts).getAttemptsList();
+  }
+
+  private static boolean isStored(Started job) {
+    return job.attemptCount() > 0 && job.attempts() == null;
+  }
+
+  private static byte[] key(Started job) {
+    return Keys.attempts(job.batch.id, job.index);
+  }
+}

@@ -1,0 +1,486 @@
+package squall.core.state;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Counts;
+import squall.api.JobSpec;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.Footprints;
+import squall.core.model.Lengths;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.BatchProgress;
+import squall.core.proto.Cancelled;
+import squall.core.proto.LaneKey;
+import squall.core.proto.Phase;
+import squall.core.proto.Shape;
+import squall.core.proto.StoredPool;
+import squall.core.proto.UsageHistograms;
+
+/**
+ * Jobs that were submitted together with the same settings, or one partition's part of a sweep.
+ * Their states are sets of indexes, so a job costs a few bits until it is first granted, and three
+ * million of them are held or cancelled in one step. Its public methods only read, and callers must
+ * not change the sets that they return.
+ */
+public final class Batch {
+  /** A sweep larger than this has lanes of its own, so that nothing waits behind it. */
+  private static final int LARGE_SWEEP = 10_000;
+
+  private static final int HEADER_BYTES_FOR_A_JOB = 16;
+  private static final int MANY_STARTED = 1_024;
+
+  private static final Interner<Traits> TRAITS = Interners.newWeakInterner();
+
+  // A million running jobs may be a million batches, so what most have in common is shared.
+  private static final RoaringBitmap NO_JOBS = new RoaringBitmap();
+  private static final RoaringBitmap ONLY_JOB = RoaringBitmap.bitmapOf(0);
+  private static final Counts ONE_QUEUED = Counts.newBuilder().setTotal(1).setQueued(1).build();
+
+  /** The few settings that are needed too often to be looked up. */
+  private record Traits(String queue, int slots, int cap, boolean estimates) {}
+
+  public final long id;
+
+  /** Its header is stored with its progress, not under a key of its own. */
+  final boolean holdsHeader;
+
+  public final int total;
+  public final long journalStart;
+
+  // Only this class changes these five.
+  List<Pool> pools;
+  RoaringBitmap succeeded;
+  RoaringBitmap failed;
+  RoaringBitmap flaky;
+  private Map<String, RoaringBitmap> cancelledByReason = Map.of();
+
+  final List<Long> reruns;
+  final @Nullable Usage usage;
+
+  /** It waits for its `after`, so its pools are in no lane. */
+  boolean blocked;
+
+  /** It reflects the {@link Decrees} up to this entry of the log. */
+  long asOf;
+
+  /** Jobs that a decree has cancelled, and that the journal has yet to list. */
+  @Nullable RoaringBitmap unlisted;
+
+  /** The entry of the log that cancelled those. */
+  long unlistedSince;
+
+  /** By partition: the events that {@link Prerequisites} are to tell it of. */
+  Map<Integer, RoaringBitmap> awaited = Map.of();
+
+  // Its jobs that have been granted and have not ended. Only StartedJobs changes these two.
+  int firstStarted = SlotIndex.NONE;
+  int startedCount;
+
+  int running;
+  int ended;
+
+  /** Its progress has changed since it was last written. */
+  boolean dirty;
+
+  /** What its stored progress adds to the {@link Tallies}. */
+  Counts tallied = Counts.getDefaultInstance();
+
+  /** Its {@link #footprint} when {@link Batches} last counted it. */
+  int countedBytes;
+
+  private final SettingsCache cache;
+  private final Traits traits;
+
+  /** Its header, if that is small for its jobs. Each write of its progress needs it. */
+  final byte @Nullable [] headerBytes;
+
+  private final StartedJobs startedJobs;
+
+  /** Worked out when first wanted. */
+  private @Nullable RoaringBitmap all;
+
+  /** It gives its header to the cache, and asks there from then on. */
+  Batch(
+      long id,
+      BatchHeader header,
+      BatchProgress progress,
+      SettingsCache cache,
+      StartedJobs startedJobs) {
+    this.startedJobs = startedJobs;
+    this.id = id;
+    this.cache = cache;
+    JobSpec spec = cache.add(id, header).header.getSpec();
+    int cap = header.getSweep().getOptions().getMaxRunning();
+    boolean estimates = Lengths.areGiven(header.getSweep().getOptions());
+    traits =
+        TRAITS.intern(new Traits(spec.getQueue(), Math.max(1, spec.getSlots()), cap, estimates));
+    holdsHeader = progress.hasHeader();
+    total = progress.getTotal();
+    boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
+    headerBytes = small ? header.toByteArray() : null;
+    journalStart = progress.getJournalStart();
+    blocked = progress.getBlocked();
+    asOf = progress.getAsOf();
+    unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
+    unlistedSince = progress.getUnlistedSince();
+    progress.getAwaitedMap().forEach((to, events) -> addAwaited(to, Codecs.bitmap(events)));
+    succeeded = indexes(progress.getSucceeded());
+    failed = indexes(progress.getFailed());
+    flaky = indexes(progress.getFlaky());
+    reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
+    all = total == 1 && !header.hasSweep() ? ONLY_JOB : null;
+    usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
+    pools = progress.getPoolsList().stream().map(Batch::decode).toList();
+    for (Cancelled group : progress.getCancelledList()) {
+      addCancelled(group.getReason(), Codecs.bitmap(group.getJobs()));
+    }
+    ended = succeeded.getCardinality() + failed.getCardinality() + cancelledCount();
+  }
+
+  BatchProgress progress() {
+    BatchProgress.Builder progress =
+        BatchProgress.newBuilder()
+            .setTotal(total)
+            .setJournalStart(journalStart)
+            .setBlocked(blocked)
+            .setSucceeded(Codecs.encode(succeeded))
+            .setFailed(Codecs.encode(failed))
+            .setFlaky(Codecs.encode(flaky))
+            .setAsOf(asOf)
+            .addAllReruns(reruns);
+    if (unlisted != null) {
+      progress.setUnlisted(Codecs.encode(unlisted)).setUnlistedSince(unlistedSince);
+    }
+    awaited.forEach((to, events) -> progress.putAwaited(to, Codecs.encode(events)));
+    if (holdsHeader) {
+      progress.setHeader(header());
+    }
+    for (Pool pool : pools) {
+      progress.addPools(
+          StoredPool.newBuilder()
+              .setPriority(pool.kind().priority())
+              .setHeld(pool.kind().held())
+              .setSuspect(pool.kind().suspect())
+              .setJobs(Codecs.encode(pool.jobs())));
+    }
+    cancelledByReason.forEach(
+        (reason, jobs) ->
+            progress.addCancelled(
+                Cancelled.newBuilder().setReason(reason).setJobs(Codecs.encode(jobs))));
+    return (usage == null ? progress : progress.setUsage(usage.encode())).build();
+  }
+
+  /** It may be read from the store, as may all that follows from it. */
+  public BatchHeader header() {
+    return settings().header;
+  }
+
+  public Settings settings() {
+    return cache.of(this);
+  }
+
+  public JobSpec spec() {
+    return header().getSpec();
+  }
+
+  public String queue() {
+    return traits.queue;
+  }
+
+  int slots() {
+    return traits.slots;
+  }
+
+  /** The most of its jobs that may run at once, or 0. A capped sweep is never spread. */
+  int cap() {
+    return traits.cap;
+  }
+
+  public boolean hasEstimates() {
+    return traits.estimates;
+  }
+
+  boolean isOrderedAcrossPartitions() {
+    return traits.estimates && BatchIds.isSpread(id);
+  }
+
+  public boolean hasEnded() {
+    return ended == total;
+  }
+
+  public LaneKey laneKey(Pool.Kind kind) {
+    boolean ownLanes =
+        cap() != 0 || isOrderedAcrossPartitions() || header().getSweep().getTotal() > LARGE_SWEEP;
+    Shape shape = settings().shape();
+    return LaneKey.newBuilder()
+        .setQueue(queue())
+        .setPriority(kind.priority())
+        .setShape(kind.suspect() ? shape.toBuilder().setSuspect(true).build() : shape)
+        .setSweep(ownLanes ? id : 0)
+        .build();
+  }
+
+  /** Whether its jobs of this kind wait in a lane. */
+  public boolean isStartable(Pool.Kind kind) {
+    return !blocked && !kind.held();
+  }
+
+  /** Whether any of its jobs are in a pool but in no lane, being held or blocked. */
+  boolean hasSetAside() {
+    return pools.stream().anyMatch(pool -> !isStartable(pool.kind()));
+  }
+
+  public @Nullable Pool pool(Pool.Kind kind) {
+    for (Pool pool : pools) {
+      if (pool.kind().equals(kind)) {
+        return pool;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable Pool poolOf(int index) {
+    return pools.stream().filter(pool -> pool.jobs().contains(index)).findFirst().orElse(null);
+  }
+
+  void addPool(Pool pool) {
+    pools =
+        pools.isEmpty() ? List.of(pool) : Stream.concat(pools.stream(), Stream.of(pool)).toList();
+  }
+
+  /** It must be one of its pools. */
+  void removePool(Pool pool) {
+    pools =
+        pools.size() == 1
+            ? List.of()
+            : pools.stream().filter(other -> !other.kind().equals(pool.kind())).toList();
+  }
+
+  void clearPools() {
+    pools = List.of();
+  }
+
+  void addSucceeded(int index, boolean wasFlaky) {
+    succeeded = with(succeeded, index);
+    flaky = wasFlaky ? with(flaky, index) : flaky;
+  }
+
+  void addFailed(int index) {
+    failed = with(failed, index);
+  }
+
+  void addAwaited(int partition, RoaringBitmap events) {
+    awaited = awaited.isEmpty() ? new TreeMap<>() : awaited;
+    awaited.computeIfAbsent(partition, _ -> new RoaringBitmap()).or(events);
+  }
+
+  void addCancelled(String reason, RoaringBitmap jobs) {
+    cancelledByReason = cancelledByReason.isEmpty() ? new TreeMap<>() : cancelledByReason;
+    cancelledByReason.computeIfAbsent(reason, _ -> new RoaringBitmap()).or(jobs);
+  }
+
+  /** Null unless that job has been granted and has not ended. */
+  public @Nullable Started started(int index) {
+    return hasStarted() ? startedJobs.find(id, index) : null;
+  }
+
+  /** All such jobs. Never rely on their order. */
+  List<Started> started() {
+    return startedJobs.of(this);
+  }
+
+  boolean hasStarted() {
+    return startedCount > 0;
+  }
+
+  /** About the heap that it takes, without its settings and its started jobs. */
+  int footprint() {
+    long sets = footprint(succeeded) + footprint(failed) + footprint(flaky);
+    for (Pool pool : pools) {
+      sets += footprint(pool.jobs());
+    }
+    for (RoaringBitmap jobs : cancelledByReason.values()) {
+      sets += footprint(jobs);
+    }
+    // The set of all its jobs may be as large as the rest together.
+    long more = total == 1 ? 0 : sets + 2 * Footprints.INDEX_SET;
+    more += headerBytes == null ? 0 : headerBytes.length;
+    return Ints.saturatedCast(
+        Footprints.BARE_BATCH + sets + more + (usage == null ? 0 : Footprints.USAGE));
+  }
+
+  /** Null unless that job was cancelled. */
+  public @Nullable String cancelReason(int index) {
+    for (var group : cancelledByReason.entrySet()) {
+      if (group.getValue().contains(index)) {
+        return group.getKey();
+      }
+    }
+    return null;
+  }
+
+  RoaringBitmap cancelled() {
+    return RoaringBitmap.or(cancelledByReason.values().iterator());
+  }
+
+  public RoaringBitmap cancelledAmong(RoaringBitmap indexes) {
+    RoaringBitmap found = new RoaringBitmap();
+    cancelledByReason.values().forEach(jobs -> found.or(RoaringBitmap.and(indexes, jobs)));
+    return found;
+  }
+
+  /** The indexes of all its jobs. Callers must not change it. */
+  public RoaringBitmap all() {
+    if (all == null) {
+      RoaringBitmap union = cancelled();
+      union.or(succeeded);
+      union.or(failed);
+      pools.forEach(pool -> union.or(pool.jobs()));
+      started().forEach(job -> union.add(job.index));
+      union.runOptimize();
+      all = union;
+    }
+    return all;
+  }
+
+  /** The indexes of its started jobs. It takes time by the smaller of their number and its sets. */
+  public RoaringBitmap startedIndexes() {
+    if (startedCount <= MANY_STARTED) {
+      return RoaringBitmap.bitmapOf(started().stream().mapToInt(job -> job.index).toArray());
+    }
+    RoaringBitmap rest = RoaringBitmap.andNot(all(), succeeded);
+    rest.andNot(failed);
+    pools.forEach(pool -> rest.andNot(pool.jobs()));
+    cancelledByReason.values().forEach(rest::andNot);
+    return rest;
+  }
+
+  /** The started jobs among these, by index. It takes time by the smaller of the two sets. */
+  public List<Started> startedAmong(RoaringBitmap indexes) {
+    List<Started> found = new ArrayList<>();
+    if (indexes.cardinalityExceeds(startedCount)) {
+      started().stream().filter(job -> indexes.contains(job.index)).forEach(found::add);
+      found.sort(Started.BY_ID);
+    } else {
+      indexes.stream().mapToObj(this::started).filter(job -> job != null).forEach(found::add);
+    }
+    return found;
+  }
+
+  public Counts counts(boolean queueHeld) {
+    int queued = total - ended - running;
+    return Counts.newBuilder()
+        .setTotal(total)
+        .setQueued(queued)
+        .setRunning(running)
+        .setSucceeded(succeeded.getCardinality())
+        .setFailed(failed.getCardinality())
+        .setCancelled(cancelledCount())
+        .setHeld(queueHeld ? queued : heldCount(queued))
+        .setFlaky(flaky.getCardinality())
+        .build();
+  }
+
+  /** Its counts as its progress alone shows them, in which a started job is simply queued. */
+  Counts storedCounts() {
+    if (total == 1 && ended == 0 && heldCount(0) == 0) {
+      return ONE_QUEUED;
+    }
+    Counts counts = counts(false);
+    return !hasStarted()
+        ? counts
+        : counts.toBuilder().setQueued(total - ended).setRunning(0).setHeld(heldCount(0)).build();
+  }
+
+  private int heldCount(int queued) {
+    int pooled = 0;
+    int held = 0;
+    for (Pool pool : pools) {
+      int jobs = pool.jobs().getCardinality();
+      pooled += jobs;
+      held += pool.kind().held() ? jobs : 0;
+    }
+    if (pooled < queued) {
+      held +=
+          (int)
+              started().stream()
+                  .filter(j -> j.held() && j.phase() == Phase.PHASE_BACKING_OFF)
+                  .count();
+    }
+    return held;
+  }
+
+  private static Pool decode(StoredPool stored) {
+    Pool.Kind kind = new Pool.Kind(stored.getPriority(), stored.getHeld(), stored.getSuspect());
+    return new Pool(kind, Codecs.bitmap(stored.getJobs()));
+  }
+
+  private static RoaringBitmap indexes(ByteString stored) {
+    return stored.isEmpty() ? NO_JOBS : Codecs.bitmap(stored);
+  }
+
+  private static RoaringBitmap with(RoaringBitmap jobs, int index) {
+    RoaringBitmap own = jobs.isEmpty() ? new RoaringBitmap() : jobs;
+    own.add(index);
+    return own;
+  }
+
+  private static long footprint(RoaringBitmap jobs) {
+    return jobs.isEmpty() ? 0 : Footprints.INDEX_SET + jobs.getLongSizeInBytes();
+  }
+
+  private int cancelledCount() {
+    return cancelledByReason.values().stream().mapToInt(RoaringBitmap::getCardinality).sum();
+  }
+
+  public List<Pool> pools() {
+    return pools;
+  }
+
+  public RoaringBitmap succeeded() {
+    return succeeded;
+  }
+
+  public RoaringBitmap failed() {
+    return failed;
+  }
+
+  public RoaringBitmap flaky() {
+    return flaky;
+  }
+
+  public boolean blocked() {
+    return blocked;
+  }
+
+  public int running() {
+    return running;
+  }
+
+  public @Nullable RoaringBitmap unlisted() {
+    return unlisted;
+  }
+
+  public long unlistedSince() {
+    return unlistedSince;
+  }
+
+  public List<Long> reruns() {
+    return List.copyOf(reruns);
+  }
+
+  /** Null unless it is a sweep's. */
+  public @Nullable UsageHistograms usage() {
+    return usage == null ? null : usage.encode();
+  }
+}

@@ -1,0 +1,95 @@
+package squall.core.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+import squall.core.model.BatchIds;
+import squall.core.proto.Branch;
+import squall.core.proto.RollCall;
+
+/**
+ * Keeps IDs and epochs from being used twice. A partition may be carrying on from an old copy of
+ * its log, whose lost future gave out numbers of its own, unless most of its replicas can show that
+ * they have forgotten nothing. Otherwise it starts a new branch, in which its numbers skip ahead at
+ * random.
+ */
+public final class Branches {
+  /** Leaves half of the epochs for grants that skip nothing. */
+  private static final int SKIPPED_EPOCHS_BELOW = 1 << 30;
+
+  private static final int LEAST_EPOCHS_SKIPPED = 1_000;
+
+  /** A skip takes at most one part in this many of the numbers that are left. */
+  private static final int SKIP_DIVISOR = 16;
+
+  private Branches() {}
+
+  public static void hear(RollCall call, State state) {
+    Branch before = state.now.branch;
+    if (call.hasSeed() && !hasRunUnbroken(before.getVotersMap(), call.getVotersMap())) {
+      begin(call.getSeed(), state);
+    }
+    Map<String, Long> ids = new TreeMap<>(call.getVotersMap());
+    ids.replaceAll((voter, id) -> id != 0 ? id : before.getVotersOrDefault(voter, 0));
+    state.now.branch = state.now.branch.toBuilder().clearVoters().putAllVoters(ids).build();
+  }
+
+  /**
+   * The branch in which a new batch's epochs start at 1. A lost history may have had a part of a
+   * sweep that is older than this branch, however late it arrives here.
+   */
+  public static int ofNewBatch(long id, long submittedMs, Now now) {
+    return now.isHomeOf(id) || submittedMs > now.branch.getBeganMs() ? now.branch.getNumber() : 0;
+  }
+
+  /** Raises a job's epoch for a grant. Its first in a branch later than its own skips ahead. */
+  static void raiseEpoch(Started job, Branch branch) {
+    int number = branch.getNumber();
+    if (job.branch() != number && (job.epoch() > 0 || job.batch.header().getBranch() != number)) {
+      int most = Math.max(0, SKIPPED_EPOCHS_BELOW - job.epoch()) / SKIP_DIVISOR;
+      int skipped =
+          most > LEAST_EPOCHS_SKIPPED
+              ? LEAST_EPOCHS_SKIPPED + Math.floorMod(branch.getSeed(), most - LEAST_EPOCHS_SKIPPED)
+              : 0;
+      job.setEpoch(job.epoch() + skipped);
+      job.setSkippedEpochs(job.skippedEpochs() + skipped);
+    }
+    job.setBranch(number);
+    job.setEpoch(job.epoch() + 1);
+  }
+
+  /** Tells a branch from others in few digits. It is 0 for the first. */
+  public static int tag(Branch branch) {
+    return branch.getNumber() == 0 ? 0 : 1 + (int) (branch.getSeed() >>> 40);
+  }
+
+  /** Such a majority shares a replica with every one that has committed an entry since. */
+  private static boolean hasRunUnbroken(Map<String, Long> before, Map<String, Long> now) {
+    long unbroken =
+        now.entrySet().stream()
+            .filter(voter -> voter.getValue() != 0)
+            .filter(voter -> voter.getValue().equals(before.get(voter.getKey())))
+            .count();
+    return 2 * unbroken > before.size();
+  }
+
+  /**
+   * The first branch sets a cluster's IDs apart from all others', and leaves epochs alone. Later
+   * skips shrink as branches add up, so the serial numbers never run out.
+   */
+  private static void begin(long seed, State state) {
+    Now now = state.now;
+    boolean first = now.branch.getVotersCount() == 0;
+    int number = first ? 0 : now.branch.getNumber() + 1;
+    long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
+    state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
+    state.outbox.skipAhead();
+    now.branch =
+        Branch.newBuilder()
+            .setNumber(number)
+            .setSeed(seed)
+            .setBeganMs(now.wallMs)
+            .setIndex(now.index)
+            .setJournalStart(state.journal.end())
+            .build();
+  }
+}

@@ -1,0 +1,122 @@
+package squall.core.state;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import squall.api.Checkpoint;
+import squall.core.model.Store;
+
+/**
+ * Where checkpoints' bytes live. They stay in the log entry that brought them, and most are
+ * replaced before the log is cut. Only those that outlive their entry are copied to the store.
+ */
+public final class Checkpoints {
+  private static final int PAGES_IN_SLICE = 1_024;
+  private static final int MOVES_IN_SLICE = 512;
+
+  private final Store store;
+  private final Now now;
+  private final StartedJobs started;
+
+  /** No job's checkpoint is in an entry up to this one. */
+  private long movedThrough;
+
+  // The move that is under way.
+  private long movingThrough;
+  private int nextPage;
+
+  Checkpoints(Store store, Now now, StartedJobs started) {
+    this.started = started;
+    this.store = store;
+    this.now = now;
+  }
+
+  /** The job must have one. */
+  public Checkpoint read(Started job) {
+    return job.checkpointEntry() == 0
+        ? readStored(job.batch.id, job.index, job.checkpointSequence())
+        : checkpoint(job.checkpointSequence(), inLog(job).get());
+  }
+
+  Checkpoint readStored(long batch, int index, long sequence) {
+    return checkpoint(sequence, Objects.requireNonNull(store.get(Keys.checkpoint(batch, index))));
+  }
+
+  /** For a job that ends. The bytes are copied at once, so that they bring on the next save. */
+  void keep(Started job) {
+    move(job, (key, data) -> store.put(key, data.get()));
+  }
+
+  /** In a save: copies to the store the checkpoints that are in entries up to this one. */
+  void moveToStore(long throughEntry) {
+    while (!moveSome(throughEntry)) {}
+  }
+
+  /**
+   * Does a slice of that, and returns whether it is all done. Entries may be applied between
+   * slices, since jobs keep their pages and new checkpoints are in later entries.
+   */
+  public boolean moveSome(long throughEntry) {
+    if (throughEntry <= movedThrough) {
+      return true;
+    }
+    if (throughEntry != movingThrough) {
+      movingThrough = throughEntry;
+      nextPage = 0;
+    }
+    List<Started> found = new ArrayList<>();
+    int endPage = Math.min(started.pageCount(), nextPage + PAGES_IN_SLICE);
+    while (nextPage < endPage && found.size() < MOVES_IN_SLICE) {
+      StartedPage page = started.page(nextPage++);
+      if (page != null) {
+        page.forEachWithin(Column.CHECKPOINT_ENTRY, 1, throughEntry, found::add);
+      }
+    }
+    found.forEach(job -> move(job, store::putLater));
+    if (nextPage < started.pageCount()) {
+      return false;
+    }
+    movedThrough = Math.min(throughEntry, now.index);
+    nextPage = 0;
+    return true;
+  }
+
+  /** Gives another store all the checkpoints that are in the log. */
+  void copyAll(BiConsumer<byte[], Supplier<byte[]>> put) {
+    started.forEachWithin(Column.CHECKPOINT_ENTRY, 1, Long.MAX_VALUE, job -> copy(job, put));
+  }
+
+  private void move(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
+    if (job.checkpointEntry() != 0) {
+      copy(job, put);
+      job.noteCheckpointStored();
+    }
+  }
+
+  private void copy(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
+    put.accept(Keys.checkpoint(job.batchId(), job.index), inLog(job));
+  }
+
+  void drop(Started job) {
+    if (job.checkpointStored()) {
+      store.delete(Keys.checkpoint(job.batch.id, job.index));
+    }
+  }
+
+  private static Checkpoint checkpoint(long sequence, byte[] data) {
+    return Checkpoint.newBuilder()
+        .setSequence(sequence)
+        .setData(UnsafeByteOperations.unsafeWrap(data))
+        .build();
+  }
+
+  private Supplier<byte[]> inLog(Started job) {
+    int offset = job.checkpointOffset();
+    return job.checkpointEntry() == now.index && !now.entry.isEmpty()
+        ? now.entry.substring(offset, offset + job.checkpointSize())::toByteArray
+        : store.excerpt(job.checkpointEntry(), offset, job.checkpointSize(), job.checkpointCrc());
+  }
+}

@@ -1,0 +1,217 @@
+package squall.core.state;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+import squall.core.model.Codecs;
+import squall.core.model.Store;
+import squall.core.proto.LaneBlock;
+import squall.core.proto.LaneEntry;
+import squall.core.proto.LaneHint;
+import squall.core.proto.LaneKey;
+import squall.core.proto.LaneStretch;
+import squall.core.proto.StoredLane;
+
+/**
+ * A line of batches whose startable jobs are alike. Its two ends are in memory and the rest in the
+ * store, in blocks under consecutive numbers, so it is never scanned. An entry whose jobs have gone
+ * elsewhere stays until it reaches the head, and is dropped there.
+ */
+public final class Lane {
+  private static final int ENTRIES_IN_BLOCK = 16;
+  private static final int DELETED_ONE_BY_ONE = 64;
+
+  final long id;
+  public final LaneKey key;
+  long waiting;
+
+  /** How many more jobs its sweep's cap lets start. */
+  int room;
+
+  /** The {@linkplain Lengths class} of its next job, if it is a spread sweep's with estimates. */
+  int length;
+
+  /** The entry in which it was last noted as changed. */
+  long notedAt;
+
+  private final Store store;
+  private final ArrayDeque<LaneEntry> near;
+
+  /** Stored blocks that come before its own: what it has taken over from other lanes. */
+  private final ArrayDeque<LaneStretch> stretches;
+
+  private long farFirst;
+  private long farEnd;
+  private final LaneBlock.Builder last;
+
+  Lane(Store store, StoredLane stored) {
+    this.store = store;
+    id = stored.getId();
+    key = stored.getKey();
+    waiting = stored.getWaiting();
+    room = stored.getRoom();
+    length = stored.getLength();
+    near = new ArrayDeque<>(stored.getNearList());
+    stretches = new ArrayDeque<>(stored.getStretchesList());
+    farFirst = stored.getFarFirst();
+    farEnd = stored.getFarEnd();
+    last = stored.getLast().toBuilder();
+  }
+
+  StoredLane encode() {
+    return StoredLane.newBuilder()
+        .setId(id)
+        .setKey(key)
+        .setWaiting(waiting)
+        .setRoom(room)
+        .setLength(length)
+        .addAllNear(near)
+        .addAllStretches(stretches)
+        .setFarFirst(farFirst)
+        .setFarEnd(farEnd)
+        .setLast(last)
+        .build();
+  }
+
+  public Pool.Kind poolKind() {
+    return new Pool.Kind(key.getPriority(), false, key.getShape().getSuspect());
+  }
+
+  void addFirst(Batch batch) {
+    near.addFirst(entry(batch));
+  }
+
+  void addLast(Batch batch) {
+    addLast(entry(batch));
+  }
+
+  /** Moves all of another lane's jobs to the back of this one, without reading its tail. */
+  void takeOver(Lane other) {
+    other.near.forEach(this::addLast);
+    other.closeStretch();
+    if (!other.stretches.isEmpty()) {
+      closeStretch();
+      stretches.addAll(other.stretches);
+      other.stretches.clear();
+    }
+    waiting += other.waiting;
+    room = other.room;
+    length = Math.max(length, other.length);
+    other.waiting = 0;
+  }
+
+  /** A lane with jobs waiting always has one. */
+  public long firstBatch() {
+    return near.getFirst().getBatch();
+  }
+
+  public void removeFirst() {
+    near.removeFirst();
+    if (near.isEmpty()) {
+      refill();
+    }
+  }
+
+  /** Drops the entries that are left, once no jobs are. */
+  void discard() {
+    closeStretch();
+    stretches.forEach(stretch -> delete(stretch.getLane(), stretch.getFirst(), stretch.getEnd()));
+  }
+
+  LaneHint hint() {
+    LaneEntry first = near.peekFirst();
+    return LaneHint.newBuilder()
+        .setId(id)
+        .setKey(key)
+        .setWaiting(waiting)
+        .setLength(length)
+        .setStartable(Math.min(waiting, room))
+        .setOldestMs(first == null ? 0 : first.getSubmittedMs())
+        .build();
+  }
+
+  private void addLast(LaneEntry entry) {
+    last.addBatches(entry.getBatch()).addSubmittedMs(entry.getSubmittedMs());
+    if (near.isEmpty()) {
+      refill();
+    } else if (last.getBatchesCount() == ENTRIES_IN_BLOCK) {
+      storeLast();
+    }
+  }
+
+  private void storeLast() {
+    store.put(Keys.laneBlock(id, farEnd++), takeLast().toByteArray());
+  }
+
+  private void refill() {
+    LaneBlock block = takeNext();
+    for (int i = 0; i < block.getBatchesCount(); i++) {
+      // A stored LaneEntry leaves out a time of 0.
+      long submittedMs = i < block.getSubmittedMsCount() ? block.getSubmittedMs(i) : 0;
+      near.add(
+          LaneEntry.newBuilder().setBatch(block.getBatches(i)).setSubmittedMs(submittedMs).build());
+    }
+  }
+
+  private LaneBlock takeNext() {
+    if (stretches.isEmpty()) {
+      return farFirst < farEnd ? takeStored(Keys.laneBlock(id, farFirst++)) : takeLast();
+    }
+    LaneStretch stretch = stretches.removeFirst();
+    if (stretch.getFirst() + 1 < stretch.getEnd()) {
+      stretches.addFirst(stretch.toBuilder().setFirst(stretch.getFirst() + 1).build());
+    }
+    return takeStored(Keys.laneBlock(stretch.getLane(), stretch.getFirst()));
+  }
+
+  private LaneBlock takeStored(byte[] key) {
+    LaneBlock block = Codecs.parse(LaneBlock.parser(), Objects.requireNonNull(store.get(key)));
+    store.delete(key);
+    return block;
+  }
+
+  private LaneBlock takeLast() {
+    LaneBlock block = last.build();
+    last.clear();
+    return block;
+  }
+
+  /** Turns its own entries behind the head, if any, into the last stretch. */
+  private void closeStretch() {
+    if (last.getBatchesCount() > 0) {
+      storeLast();
+    }
+    if (farFirst < farEnd) {
+      stretches.add(LaneStretch.newBuilder().setLane(id).setFirst(farFirst).setEnd(farEnd).build());
+      farFirst = farEnd;
+    }
+  }
+
+  private void delete(long lane, long first, long end) {
+    if (end - first > DELETED_ONE_BY_ONE) {
+      store.deleteRange(Keys.laneBlock(lane, first), Keys.laneBlock(lane, end));
+    } else {
+      for (long position = first; position < end; position++) {
+        store.delete(Keys.laneBlock(lane, position));
+      }
+    }
+  }
+
+  private static LaneEntry entry(Batch batch) {
+    return LaneEntry.newBuilder()
+        .setBatch(batch.id)
+        .setSubmittedMs(batch.header().getSubmittedMs())
+        .build();
+  }
+
+  public long waiting() {
+    return waiting;
+  }
+
+  public int room() {
+    return room;
+  }
+
+  public int length() {
+    return length;
+  }
+}

@@ -1,0 +1,396 @@
+package squall.core.state;
+
+import com.google.common.base.Preconditions;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Attempt;
+import squall.api.Outcome;
+import squall.core.proto.Ended;
+import squall.core.proto.Phase;
+import squall.core.proto.Save;
+import squall.core.proto.StoredStarted;
+import squall.core.proto.Totals;
+import squall.core.proto.Verdict;
+
+/**
+ * Every move that a job can make, but for those that {@link WholeQueues} makes in bulk. Each keeps
+ * batches, lanes, queues and totals in step. Whether a move is allowed is for its callers to
+ * decide.
+ */
+public final class Ledger {
+  private static final Verdict CANCELLED =
+      Verdict.newBuilder().setOutcome(Outcome.OUTCOME_CANCELLED).build();
+
+  private final Now now;
+  private final Batches batches;
+  private final Queues queues;
+  private final Timers timers;
+  private final Records records;
+  private final Journal journal;
+  private final Checkpoints checkpoints;
+  private final Attempts attempts;
+  private final Prerequisites prerequisites;
+  private final StartOrder order;
+
+  /** Jobs that are running or backing off. */
+  private int timed;
+
+  /** The sum of the hashes of the jobs that were granted, renewed or halted since it was taken. */
+  private long moves;
+
+  private int running;
+
+  Ledger(
+      Now now,
+      Batches batches,
+      Queues queues,
+      Timers timers,
+      Records records,
+      Journal journal,
+      Checkpoints checkpoints,
+      Attempts attempts,
+      Prerequisites prerequisites,
+      StartOrder order) {
+    this.order = order;
+    this.now = now;
+    this.batches = batches;
+    this.queues = queues;
+    this.timers = timers;
+    this.records = records;
+    this.journal = journal;
+    this.checkpoints = checkpoints;
+    this.attempts = attempts;
+    this.prerequisites = prerequisites;
+  }
+
+  public boolean hasTimers() {
+    return timed > 0;
+  }
+
+  public int started() {
+    return batches.started().size();
+  }
+
+  long takeMoves() {
+    long taken = moves;
+    moves = 0;
+    return taken;
+  }
+
+  public int running() {
+    return running;
+  }
+
+  /** Puts back a job that was saved with the partition. */
+  void restore(StoredStarted stored) {
+    Started job = batches.started().add(batches.pin(stored.getBatch()), stored.getIndex());
+    job.restore(stored);
+    timed += job.phase() == Phase.PHASE_WAITING ? 0 : 1;
+    if (job.isRunning()) {
+      countRunning(job.batch, 1);
+    }
+  }
+
+  /** New jobs join the back of their lane. */
+  public void admit(Batch batch, RoaringBitmap jobs) {
+    if (batch.total > 0) {
+      queues.change(batch.queue()).unfinished += batch.total;
+      Totals.Builder totals = queues.changeTotals();
+      totals.setSubmitted(totals.getSubmitted() + batch.total);
+      addToPool(batch, new Pool.Kind(batch.spec().getPriority(), false, false), jobs, false);
+      batches.recount(batch);
+    }
+  }
+
+  public void unblock(Batch batch) {
+    if (batch.blocked) {
+      batch.blocked = false;
+      batches.changed(batch);
+      for (Pool pool : batch.pools) {
+        joinLane(batch, pool.kind(), pool.jobs().getCardinality(), true, false);
+        updateLength(batch, pool);
+      }
+      queues.noteSetAside(batch, batch.hasSetAside());
+    }
+  }
+
+  /** Leases the next job of a pool, which is at the head of the lane. */
+  public Started start(Lane lane, Batch batch, Pool pool, String worker) {
+    int index = order.next(batch, pool);
+    pool.jobs().remove(index);
+    if (pool.jobs().isEmpty()) {
+      batch.removePool(pool);
+      lane.removeFirst();
+    }
+    lane.waiting--;
+    queues.dropIfEmpty(lane);
+    batches.changed(batch);
+    Started job = batch.started(index);
+    if (job == null) {
+      job = batches.started().add(batch, index);
+    }
+    Branches.raiseEpoch(job, now.branch);
+    job.setPriority(pool.kind().priority());
+    job.beginAttempt(worker, now);
+    timed++;
+    extendLease(job);
+    Permits permits = countRunning(batch, 1).permits;
+    if (permits != null) {
+      permits.take();
+    }
+    updateRoom(batch);
+    updateLength(batch, pool);
+    return job;
+  }
+
+  public void advanceClock(int elapsedMs) {
+    now.advance(elapsedMs);
+  }
+
+  public void renew(Started job) {
+    job.confirm();
+    extendLease(job);
+  }
+
+  /** The data is at this offset of the entry that is being applied. */
+  public void acceptCheckpoint(Started job, Save save, int offset) {
+    Preconditions.checkState(job.isRunning() && save.getSequence() > job.checkpointSequence());
+    job.acceptCheckpoint(save, now, offset);
+    job.setLosses(0);
+  }
+
+  /** Its lease was lost with no checkpoint. */
+  public void countLoss(Started job) {
+    job.setLosses(job.losses() + 1);
+  }
+
+  /** An attempt failed, and the job is to run again. */
+  public void countRetry(Started job, boolean excused) {
+    if (excused) {
+      job.setExcuses(job.excuses() + 1);
+    } else {
+      job.setFailures(job.failures() + 1);
+    }
+    job.setLosses(0);
+  }
+
+  /** The clock may be a tick behind the world, so a lease gets one more. */
+  void extendLease(Started job) {
+    moves += StateHashes.ofMove(job);
+    timers.set(job, now.clockMs + now.leaseMs + Now.TICK_MS);
+  }
+
+  /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
+  public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
+    if (attempt.getEndedMs() == 0) {
+      attempt.setEndedMs(now.wallMs);
+    }
+    attempts.add(job, attempt.build());
+    halt(job);
+    if (pauseMs > 0) {
+      job.setPhase(Phase.PHASE_BACKING_OFF);
+      timed++;
+      timers.set(job, now.clockMs + pauseMs);
+    } else {
+      Totals.Builder totals = queues.changeTotals();
+      totals.setRequeued(totals.getRequeued() + 1);
+      resume(job);
+    }
+  }
+
+  /** Puts a job that is not running at the head of its lane. */
+  public void resume(Started job) {
+    halt(job);
+    addToPool(job.batch, job.poolKind(), RoaringBitmap.bitmapOf(job.index), true);
+  }
+
+  /** Records a running job's one result. */
+  public void finish(Started job, Verdict verdict) {
+    Batch batch = job.batch;
+    boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
+    if (succeeded) {
+      batch.addSucceeded(job.index, job.failures() > 0);
+    } else {
+      batch.addFailed(job.index);
+    }
+    if (batch.usage != null) {
+      batch.usage.add(job.heldMs(now.clockMs) - withheldMs(job, verdict), verdict);
+    }
+    retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
+    journal.add(batch.id, job.index);
+    countEnded(batch, 1);
+  }
+
+  /** Cancels those of the jobs that have not ended, and returns how many. */
+  public int cancel(Batch batch, RoaringBitmap chosen, String reason) {
+    RoaringBitmap cancelled = new RoaringBitmap();
+    for (Pool pool : batch.pools) {
+      cancelled.or(takeFromPool(batch, pool, chosen));
+    }
+    for (Started job : batch.startedAmong(chosen)) {
+      cancelled.add(job.index);
+      retire(job, job.isRunning() ? CANCELLED : null, false);
+    }
+    int count = cancelled.getCardinality();
+    if (count > 0) {
+      batch.addCancelled(reason, cancelled);
+      journal.addAll(batch.id, cancelled);
+      countEnded(batch, count);
+    }
+    return count;
+  }
+
+  /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
+  public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Pool.Kind> change) {
+    int changed = 0;
+    for (Pool pool : batch.pools) {
+      Pool.Kind kind = change.apply(pool.kind());
+      if (!kind.equals(pool.kind())) {
+        RoaringBitmap moved = takeFromPool(batch, pool, chosen);
+        changed += moved.getCardinality();
+        addToPool(batch, kind, moved, false);
+      }
+    }
+    for (Started job : batch.startedAmong(chosen)) {
+      Pool.Kind kind = change.apply(job.poolKind());
+      changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.poolKind()) ? 1 : 0;
+      job.setPriority(kind.priority());
+      job.setHeld(kind.held());
+    }
+    return changed;
+  }
+
+  /** Stops its timer, and if it is running, its lease. From here on its epoch is stale. */
+  private void halt(Started job) {
+    moves += StateHashes.ofMove(job);
+    timed -= job.phase() == Phase.PHASE_WAITING ? 0 : 1;
+    if (job.isRunning()) {
+      job.setHeldBeforeMs(job.heldMs(now.clockMs));
+      Permits permits = countRunning(job.batch, -1).permits;
+      if (permits != null) {
+        permits.giveBack();
+      }
+      updateRoom(job.batch);
+    }
+    job.setPhase(Phase.PHASE_WAITING);
+  }
+
+  /** Turns a started job into its record. Only a running one has a verdict. */
+  private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
+    Ended.Builder record =
+        Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
+    attempts.of(job).forEach(record::addEarlier);
+    attempts.drop(job);
+    if (verdict != null) {
+      record
+          .setVerdict(verdict)
+          .setWorker(job.worker())
+          .setStartedMs(job.startedWallMs())
+          .setTookMs(now.wallMs - job.startedWallMs() - withheldMs(job, verdict));
+    }
+    if (keepCheckpoint && job.checkpointSequence() != 0) {
+      checkpoints.keep(job);
+      record.setCheckpoint(job.checkpointInfo());
+    } else {
+      checkpoints.drop(job);
+    }
+    records.add(job.batch.id, record.build());
+    halt(job);
+    batches.started().remove(job);
+  }
+
+  /** The time between an attempt's end and its report, which is at most the whole attempt. */
+  public long withheldMs(Started job, Verdict verdict) {
+    return Math.clamp(
+        now.wallMs - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
+  }
+
+  private void countEnded(Batch batch, int jobs) {
+    batch.ended += jobs;
+    batches.changed(batch);
+    prerequisites.ended(batch);
+    if (batch.hasEnded()) {
+      batches.allEnded(batch);
+    }
+    QueueState queue = queues.change(batch.queue());
+    queue.unfinished -= jobs;
+    queues.dropIfIdle(queue);
+    Totals.Builder totals = queues.changeTotals();
+    totals.setEnded(totals.getEnded() + jobs);
+  }
+
+  private QueueState countRunning(Batch batch, int jobs) {
+    running += jobs;
+    batch.running += jobs;
+    QueueState queue = queues.change(batch.queue());
+    queue.running += jobs;
+    queue.runningSlots += (long) jobs * batch.slots();
+    return queue;
+  }
+
+  private void updateRoom(Batch batch) {
+    if (batch.cap() != 0) {
+      batch.pools.forEach(pool -> joinLane(batch, pool.kind(), 0, false, false));
+    }
+  }
+
+  /** Dispatchers compare the lanes of a spread sweep by their next jobs. */
+  private void updateLength(Batch batch, Pool pool) {
+    if (batch.isOrderedAcrossPartitions()
+        && batch.isStartable(pool.kind())
+        && !pool.jobs().isEmpty()) {
+      queues.change(batch.laneKey(pool.kind())).length = order.nextLength(batch, pool);
+    }
+  }
+
+  private void addToPool(Batch batch, Pool.Kind kind, RoaringBitmap jobs, boolean atHead) {
+    if (jobs.isEmpty()) {
+      return;
+    }
+    Pool pool = batch.pool(kind);
+    joinLane(batch, kind, jobs.getCardinality(), pool == null, atHead);
+    if (pool == null) {
+      pool = new Pool(kind, jobs);
+      batch.addPool(pool);
+    } else if (jobs.cardinalityExceeds(1)) {
+      pool.jobs().or(jobs);
+    } else {
+      pool.jobs().add(jobs.first());
+    }
+    StartOrder.joined(pool, jobs, atHead);
+    updateLength(batch, pool);
+    batches.changed(batch);
+  }
+
+  private RoaringBitmap takeFromPool(Batch batch, Pool pool, RoaringBitmap chosen) {
+    RoaringBitmap taken = RoaringBitmap.and(pool.jobs(), chosen);
+    if (!taken.isEmpty()) {
+      pool.jobs().andNot(taken);
+      if (pool.jobs().isEmpty()) {
+        batch.removePool(pool);
+      }
+      joinLane(batch, pool.kind(), -taken.getCardinality(), false, false);
+      updateLength(batch, pool);
+      batches.changed(batch);
+    }
+    return taken;
+  }
+
+  /** Counts jobs into their lane, or out of it. A pool that is new there gets an entry. */
+  private void joinLane(Batch batch, Pool.Kind kind, int jobs, boolean isNew, boolean atHead) {
+    if (!batch.isStartable(kind)) {
+      queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
+      return;
+    }
+    Lane lane = queues.change(batch.laneKey(kind));
+    lane.waiting += jobs;
+    lane.room = batch.cap() == 0 ? Integer.MAX_VALUE : Math.max(0, batch.cap() - batch.running);
+    if (isNew && atHead) {
+      lane.addFirst(batch);
+    } else if (isNew) {
+      lane.addLast(batch);
+    }
+    queues.dropIfEmpty(lane);
+  }
+}

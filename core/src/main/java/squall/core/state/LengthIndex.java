@@ -1,0 +1,81 @@
+package squall.core.state;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Limits;
+import squall.core.model.Codecs;
+import squall.core.model.Lengths;
+import squall.core.model.Store;
+
+/**
+ * Lists staged rows by their {@linkplain Lengths class of length}, in the store, beside the rows
+ * themselves. A block holds the rows of one class among 65,536 indexes, in at most 8 KiB. Blocks
+ * are numbered in the order in which their jobs start.
+ */
+public final class LengthIndex {
+  private static final int BLOCK_BITS = 16;
+
+  /** The number after the last block. */
+  static final int END = firstOf(0);
+
+  public record Block(int number, RoaringBitmap rows) {
+    public int length() {
+      return Lengths.UNKNOWN - (number >>> BLOCK_BITS);
+    }
+  }
+
+  private final Store store;
+
+  LengthIndex(Store store) {
+    this.store = store;
+  }
+
+  /** The number of a class's first block. */
+  public static int firstOf(int length) {
+    return (Lengths.UNKNOWN - length) << BLOCK_BITS;
+  }
+
+  /** Adds some pages' rows. Each page, by its number, has the classes of its rows. */
+  void add(ByteString rowsId, Map<Integer, List<Integer>> pages) {
+    Map<Integer, RoaringBitmap> blocks = new TreeMap<>();
+    pages.forEach(
+        (page, lengths) -> {
+          int index = page * Limits.ROWS_IN_PAGE + 1;
+          for (int length : lengths) {
+            int number = firstOf(length) + (index >>> BLOCK_BITS);
+            blocks.computeIfAbsent(number, _ -> stored(rowsId, number)).add(index++);
+          }
+        });
+    blocks.forEach(
+        (number, rows) ->
+            store.put(Keys.lengthBlock(rowsId, number), Codecs.encode(rows).toByteArray()));
+  }
+
+  /** Visits a sweep's blocks from a number on, until the visitor says false. */
+  void scan(Batch sweep, int from, Predicate<Block> visitor) {
+    ByteString rowsId = sweep.header().getSweep().getRowsId();
+    store.scan(
+        Keys.lengthBlock(rowsId, from),
+        Keys.lengthBlock(rowsId, END),
+        (key, rows) -> {
+          byte[] number = Arrays.copyOfRange(key, key.length - Integer.BYTES, key.length);
+          return visitor.test(new Block(Ints.fromByteArray(number), decode(rows)));
+        });
+  }
+
+  private RoaringBitmap stored(ByteString rowsId, int number) {
+    return decode(store.get(Keys.lengthBlock(rowsId, number)));
+  }
+
+  private static RoaringBitmap decode(byte @Nullable [] rows) {
+    return Codecs.bitmap(rows == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(rows));
+  }
+}

@@ -1,0 +1,90 @@
+package squall.core.state;
+
+import com.google.protobuf.ByteString;
+import squall.core.model.BatchIds;
+import squall.core.model.Entry;
+import squall.core.proto.Branch;
+
+/** Which partition this is, and the moment that it has reached. All of it comes from the log. */
+public final class Now {
+  /** How often a leader advances the lease clock. */
+  public static final int TICK_MS = 200;
+
+  public final int partition;
+  public final int partitions;
+
+  /** The entry that is being applied, or was last. */
+  long index;
+
+  /** The bytes of the entry that is being applied; empty between entries. */
+  ByteString entry = ByteString.EMPTY;
+
+  /**
+   * The format of the entry that is being applied. A rule that came with a later format must not
+   * change what an earlier entry did, since that was acknowledged.
+   */
+  int format = Entry.FORMAT;
+
+  /** The lease clock, which moves only by ticks. */
+  long clockMs;
+
+  Branch branch = Branch.getDefaultInstance();
+
+  long wallMs;
+  int leaseMs;
+  long shipment;
+
+  Now(int partition, int partitions) {
+    this.partition = partition;
+    this.partitions = partitions;
+  }
+
+  void beginEntry(long index, ByteString bytes, Entry decoded) {
+    this.index = index;
+    entry = bytes;
+    format = decoded.format();
+    wallMs = decoded.commands().getWallMs();
+    leaseMs = decoded.commands().getLeaseMs();
+    shipment = decoded.commands().getShipment();
+  }
+
+  void endEntry() {
+    entry = ByteString.EMPTY;
+  }
+
+  void advance(int elapsedMs) {
+    clockMs += elapsedMs;
+  }
+
+  public boolean isHomeOf(long batch) {
+    return BatchIds.home(batch) == partition;
+  }
+
+  public long index() {
+    return index;
+  }
+
+  public ByteString entry() {
+    return entry;
+  }
+
+  public int format() {
+    return format;
+  }
+
+  public long clockMs() {
+    return clockMs;
+  }
+
+  public Branch branch() {
+    return branch;
+  }
+
+  public long wallMs() {
+    return wallMs;
+  }
+
+  public int leaseMs() {
+    return leaseMs;
+  }
+}

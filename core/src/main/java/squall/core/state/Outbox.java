@@ -1,0 +1,232 @@
+package squall.core.state;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.Codecs;
+import squall.core.model.Store;
+import squall.core.proto.Delivered;
+import squall.core.proto.Notice;
+import squall.core.proto.OutboxQuery;
+import squall.core.proto.OutboxState;
+import squall.core.proto.Parcel;
+import squall.core.proto.StoredOutbox;
+import squall.core.proto.WaitingNotices;
+
+/**
+ * How one partition's commit takes effect in others. Each addressee gets its notices in order, at
+ * its own pace, so one that is down holds up no other. A notice may arrive any number of times, and
+ * is heeded only if its number is new.
+ */
+public final class Outbox {
+  private static final int NOTICES_IN_PARCEL = 256;
+  private static final int PARCEL_BYTES = 128 << 10;
+
+  private static final long NUMBERS_IN_MS = 1 << 10;
+  private static final long LEAST_SKIPPED = 1 << 20;
+
+  private final Store store;
+  private final Now now;
+  private final Queues queues;
+
+  /** By addressee: the numbers of its notices, each of which is stored once. */
+  private final List<ArrayDeque<Long>> waiting;
+
+  private final long[] heard;
+  private final long[] heardChanged;
+  private long last;
+
+  Outbox(Store store, Now now, Queues queues, StoredOutbox stored) {
+    this.store = store;
+    this.now = now;
+    this.queues = queues;
+    last = stored.getLast();
+    heard = byPartition(stored.getHeardList());
+    heardChanged = byPartition(stored.getHeardChangedList());
+    waiting = IntStream.range(0, now.partitions).mapToObj(_ -> new ArrayDeque<Long>(0)).toList();
+    for (int to = 0; to < stored.getWaitingCount(); to++) {
+      waiting.get(to).addAll(stored.getWaiting(to).getSequencesList());
+    }
+    if (stored.getWaitingCount() == 0) {
+      readFormat3(stored);
+    }
+  }
+
+  private void readFormat3(StoredOutbox stored) {
+    long sequence = stored.getDelivered() - stored.getRecentChangedCount();
+    for (long changed : stored.getRecentChangedList()) {
+      addChanged(++sequence, changed);
+    }
+    while (sequence < last) {
+      enqueue(notice(++sequence));
+    }
+  }
+
+  StoredOutbox encode() {
+    StoredOutbox.Builder stored =
+        StoredOutbox.newBuilder()
+            .setLast(last)
+            .addAllHeard(Longs.asList(heard))
+            .addAllHeardChanged(Longs.asList(heardChanged));
+    waiting.forEach(line -> stored.addWaiting(WaitingNotices.newBuilder().addAllSequences(line)));
+    return stored.build();
+  }
+
+  /** Notices that some addressee has yet to get. */
+  int size() {
+    return queues.totals().getOutbox();
+  }
+
+  /**
+   * Addressees may have heard notices of a lost history, and heed only higher numbers. A random
+   * number could be lower than those, so this one comes from the time.
+   */
+  void skipAhead() {
+    last = Math.max(last, now.wallMs * NUMBERS_IN_MS) + LEAST_SKIPPED;
+  }
+
+  long nextSequence() {
+    return last + 1;
+  }
+
+  /** Returns the notice's number. It may be addressed to this partition itself. */
+  public long post(Notice.Builder draft) {
+    Notice notice = draft.setFrom(now.partition).setSequence(++last).build();
+    store.put(Keys.notice(last), notice.toByteArray());
+    enqueue(notice);
+    var totals = queues.changeTotals();
+    totals.setOutbox(totals.getOutbox() + 1);
+    return last;
+  }
+
+  /** Returns the notice for all partitions, if any, that has thereby reached the last of them. */
+  public @Nullable Notice delivered(Delivered delivered) {
+    long sequence = delivered.getSequence();
+    List<ArrayDeque<Long>> lines =
+        delivered.hasTo() ? List.of(waiting.get(delivered.getTo())) : waiting;
+    if (!delivered.hasTo() && waits(sequence - 1)) {
+      return null;
+    }
+    boolean isNews = lines.stream().anyMatch(line -> startsBy(line, sequence));
+    Notice complete = null;
+    for (ArrayDeque<Long> line : lines) {
+      while (startsBy(line, sequence)) {
+        Notice notice = notice(line.remove());
+        if (notice.hasTo() || !othersLack(notice.getSequence())) {
+          store.delete(Keys.notice(notice.getSequence()));
+          var totals = queues.changeTotals();
+          totals.setOutbox(totals.getOutbox() - 1);
+          complete = notice.hasTo() ? complete : notice;
+        }
+      }
+    }
+    if (isNews) {
+      addChanged(sequence, delivered.getChanged());
+      noteAddressees();
+    }
+    return complete;
+  }
+
+  /** What the addressees of a notice have reported so far. It is kept, for repeats of its call. */
+  public long changed(long sequence) {
+    byte[] stored = store.get(Keys.noticeChanged(sequence));
+    return stored == null ? 0 : Longs.fromByteArray(stored);
+  }
+
+  /** Heeds each notice once, and gives every copy of the parcel the figure of its last. */
+  public long hear(List<Notice> parcel, ToLongFunction<Notice> heed) {
+    long changed = 0;
+    for (Notice notice : parcel) {
+      int from = notice.getFrom();
+      if (notice.getSequence() > heard[from] && (notice.hasTo() || from != now.partition)) {
+        heard[from] = notice.getSequence();
+        heardChanged[from] = heed.applyAsLong(notice);
+      }
+      changed = notice.getSequence() == heard[from] ? heardChanged[from] : 0;
+    }
+    return changed;
+  }
+
+  OutboxState state(OutboxQuery query) {
+    OutboxState.Builder state = OutboxState.newBuilder().setLast(last);
+    if (query.hasTo()) {
+      return state.setParcel(parcel(query.getTo())).build();
+    }
+    return state.addAllAddressees(addressees()).setChanged(changed(query.getSequence())).build();
+  }
+
+  private Parcel.Builder parcel(int to) {
+    Parcel.Builder parcel = Parcel.newBuilder();
+    long bytes = 0;
+    for (long sequence : waiting.get(to)) {
+      Notice notice = notice(sequence);
+      parcel.addNotices(notice);
+      bytes += notice.getSerializedSize();
+      if (!notice.hasTo()
+          || parcel.getNoticesCount() == NOTICES_IN_PARCEL
+          || bytes > PARCEL_BYTES) {
+        break;
+      }
+    }
+    return parcel;
+  }
+
+  /** A lone partition sends itself what is for all, so that it is delivered in the same way. */
+  private void enqueue(Notice notice) {
+    boolean newAddressee = false;
+    for (int to = 0; to < now.partitions; to++) {
+      if (notice.hasTo() ? to == notice.getTo() : to != now.partition || now.partitions == 1) {
+        newAddressee |= waiting.get(to).isEmpty();
+        waiting.get(to).add(notice.getSequence());
+      }
+    }
+    if (newAddressee) {
+      noteAddressees();
+    }
+  }
+
+  private void noteAddressees() {
+    queues.changeTotals().clearAddressees().addAllAddressees(addressees());
+  }
+
+  private List<Integer> addressees() {
+    return IntStream.range(0, now.partitions)
+        .filter(to -> !waiting.get(to).isEmpty())
+        .boxed()
+        .toList();
+  }
+
+  /** Whether any addressee lacks a notice up to this one. */
+  private boolean waits(long sequence) {
+    return waiting.stream().anyMatch(line -> startsBy(line, sequence));
+  }
+
+  /** The same for a notice to all, which is in every line but this partition's own. */
+  private boolean othersLack(long sequence) {
+    return IntStream.range(0, now.partitions)
+        .anyMatch(to -> to != now.partition && startsBy(waiting.get(to), sequence));
+  }
+
+  private static boolean startsBy(ArrayDeque<Long> line, long sequence) {
+    return !line.isEmpty() && line.element() <= sequence;
+  }
+
+  private void addChanged(long sequence, long changed) {
+    if (changed != 0) {
+      store.put(Keys.noticeChanged(sequence), Longs.toByteArray(changed(sequence) + changed));
+    }
+  }
+
+  private Notice notice(long sequence) {
+    return Codecs.parse(Notice.parser(), Objects.requireNonNull(store.get(Keys.notice(sequence))));
+  }
+
+  private long[] byPartition(List<Long> stored) {
+    return Arrays.copyOf(Longs.toArray(stored), now.partitions);
+  }
+}

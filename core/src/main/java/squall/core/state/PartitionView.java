@@ -1,0 +1,169 @@
+package squall.core.state;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.Checkpoint;
+import squall.api.Counts;
+import squall.core.proto.Ended;
+import squall.core.proto.Hints;
+import squall.core.proto.JobRef;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.OutboxQuery;
+import squall.core.proto.OutboxState;
+import squall.core.proto.PlacedRun;
+import squall.core.proto.Staged;
+import squall.core.proto.SweepsQuery;
+
+/** All that a query may ask of a partition. Nothing here changes what it would do next. */
+public final class PartitionView {
+  private final State state;
+
+  public PartitionView(State state) {
+    this.state = state;
+  }
+
+  public Now now() {
+    return state.now;
+  }
+
+  /** Do not keep it while finding others: it may be read anew. */
+  public @Nullable Batch batch(long id) {
+    return state.batches.find(id);
+  }
+
+  /** Null unless the batch is here and has that job. */
+  public @Nullable Batch holding(JobRef job) {
+    return state.batches.holding(job);
+  }
+
+  /** A slice of a queue's batches, or with an empty name of all. */
+  public Batches.Slice slice(String queue, long from, int limit, boolean openOnly) {
+    return state.batches.slice(queue, from, limit, openOnly);
+  }
+
+  /** The IDs of the batches that are in memory, which include all with started jobs. */
+  public LongList activeBatches() {
+    return state.batches.activeIds();
+  }
+
+  public LongList sweeps(SweepsQuery query, long before, int limit) {
+    return SweepLists.read(state.store, query, before, limit);
+  }
+
+  public @Nullable Started started(long batch, int index) {
+    return state.batches.started(batch, index);
+  }
+
+  public List<Attempt> attempts(Started job) {
+    return state.attempts.of(job);
+  }
+
+  public @Nullable Ended record(long batch, int index) {
+    return state.records.find(batch, index);
+  }
+
+  public Checkpoint checkpoint(Started job) {
+    return state.checkpoints.read(job);
+  }
+
+  public Checkpoint storedCheckpoint(long batch, int index, long sequence) {
+    return state.checkpoints.readStored(batch, index, sequence);
+  }
+
+  public List<ByteString> command(Batch batch, int index) {
+    return state.rows.command(batch, index);
+  }
+
+  public List<String> row(Batch sweep, int index) {
+    return state.rows.of(sweep, index);
+  }
+
+  public byte[] rowPage(Batch sweep, int number) {
+    return state.rows.page(sweep, number);
+  }
+
+  public Staged staged(ByteString id) {
+    return state.rows.staged(id);
+  }
+
+  public ByteString files(Batch batch) {
+    return state.files.of(batch);
+  }
+
+  public void scanLengths(Batch sweep, int from, Predicate<LengthIndex.Block> visitor) {
+    state.lengths.scan(sweep, from, visitor);
+  }
+
+  public boolean isHeld(String queue) {
+    return state.queues.isHeld(queue);
+  }
+
+  /** Some or all of its batches that have held or blocked jobs. */
+  public Set<Long> setAside(String queue) {
+    QueueState found = state.queues.find(queue);
+    return found == null ? Set.of() : LongSets.unmodifiable(found.setAside);
+  }
+
+  public Hints hints(long since) {
+    return state.queues.hints(since);
+  }
+
+  public boolean areTalliesComplete() {
+    return state.tallies.areComplete();
+  }
+
+  public Counts tally(String queue) {
+    return state.tallies.count(queue, state.batches, state.queues);
+  }
+
+  public LongStream pendingCancels(String queue) {
+    return state.decrees.cancels(queue);
+  }
+
+  public List<String> cancelledQueues() {
+    return state.decrees.cancelledQueues();
+  }
+
+  public long journalEnd() {
+    return state.journal.end();
+  }
+
+  public Iterator<PlacedRun> journalRuns(long position) {
+    return state.journal.runs(position);
+  }
+
+  public Iterator<Integer> journalIndexes(PlacedRun run, long position) {
+    return state.journal.indexes(run, position);
+  }
+
+  public @Nullable OrderReply earlierReply(Order order) {
+    return state.keys.earlierReply(order);
+  }
+
+  public OutboxState outbox(OutboxQuery query) {
+    return state.outbox.state(query);
+  }
+
+  public long actionCount() {
+    return state.actions;
+  }
+
+  public void scanActions(long from, BiPredicate<byte[], byte[]> visitor) {
+    state.store.scan(Keys.action(from), Keys.after(Keys.ACTIONS), visitor);
+  }
+
+  /** Brings a slice's batches into the cache, with one scan of the store. */
+  public void readAhead(Batches.Slice slice) {
+    var _ = state.batches.sum(slice, _ -> 0);
+  }
+}

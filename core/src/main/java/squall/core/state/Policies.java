@@ -1,0 +1,118 @@
+package squall.core.state;
+
+import java.util.Objects;
+import squall.api.SetQueueRequest;
+import squall.core.proto.LendPermits;
+import squall.core.proto.Notice;
+import squall.core.proto.PermitTransfer;
+import squall.core.proto.QueuePolicy;
+import squall.core.proto.SetPolicy;
+
+/** Queues' weights, holds and caps, and the brake. Partition 0 decides them and tells the rest. */
+public final class Policies {
+  /** In entries of formats 1 and 2, permits gather while the outbox is longer than this. */
+  private static final int SHORT_OUTBOX = 2;
+
+  private final Now now;
+  private final Queues queues;
+  private final Outbox outbox;
+
+  Policies(Now now, Queues queues, Outbox outbox) {
+    this.now = now;
+    this.queues = queues;
+    this.outbox = outbox;
+  }
+
+  /** Returns the notice that tells the others. */
+  public long set(SetPolicy change) {
+    SetQueueRequest settings = change.getSettings();
+    QueuePolicy before = policyOf(settings.getName());
+    QueuePolicy.Builder policy = before.toBuilder().setName(settings.getName());
+    if (settings.hasWeight()) {
+      policy.setWeight(settings.getWeight());
+    }
+    if (change.hasHeld()) {
+      policy.setHeld(change.getHeld());
+    }
+    if (settings.hasMaxRunning() && settings.getMaxRunning() != before.getMaxRunning()) {
+      policy.setMaxRunning(settings.getMaxRunning()).setGeneration(outbox.nextSequence());
+    }
+    adopt(policy.build());
+    return outbox.post(Notice.newBuilder().setPolicy(policy));
+  }
+
+  /** Returns how many of the queue's jobs are running here. */
+  public long adopt(QueuePolicy policy) {
+    QueueState queue = queues.change(policy.getName());
+    if (policy.getMaxRunning() == 0) {
+      queue.permits = null;
+    } else if (policy.getGeneration() != policyOf(queue.name).getGeneration()) {
+      queue.permits = Permits.underNewCap(now.partition, queue.running);
+    }
+    boolean plain = policy.getWeight() <= 1 && policy.getMaxRunning() == 0 && !policy.getHeld();
+    queue.policy = plain ? null : policy;
+    queues.dropIfIdle(queue);
+    return queue.running;
+  }
+
+  /** Every partition has this policy, and they were running this many of the queue's jobs. */
+  public void delivered(QueuePolicy policy, long runningElsewhere) {
+    if (isCurrent(policy.getName(), policy.getGeneration())) {
+      permits(policy.getName()).settle(policy.getMaxRunning(), runningElsewhere);
+    }
+  }
+
+  public void lend(LendPermits loan) {
+    if (isCapped(loan.getQueue()) && loan.getTo() != now.partition) {
+      int running = queues.change(loan.getQueue()).running;
+      permits(loan.getQueue()).lend(loan.getTo(), loan.getCount(), running);
+    }
+  }
+
+  public void receive(PermitTransfer transfer) {
+    if (isCurrent(transfer.getQueue(), transfer.getGeneration())) {
+      permits(transfer.getQueue()).receive(transfer.getCount());
+    }
+  }
+
+  /** Posts the permits that have left since the last entry. */
+  public void sendPermits() {
+    queues.changedCapped().removeIf(this::send);
+  }
+
+  /** Returns whether the queue has none left to send. */
+  private boolean send(String name) {
+    QueueState queue = queues.find(name);
+    if (queue == null || queue.permits == null || queue.permits.outgoing.isEmpty()) {
+      return true;
+    }
+    if (now.format < 3 && outbox.size() >= SHORT_OUTBOX) {
+      return false;
+    }
+    PermitTransfer.Builder transfer =
+        PermitTransfer.newBuilder().setQueue(name).setGeneration(policyOf(name).getGeneration());
+    queue.permits.outgoing.forEach(
+        (to, count) ->
+            outbox.post(Notice.newBuilder().setTo(to).setPermits(transfer.setCount(count))));
+    queue.permits.outgoing.clear();
+    return true;
+  }
+
+  private boolean isCapped(String name) {
+    QueueState queue = queues.find(name);
+    return queue != null && queue.permits != null;
+  }
+
+  private boolean isCurrent(String queue, long generation) {
+    return isCapped(queue) && policyOf(queue).getGeneration() == generation;
+  }
+
+  private Permits permits(String cappedQueue) {
+    return Objects.requireNonNull(queues.change(cappedQueue).permits);
+  }
+
+  private QueuePolicy policyOf(String name) {
+    QueueState queue = queues.find(name);
+    return queue == null || queue.policy == null ? QueuePolicy.getDefaultInstance() : queue.policy;
+  }
+}

@@ -1,0 +1,228 @@
+package squall.core.state;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.Footprints;
+import squall.core.model.Store;
+import squall.core.proto.Hints;
+import squall.core.proto.Image;
+import squall.core.proto.LaneHint;
+import squall.core.proto.LaneKey;
+import squall.core.proto.LaneRoom;
+import squall.core.proto.QueueHint;
+import squall.core.proto.StoredLane;
+import squall.core.proto.StoredQueue;
+import squall.core.proto.Totals;
+
+/** A partition's active queues and lanes, its totals, and the hints that describe them. */
+public final class Queues {
+  /** So many lanes cost little. A partition may always have them, or nothing might ever run. */
+  private static final int FEW_LANES = 100;
+
+  private final Store store;
+  private final Now now;
+  private final Map<String, QueueState> queues = new LinkedHashMap<>();
+  private final Long2ObjectMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<LaneKey, Lane> lanesByKey = new HashMap<>();
+  private final ChangeLog<String> queueChanges = new ChangeLog<>();
+  private final ChangeLog<Long> laneChanges = new ChangeLog<>();
+  private final Map<String, Set<Lane>> lanesByQueue = new HashMap<>();
+  private final Totals.Builder totals;
+
+  /** Capped queues that have changed, and so may have permits to send, by name. */
+  private final SortedSet<String> changedCapped = new TreeSet<>();
+
+  private long lastLane;
+  private long changedAt;
+  private long laneBytes;
+
+  Queues(Store store, Now now, Image image) {
+    this.store = store;
+    this.now = now;
+    totals = image.getTotals().toBuilder();
+    lastLane = image.getLastLane();
+    changedAt = now.index;
+    queueChanges.startAt(now.index);
+    laneChanges.startAt(now.index);
+    for (StoredQueue stored : image.getQueuesList()) {
+      queues.put(stored.getName(), new QueueState(stored));
+      if (stored.hasPermits()) {
+        changedCapped.add(stored.getName());
+      }
+    }
+    image.getLanesList().forEach(this::add);
+  }
+
+  void save(Image.Builder image) {
+    image.setTotals(totals).setLastLane(lastLane);
+    queues.values().forEach(queue -> image.addQueues(queue.encode()));
+    lanes.values().forEach(lane -> image.addLanes(lane.encode()));
+  }
+
+  Totals totals() {
+    return totals.build();
+  }
+
+  int watches() {
+    return totals.getWatches();
+  }
+
+  /** About the heap that the lanes and queues take. */
+  public long bytes() {
+    return laneBytes + (long) Footprints.QUEUE * queues.size();
+  }
+
+  LaneRoom laneRoom() {
+    return totals.getLaneRoom();
+  }
+
+  /** The least room with which a batch's jobs may all join their lanes. */
+  LaneRoom roomNeeded(Batch batch) {
+    if (lanes.size() < FEW_LANES
+        || batch.pools.stream()
+            .allMatch(pool -> lanesByKey.containsKey(batch.laneKey(pool.kind())))) {
+      return LaneRoom.LANE_ROOM_NONE;
+    }
+    return lanesByQueue.getOrDefault(batch.queue(), Set.of()).size() < FEW_LANES
+        ? LaneRoom.LANE_ROOM_FOR_QUEUES_WITH_FEW
+        : LaneRoom.LANE_ROOM_FOR_ALL;
+  }
+
+  public boolean isBraked() {
+    return totals.getBraked();
+  }
+
+  public Totals.Builder changeTotals() {
+    changedAt = now.index;
+    return totals;
+  }
+
+  Iterable<QueueState> all() {
+    return queues.values();
+  }
+
+  /** The caller removes those that it has dealt with. */
+  SortedSet<String> changedCapped() {
+    return changedCapped;
+  }
+
+  public @Nullable QueueState find(String name) {
+    return queues.get(name);
+  }
+
+  boolean isHeld(String name) {
+    QueueState queue = queues.get(name);
+    return queue != null && queue.isHeld();
+  }
+
+  /** The queue, made if need be, for a caller that is about to change it. */
+  QueueState change(String name) {
+    QueueState queue = queues.computeIfAbsent(name, QueueState::new);
+    if (queue.notedAt != now.index) {
+      queue.notedAt = now.index;
+      changedAt = now.index;
+      queueChanges.touch(name, now.index, queues.size());
+    }
+    if (queue.permits != null) {
+      changedCapped.add(name);
+    }
+    return queue;
+  }
+
+  void dropIfIdle(QueueState queue) {
+    if (queue.unfinished == 0 && queue.policy == null) {
+      queues.remove(queue.name);
+    }
+  }
+
+  /** Notes whether a batch has any jobs that are held or blocked. */
+  void noteSetAside(Batch batch, boolean hasAny) {
+    QueueState queue = queues.get(batch.queue());
+    if (queue != null) {
+      queue.noteSetAside(batch.id, hasAny);
+    }
+  }
+
+  List<Lane> lanesOf(String queue) {
+    return List.copyOf(lanesByQueue.getOrDefault(queue, Set.of()));
+  }
+
+  public @Nullable Lane lane(long id) {
+    return lanes.get(id);
+  }
+
+  /** The lane, made if need be, for a caller that is about to change it. */
+  Lane change(LaneKey key) {
+    Lane lane = lanesByKey.get(key);
+    if (lane == null) {
+      lane = add(StoredLane.newBuilder().setId(++lastLane).setKey(key).build());
+    }
+    changed(lane);
+    return lane;
+  }
+
+  public void changed(Lane lane) {
+    changedAt = now.index;
+    if (lane.notedAt != now.index) {
+      lane.notedAt = now.index;
+      laneChanges.touch(lane.id, now.index, lanes.size());
+    }
+  }
+
+  void dropIfEmpty(Lane lane) {
+    if (lane.waiting == 0) {
+      lane.discard();
+      lanes.remove(lane.id);
+      laneBytes -= lanesByKey.remove(lane.key) == null ? 0 : Footprints.of(lane.key);
+      lanesByQueue.computeIfPresent(
+          lane.key.getQueue(), (_, own) -> own.remove(lane) && own.isEmpty() ? null : own);
+    }
+  }
+
+  public boolean changedAfter(long version) {
+    return changedAt > version || version > now.index;
+  }
+
+  public Hints hints(long since) {
+    Hints.Builder hints =
+        Hints.newBuilder().setSince(since).setVersion(now.index).setTotals(totals);
+    boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
+    if (since == 0 || since > now.index || !known) {
+      queues.values().forEach(queue -> hints.addQueues(queue.hint()));
+      lanes.values().forEach(lane -> hints.addLanes(lane.hint()));
+      return hints.setFull(true).build();
+    }
+    queueChanges.forEachAfter(
+        since,
+        name -> {
+          QueueState queue = queues.get(name);
+          hints.addQueues(
+              queue == null ? QueueHint.newBuilder().setName(name).build() : queue.hint());
+        });
+    laneChanges.forEachAfter(
+        since,
+        id -> {
+          Lane lane = lane(id);
+          hints.addLanes(lane == null ? LaneHint.newBuilder().setId(id).build() : lane.hint());
+        });
+    return hints.build();
+  }
+
+  private Lane add(StoredLane stored) {
+    Lane lane = new Lane(store, stored);
+    lanes.put(lane.id, lane);
+    lanesByKey.put(lane.key, lane);
+    lanesByQueue.computeIfAbsent(lane.key.getQueue(), _ -> new LinkedHashSet<>(2)).add(lane);
+    laneBytes += Footprints.of(lane.key);
+    return lane;
+  }
+}

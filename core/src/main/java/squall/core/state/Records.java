@@ -1,0 +1,139 @@
+package squall.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.Codecs;
+import squall.core.model.Store;
+import squall.core.proto.Ended;
+import squall.core.proto.EndedPiece;
+
+/**
+ * The records of jobs that were started and have ended. Those that end close together in time are
+ * stored as one piece for each 64 indexes, so each is written once and neighbours are read
+ * together.
+ */
+public final class Records {
+  private static final int GROUP_SHIFT = 6;
+
+  /** Past this many, the oldest is written ahead of the save. */
+  private static final int MAX_OPEN_PIECES = 1_024;
+
+  private record Group(long batch, int number) {}
+
+  private final Store store;
+
+  /** Oldest first. */
+  private final SequencedMap<Group, OpenPiece> unsaved = new LinkedHashMap<>();
+
+  private long unsavedBytes;
+
+  // The stored records of the group that was read last.
+  private final Int2ObjectMap<ByteString> cached = new Int2ObjectOpenHashMap<>();
+  private long cachedBatch;
+  private int cachedGroup;
+
+  /** A whole group is worth reading when a second of its jobs is asked for. */
+  private @Nullable Group lastAsked;
+
+  Records(Store store) {
+    this.store = store;
+  }
+
+  void add(long batch, Ended record) {
+    unsaved
+        .computeIfAbsent(new Group(batch, record.getIndex() >> GROUP_SHIFT), _ -> new OpenPiece())
+        .add(record);
+    unsavedBytes += record.getSerializedSize();
+  }
+
+  /** Null for a job that has not ended, or was cancelled before it ever started. */
+  public @Nullable Ended find(long batch, int index) {
+    OpenPiece piece = unsaved.get(new Group(batch, index >> GROUP_SHIFT));
+    Ended fresh = piece == null ? null : piece.find(index);
+    if (fresh != null) {
+      return fresh;
+    }
+    if (cachedBatch != batch || cachedGroup != index >> GROUP_SHIFT) {
+      Group group = new Group(batch, index >> GROUP_SHIFT);
+      boolean alone = !group.equals(lastAsked);
+      lastAsked = group;
+      // Most jobs end apart from their neighbours, and so have a piece in their own name.
+      byte[] own = alone ? store.get(Keys.ended(batch, index)) : null;
+      if (own != null) {
+        return Codecs.parse(Ended.parser(), Codecs.parse(EndedPiece.parser(), own).getRecords(0));
+      }
+      readGroup(batch, group.number);
+    }
+    ByteString stored = cached.get(index);
+    return stored == null ? null : Codecs.parse(Ended.parser(), stored);
+  }
+
+  /** A record starts with its index, unless that is 0. */
+  private static int indexOf(ByteString record) {
+    try {
+      CodedInputStream in = record.newCodedInput();
+      boolean given = WireFormat.getTagFieldNumber(in.readTag()) == Ended.INDEX_FIELD_NUMBER;
+      return given ? in.readUInt32() : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It looks at the batch's groups or at the open ones, whichever are fewer. */
+  public void forget(Batch batch) {
+    int groups = batch.total == 0 ? 0 : (batch.all().last() >> GROUP_SHIFT) + 1;
+    if (groups > unsaved.size()) {
+      unsaved.keySet().removeIf(group -> group.batch == batch.id);
+    } else {
+      IntStream.range(0, groups).forEach(number -> unsaved.remove(new Group(batch.id, number)));
+    }
+  }
+
+  long unsavedBytes() {
+    return unsavedBytes;
+  }
+
+  void writeOldest() {
+    writeAllBut(MAX_OPEN_PIECES);
+  }
+
+  void save() {
+    writeAllBut(0);
+    unsavedBytes = 0;
+  }
+
+  private void writeAllBut(int pieces) {
+    while (unsaved.size() > pieces) {
+      var oldest = unsaved.pollFirstEntry();
+      byte[] bytes = oldest.getValue().toByteArray();
+      store.put(Keys.ended(oldest.getKey().batch, oldest.getValue().firstIndex()), bytes);
+      unsavedBytes = Math.max(0, unsavedBytes - bytes.length);
+      cachedBatch = cachedBatch == oldest.getKey().batch ? 0 : cachedBatch;
+    }
+  }
+
+  private void readGroup(long batch, int group) {
+    cached.clear();
+    cachedBatch = 0;
+    store.scan(
+        Keys.ended(batch, (long) group << GROUP_SHIFT),
+        Keys.ended(batch, (group + 1L) << GROUP_SHIFT),
+        (_, piece) -> {
+          for (ByteString bytes : Codecs.parse(EndedPiece.parser(), piece).getRecordsList()) {
+            cached.put(indexOf(bytes), bytes);
+          }
+          return true;
+        });
+    cachedBatch = batch;
+    cachedGroup = group;
+  }
+}

@@ -1,0 +1,68 @@
+package squall.core.state;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.Codecs;
+import squall.core.model.Footprints;
+import squall.core.model.Store;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.BatchProgress;
+
+/**
+ * The settings of the batches that were used last. All others stay in the store, so the memory of a
+ * running job does not depend on the size of its settings.
+ */
+final class SettingsCache {
+
+  /** However large they are, so that a sweep and its rerun do not push each other out. */
+  private static final int MIN_ENTRIES = 2;
+
+  private final Store store;
+  private final long maxBytes;
+  private final Long2ObjectLinkedOpenHashMap<Settings> cached =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long bytes;
+
+  // The last one used, which is usually the next one wanted.
+  private long lastBatch;
+  private @Nullable Settings last;
+
+  SettingsCache(Store store, long maxBytes) {
+    this.maxBytes = maxBytes;
+    this.store = store;
+  }
+
+  /** The batch must be in the store, or have been used just now. */
+  Settings of(Batch batch) {
+    Settings found = batch.id == lastBatch ? last : cached.getAndMoveToLast(batch.id);
+    return found == null ? add(batch.id, read(batch)) : use(batch.id, found);
+  }
+
+  Settings add(long batch, BatchHeader header) {
+    Settings settings = new Settings(header);
+    Settings before = cached.putAndMoveToLast(batch, settings);
+    bytes += Footprints.of(header) - (before == null ? 0 : Footprints.of(before.header));
+    while (bytes > maxBytes && cached.size() > MIN_ENTRIES) {
+      bytes -= Footprints.of(cached.removeFirst().header);
+    }
+    return use(batch, settings);
+  }
+
+  private Settings use(long batch, Settings settings) {
+    lastBatch = batch;
+    last = settings;
+    return settings;
+  }
+
+  private BatchHeader read(Batch batch) {
+    if (batch.headerBytes != null) {
+      return Codecs.parse(BatchHeader.parser(), batch.headerBytes);
+    }
+    byte[] key = batch.holdsHeader ? Keys.progress(batch.id) : Keys.header(batch.id);
+    byte[] stored = Objects.requireNonNull(store.get(key), "A batch's header is missing");
+    return batch.holdsHeader
+        ? Codecs.parse(BatchProgress.parser(), stored).getHeader()
+        : Codecs.parse(BatchHeader.parser(), stored);
+  }
+}

@@ -1,0 +1,42 @@
+package squall.core.state;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import squall.core.model.Store;
+
+/** The files shipped with submissions: one copy in a partition, while any batch there uses them. */
+public final class ShippedFiles {
+  private final Store store;
+
+  ShippedFiles(Store store) {
+    this.store = store;
+  }
+
+  public void claim(Batch batch, ByteString files) {
+    ByteString digest = batch.spec().getFilesDigestBytes();
+    if (!digest.isEmpty() && addUsers(digest, 1) == 1) {
+      store.put(Keys.files(digest), files.toByteArray());
+    }
+  }
+
+  public void release(Batch batch) {
+    ByteString digest = batch.spec().getFilesDigestBytes();
+    if (!digest.isEmpty() && addUsers(digest, -1) == 0) {
+      store.delete(Keys.files(digest));
+      store.delete(Keys.filesUsers(digest));
+    }
+  }
+
+  ByteString of(Batch batch) {
+    byte[] files = store.get(Keys.files(batch.spec().getFilesDigestBytes()));
+    return files == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(files);
+  }
+
+  private long addUsers(ByteString digest, int more) {
+    byte[] stored = store.get(Keys.filesUsers(digest));
+    long users = (stored == null ? 0 : Longs.fromByteArray(stored)) + more;
+    store.put(Keys.filesUsers(digest), Longs.toByteArray(users));
+    return users;
+  }
+}

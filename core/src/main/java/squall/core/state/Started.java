@@ -1,0 +1,338 @@
+package squall.core.state;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
+import squall.api.CheckpointInfo;
+import squall.api.Limits;
+import squall.core.proto.Phase;
+import squall.core.proto.Save;
+import squall.core.proto.StoredStarted;
+
+/**
+ * A job from its first grant until it ends. Only these take memory of their own, as a row in {@link
+ * StartedJobs}. This is a view of that row: once the job has ended, only its batch and index hold.
+ */
+public final class Started {
+  /** An order that is the same on every replica. */
+  public static final Comparator<Started> BY_ID =
+      Comparator.comparingLong(Started::batchId).thenComparingInt(job -> job.index);
+
+  /** Keeps one copy of a name for all the jobs of that worker. */
+  private static final Interner<String> WORKERS = Interners.newWeakInterner();
+
+  public final Batch batch;
+  public final int index;
+  private final StartedPage page;
+  private final int row;
+
+  Started(StartedPage page, int row, Batch batch, int index) {
+    this.page = page;
+    this.row = row;
+    this.batch = batch;
+    this.index = index;
+  }
+
+  /** Quicker than asking the batch, which a renewal need not touch. */
+  long batchId() {
+    return get(Column.BATCH);
+  }
+
+  public Phase phase() {
+    return Phase.forNumber((int) get(Column.PHASE));
+  }
+
+  void setPhase(Phase phase) {
+    set(Column.PHASE, phase.getNumber());
+  }
+
+  /** On the lease clock: when its lease runs out, or its pause before a retry ends. */
+  public long deadlineMs() {
+    return page.deadlineMs(row);
+  }
+
+  void setDeadlineMs(long deadlineMs) {
+    page.setDeadlineMs(row, deadlineMs);
+  }
+
+  /** It keeps its shipment until its holder has been heard from. */
+  void beginAttempt(String worker, Now now) {
+    setPhase(Phase.PHASE_RUNNING);
+    page.setWorker(row, WORKERS.intern(worker));
+    set(Column.STARTED_WALL_MS, now.wallMs);
+    set(Column.STARTED_CLOCK_MS, now.clockMs);
+    set(Column.SHIPMENT, now.shipment);
+    set(Column.CONFIRMED, false);
+    set(Column.PROGRESSED, false);
+  }
+
+  void confirm() {
+    set(Column.CONFIRMED, true);
+    set(Column.SHIPMENT, 0);
+  }
+
+  String worker() {
+    return page.worker(row);
+  }
+
+  /** Those before the one in hand, as {@link Attempts} encodes them. Null if they are stored. */
+  byte @Nullable [] attempts() {
+    return page.attempts(row);
+  }
+
+  void setAttempts(int count, byte @Nullable [] encoded) {
+    set(Column.ATTEMPT_COUNT, count);
+    page.setAttempts(row, encoded);
+  }
+
+  /** The data is at this offset of the entry that is being applied. */
+  void acceptCheckpoint(Save save, Now now, int offset) {
+    set(Column.CHECKPOINT_SEQUENCE, save.getSequence());
+    set(Column.CHECKPOINT_SIZE, save.getSize());
+    set(Column.CHECKPOINT_CRC, save.getCrc32C());
+    set(Column.CHECKPOINT_WALL_MS, now.wallMs);
+    set(Column.CHECKPOINT_ENTRY, now.index);
+    set(Column.CHECKPOINT_OFFSET, offset);
+    set(Column.PROGRESSED, true);
+  }
+
+  void noteCheckpointStored() {
+    set(Column.CHECKPOINT_ENTRY, 0);
+    set(Column.CHECKPOINT_OFFSET, 0);
+    set(Column.CHECKPOINT_STORED, true);
+  }
+
+  public int epoch() {
+    return (int) get(Column.EPOCH);
+  }
+
+  void setEpoch(int epoch) {
+    set(Column.EPOCH, epoch);
+  }
+
+  public int priority() {
+    return (int) get(Column.PRIORITY);
+  }
+
+  void setPriority(int priority) {
+    set(Column.PRIORITY, priority);
+  }
+
+  public boolean held() {
+    return get(Column.HELD) != 0;
+  }
+
+  void setHeld(boolean held) {
+    set(Column.HELD, held);
+  }
+
+  /** Of its last grant. See {@link Branches}. */
+  int branch() {
+    return (int) get(Column.BRANCH);
+  }
+
+  void setBranch(int branch) {
+    set(Column.BRANCH, branch);
+  }
+
+  /** By all its grants so far. */
+  public int skippedEpochs() {
+    return (int) get(Column.SKIPPED_EPOCHS);
+  }
+
+  void setSkippedEpochs(int skippedEpochs) {
+    set(Column.SKIPPED_EPOCHS, skippedEpochs);
+  }
+
+  public long startedWallMs() {
+    return get(Column.STARTED_WALL_MS);
+  }
+
+  long startedClockMs() {
+    return get(Column.STARTED_CLOCK_MS);
+  }
+
+  /** Its holder has been heard from, so the grant did arrive. */
+  public boolean confirmed() {
+    return get(Column.CONFIRMED) != 0;
+  }
+
+  public boolean progressed() {
+    return get(Column.PROGRESSED) != 0;
+  }
+
+  long heldBeforeMs() {
+    return get(Column.HELD_BEFORE_MS);
+  }
+
+  void setHeldBeforeMs(long heldBeforeMs) {
+    set(Column.HELD_BEFORE_MS, heldBeforeMs);
+  }
+
+  /** Leases lost in a row with no checkpoint between. */
+  public int losses() {
+    return (int) get(Column.LOSSES);
+  }
+
+  void setLosses(int losses) {
+    set(Column.LOSSES, losses);
+  }
+
+  /** Failures that used up one of its retries. */
+  public int failures() {
+    return (int) get(Column.FAILURES);
+  }
+
+  void setFailures(int failures) {
+    set(Column.FAILURES, failures);
+  }
+
+  /** Failures that `retry_on` excused. */
+  public int excuses() {
+    return (int) get(Column.EXCUSES);
+  }
+
+  void setExcuses(int excuses) {
+    set(Column.EXCUSES, excuses);
+  }
+
+  /** Of the attempts before the one in hand. */
+  public int attemptCount() {
+    return (int) get(Column.ATTEMPT_COUNT);
+  }
+
+  /** Of its latest checkpoint, or 0 if it has none. */
+  public long checkpointSequence() {
+    return get(Column.CHECKPOINT_SEQUENCE);
+  }
+
+  public int checkpointSize() {
+    return (int) get(Column.CHECKPOINT_SIZE);
+  }
+
+  public int checkpointCrc() {
+    return (int) get(Column.CHECKPOINT_CRC);
+  }
+
+  /** Where the bytes are in the log, or 0 if in the store. It differs between replicas. */
+  long checkpointEntry() {
+    return get(Column.CHECKPOINT_ENTRY);
+  }
+
+  int checkpointOffset() {
+    return (int) get(Column.CHECKPOINT_OFFSET);
+  }
+
+  /** The store holds this checkpoint or an older one. */
+  boolean checkpointStored() {
+    return get(Column.CHECKPOINT_STORED) != 0;
+  }
+
+  public boolean isRunning() {
+    return get(Column.PHASE) == Phase.PHASE_RUNNING_VALUE;
+  }
+
+  public boolean isSuspect() {
+    return losses() >= Limits.LOSSES_TO_SUSPECT;
+  }
+
+  Pool.Kind poolKind() {
+    return new Pool.Kind(priority(), held(), isSuspect());
+  }
+
+  /** The time for which it has held() a lease, over all attempts. */
+  public long heldMs(long clockMs) {
+    return heldBeforeMs() + (isRunning() ? clockMs - startedClockMs() : 0);
+  }
+
+  /** The attempt in hand, so far. */
+  public Attempt.Builder attempt() {
+    return Attempt.newBuilder().setEpoch(epoch()).setWorker(worker()).setStartedMs(startedWallMs());
+  }
+
+  public CheckpointInfo checkpointInfo() {
+    return CheckpointInfo.newBuilder()
+        .setSequence(checkpointSequence())
+        .setSize(checkpointSize())
+        .setSavedMs(get(Column.CHECKPOINT_WALL_MS))
+        .build();
+  }
+
+  void restore(StoredStarted stored) {
+    page.setWorker(row, WORKERS.intern(stored.getWorker()));
+    setPhase(stored.getPhase());
+    setDeadlineMs(stored.getDeadlineMs());
+    setAttempts(
+        stored.getEarlierCount() + stored.getStoredAttempts(),
+        stored.getEarlierCount() == 0 ? null : Attempts.encode(stored.getEarlierList()));
+    set(Column.EPOCH, stored.getEpoch());
+    set(Column.PRIORITY, stored.getPriority());
+    set(Column.HELD, stored.getHeld());
+    set(Column.BRANCH, stored.getBranch());
+    set(Column.SKIPPED_EPOCHS, stored.getSkippedEpochs());
+    set(Column.STARTED_WALL_MS, stored.getStartedWallMs());
+    set(Column.STARTED_CLOCK_MS, stored.getStartedClockMs());
+    set(Column.CONFIRMED, stored.getConfirmed());
+    set(Column.SHIPMENT, stored.getShipment());
+    set(Column.PROGRESSED, stored.getProgressed());
+    set(Column.HELD_BEFORE_MS, stored.getHeldBeforeMs());
+    set(Column.LOSSES, stored.getLosses());
+    set(Column.FAILURES, stored.getFailures());
+    set(Column.EXCUSES, stored.getExcuses());
+    set(Column.CHECKPOINT_SEQUENCE, stored.getCheckpointSequence());
+    set(Column.CHECKPOINT_SIZE, stored.getCheckpointSize());
+    set(Column.CHECKPOINT_CRC, stored.getCheckpointCrc32C());
+    set(Column.CHECKPOINT_ENTRY, stored.getCheckpointEntry());
+    set(Column.CHECKPOINT_OFFSET, stored.getCheckpointOffset());
+    set(Column.CHECKPOINT_STORED, stored.getCheckpointStored());
+    set(Column.CHECKPOINT_WALL_MS, stored.getCheckpointWallMs());
+  }
+
+  StoredStarted.Builder encode() {
+    byte[] attempts = attempts();
+    return StoredStarted.newBuilder()
+        .setBatch(batchId())
+        .setIndex(index)
+        .setWorker(worker())
+        .setPhase(phase())
+        .setEpoch(epoch())
+        .setBranch(branch())
+        .setSkippedEpochs(skippedEpochs())
+        .setPriority(priority())
+        .setHeld(held())
+        .setDeadlineMs(deadlineMs())
+        .setStartedWallMs(startedWallMs())
+        .setStartedClockMs(startedClockMs())
+        .setConfirmed(confirmed())
+        .setShipment(get(Column.SHIPMENT))
+        .setProgressed(progressed())
+        .addAllEarlier(attempts == null ? List.of() : Attempts.decode(attempts))
+        .setStoredAttempts(attempts == null ? attemptCount() : 0)
+        .setHeldBeforeMs(heldBeforeMs())
+        .setLosses(losses())
+        .setFailures(failures())
+        .setExcuses(excuses())
+        .setCheckpointSequence(checkpointSequence())
+        .setCheckpointSize(checkpointSize())
+        .setCheckpointWallMs(get(Column.CHECKPOINT_WALL_MS))
+        .setCheckpointCrc32C(checkpointCrc())
+        .setCheckpointEntry(checkpointEntry())
+        .setCheckpointOffset(checkpointOffset())
+        .setCheckpointStored(checkpointStored());
+  }
+
+  private long get(Column column) {
+    return page.get(row, column);
+  }
+
+  private void set(Column column, long value) {
+    page.set(row, column, value);
+  }
+
+  private void set(Column column, boolean value) {
+    set(column, value ? 1 : 0);
+  }
+}

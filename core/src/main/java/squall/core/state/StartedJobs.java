@@ -1,0 +1,200 @@
+package squall.core.state;
+
+import static squall.core.state.SlotIndex.NONE;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's started jobs, as rows in {@linkplain StartedPage pages}. A job keeps one slot,
+ * which is a page and a row, until it ends. Slots differ between replicas, and so does the order of
+ * any visit. A visitor must not add or remove jobs.
+ */
+public final class StartedJobs {
+  private static final int ROWS = StartedPage.ROWS;
+  private static final int FETCHED_AT_ONCE = 64;
+
+  /** A page that falls empty is let go. The first free slot is always used first. */
+  private final List<@Nullable StartedPage> pages = new ArrayList<>();
+
+  private final BitSet fullPages = new BitSet();
+  private final SlotIndex slots = new SlotIndex();
+
+  // By slot: each batch's jobs, as a list that starts at its `firstStarted`.
+  private final IntArrayList next = new IntArrayList();
+  private final IntArrayList previous = new IntArrayList();
+
+  private final int[] fetching = new int[FETCHED_AT_ONCE];
+
+  /** Keeps the compiler from leaving out reads that are made only to fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  int size() {
+    return slots.size();
+  }
+
+  /** Null unless that job has been granted and has not ended. */
+  @Nullable Started find(long batch, int index) {
+    int slot = slotOf(batch, index);
+    return slot == NONE ? null : job(slot);
+  }
+
+  /**
+   * For finding a list of jobs in turn: tell the result each place in the list beforehand. Finding
+   * one job waits for memory four times over, so this has the processor fetch many side by side.
+   */
+  public IntConsumer prefetcher(int count, IntToLongFunction batchAt, IntUnaryOperator indexAt) {
+    return place -> {
+      if (place % FETCHED_AT_ONCE == 0) {
+        int jobs = Math.min(FETCHED_AT_ONCE, count - place);
+        for (int i = 0; i < jobs; i++) {
+          fetching[i] = hash(batchAt.applyAsLong(place + i), indexAt.applyAsInt(place + i));
+        }
+        fetch(jobs);
+      }
+    };
+  }
+
+  /** Turns hashes into likely slots. Each step has its own loop, so that no read awaits another. */
+  private void fetch(int jobs) {
+    long sum = 0;
+    for (int i = 0; i < jobs; i++) {
+      sum += slots.touch(fetching[i]);
+    }
+    int found = 0;
+    for (int i = 0; i < jobs; i++) {
+      fetching[found] = slots.find(fetching[i], _ -> true);
+      found += fetching[found] == NONE ? 0 : 1;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += pageOf(fetching[i]).isFull() ? 1 : 0;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += pageOf(fetching[i]).touch(fetching[i] % ROWS);
+    }
+    touched += sum;
+  }
+
+  /** The batch must stay in memory until the job is removed. */
+  Started add(Batch batch, int index) {
+    int number = fullPages.nextClearBit(0);
+    if (number == pages.size()) {
+      pages.add(null);
+      next.size(pages.size() * ROWS);
+      previous.size(pages.size() * ROWS);
+    }
+    StartedPage page = Objects.requireNonNullElseGet(pages.get(number), StartedPage::new);
+    pages.set(number, page);
+    int slot = number * ROWS + page.add(batch, index);
+    fullPages.set(number, page.isFull());
+    slots.add(hash(batch.id, index), slot);
+    link(batch, slot, batch.firstStarted);
+    link(batch, NONE, slot);
+    batch.startedCount++;
+    return job(slot);
+  }
+
+  void remove(Started job) {
+    int slot = slotOf(job.batch.id, job.index);
+    slots.remove(hash(job.batch.id, job.index), slot);
+    link(job.batch, previous.getInt(slot), next.getInt(slot));
+    job.batch.startedCount--;
+    StartedPage page = pageOf(slot);
+    page.remove(slot % ROWS);
+    fullPages.clear(slot / ROWS);
+    // The first is kept, or a lone job would make a page each time.
+    if (page.isEmpty() && slot >= ROWS) {
+      pages.set(slot / ROWS, null);
+    }
+  }
+
+  List<Started> of(Batch batch) {
+    List<Started> jobs = new ArrayList<>(batch.startedCount);
+    for (int slot = batch.firstStarted; slot != NONE; slot = next.getInt(slot)) {
+      jobs.add(job(slot));
+    }
+    return jobs;
+  }
+
+  /** Visits the jobs whose number in a column is from {@code least} to {@code most}. */
+  void forEachWithin(Column column, long least, long most, Consumer<Started> visitor) {
+    forEachPage(page -> page.forEachWithin(column, least, most, visitor));
+  }
+
+  /** The pages from 0 up to this hold all the jobs. */
+  int pageCount() {
+    return pages.size();
+  }
+
+  /** Null if it has no jobs. */
+  @Nullable StartedPage page(int number) {
+    return pages.get(number);
+  }
+
+  /** Visits those whose deadline is no later, whether or not it still counts. */
+  void forEachDueBy(long clockMs, Consumer<Started> visitor) {
+    forEachPage(page -> page.forEachDueBy(clockMs, visitor));
+  }
+
+  /** See {@link StartedPage#freeze}. */
+  List<Supplier<StartedPage>> freeze() {
+    List<Supplier<StartedPage>> frozen = new ArrayList<>(pages.size());
+    forEachPage(page -> frozen.add(page.freeze()));
+    return frozen;
+  }
+
+  private void forEachPage(Consumer<StartedPage> visitor) {
+    for (StartedPage page : pages) {
+      if (page != null && !page.isEmpty()) {
+        visitor.accept(page);
+      }
+    }
+  }
+
+  private void link(Batch batch, int before, int after) {
+    if (before == NONE) {
+      batch.firstStarted = after;
+    } else {
+      next.set(before, after);
+    }
+    if (after != NONE) {
+      previous.set(after, before);
+    }
+  }
+
+  private int slotOf(long batch, int index) {
+    return slots.find(
+        hash(batch, index),
+        slot ->
+            pageOf(slot).get(slot % ROWS, Column.BATCH) == batch
+                && (int) pageOf(slot).get(slot % ROWS, Column.INDEX) == index);
+  }
+
+  private Started job(int slot) {
+    return pageOf(slot).job(slot % ROWS);
+  }
+
+  private StartedPage pageOf(int slot) {
+    return Objects.requireNonNull(pages.get(slot / ROWS));
+  }
+
+  private static int hash(long batch, int index) {
+    return (int) HashCommon.murmurHash3(HashCommon.mix(batch) + index);
+  }
+
+  /** Visits those whose holder has not been heard from since this shipment granted them. */
+  public void forEachShippedIn(long shipment, Consumer<Started> visitor) {
+    forEachWithin(Column.SHIPMENT, shipment, shipment, visitor);
+  }
+}

@@ -1,0 +1,178 @@
+package squall.core.state;
+
+import com.google.protobuf.ByteString;
+import squall.api.Action;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.Entry;
+import squall.core.model.Footprints;
+import squall.core.model.Store;
+import squall.core.proto.Image;
+
+/**
+ * The parts of one partition, put together from its store and saved back to it. What is in memory
+ * is written whole at each save, as an image: its size follows the started jobs and active queues.
+ */
+public final class State {
+  /** Data of the earlier formats is valid in this one too, but for the lists of sweeps. */
+  private static final int FORMAT = 4;
+
+  /** A save is due when this much is unsaved, or if more, twice what the last image took. */
+  private static final long MIN_UNSAVED_BYTES = 2 << 20;
+
+  public final Store store;
+  public final Now now;
+  final Tallies tallies;
+  public final Decrees decrees;
+  public final Batches batches;
+  public final Queues queues;
+  public final Timers timers;
+  public final Records records;
+  public final Journal journal;
+  public final JournalPruner pruner;
+  public final Checkpoints checkpoints;
+  public final Ledger ledger;
+  public final WholeQueues wholeQueues;
+  public final Rows rows;
+  final LengthIndex lengths;
+  public final ShippedFiles files;
+  public final OrderKeys keys;
+  public final Watches watches;
+  public final Outbox outbox;
+  public final Prerequisites prerequisites;
+  public final Dependants dependants;
+  public final FailureLimits failureLimits;
+  public final Policies policies;
+  final Attempts attempts;
+  public final StartedImage started;
+
+  /** The serial number of the last batch at home here. */
+  long lastBatch;
+
+  /** The length of the record of actions. */
+  long actions;
+
+  private int imageBytes;
+
+  public State(int partition, int partitions, Store store) {
+    this.store = store;
+    Image image = readImage(partition, store);
+    now = new Now(partition, partitions);
+    now.index = image.getAppliedIndex();
+    now.clockMs = image.getClockMs();
+    lastBatch = image.getLastBatch();
+    actions = image.getActions();
+    now.branch = image.getBranch();
+    tallies = new Tallies(store, Tallies.areCompleteIn(image));
+    decrees = new Decrees(now, image.getDecreesList());
+    batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
+    queues = new Queues(store, now, image);
+    timers = new Timers(batches.started(), now);
+    records = new Records(store);
+    journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
+    pruner = new JournalPruner(store, journal, image.getPruning());
+    checkpoints = new Checkpoints(store, now, batches.started());
+    attempts = new Attempts(store);
+    outbox = new Outbox(store, now, queues, image.getOutbox());
+    prerequisites = new Prerequisites(store, now, batches, outbox);
+    dependants = new Dependants(store, now, batches, queues, outbox, image.getDueList());
+    lengths = new LengthIndex(store);
+    ledger =
+        new Ledger(
+            now,
+            batches,
+            queues,
+            timers,
+            records,
+            journal,
+            checkpoints,
+            attempts,
+            prerequisites,
+            new StartOrder(lengths));
+    failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
+    wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
+    rows = new Rows(store, now, lengths);
+    files = new ShippedFiles(store);
+    keys = new OrderKeys(store);
+    watches = new Watches(store, now, queues);
+
+    policies = new Policies(now, queues, outbox);
+    started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
+    started.restore(ledger);
+    if (image.getFormat() > 0 && image.getFormat() < 4) {
+      SweepLists.complete(store, batches);
+    }
+  }
+
+  public void beginEntry(long index, ByteString bytes, Entry decoded) {
+    now.beginEntry(index, bytes, decoded);
+  }
+
+  /** Takes the ID of a new batch at home here. */
+  public long nextBatchId(boolean sweep, boolean spread) {
+    return BatchIds.of(++lastBatch, now.partition, sweep, spread);
+  }
+
+  public void record(Action action) {
+    store.put(Keys.action(actions++), action.toByteArray());
+  }
+
+  public boolean wantsSave() {
+    long unsaved = records.unsavedBytes() + batches.unsavedBytes();
+    return unsaved > Math.max(MIN_UNSAVED_BYTES, 2 * imageBytes());
+  }
+
+  public long imageBytes() {
+    return imageBytes + started.bytes();
+  }
+
+  /**
+   * After an entry: gives the store what has waited longest for a save, so that the save finds
+   * little left to do. It lasts only from that save, like all that the store is given.
+   */
+  public void endEntry() {
+    now.endEntry();
+    records.writeOldest();
+    batches.writeOldest();
+  }
+
+  public void save(long releaseThrough) {
+    records.save();
+    journal.save();
+    batches.save();
+    started.save(releaseThrough);
+    Image.Builder image =
+        Image.newBuilder()
+            .setFormat(FORMAT)
+            .addAllDecrees(decrees.pending())
+            .addAllDue(dependants.due())
+            .setUnlisted(queues.totals().getEnded() - journal.end())
+            .setPruning(pruner.encode())
+            .setAppliedIndex(now.index)
+            .setClockMs(now.clockMs)
+            .setLastBatch(lastBatch)
+            .setActions(actions)
+            .setChunks(started.chunks())
+            .setBranch(now.branch)
+            .setTallied(tallies.areComplete())
+            .setOutbox(outbox.encode());
+    queues.save(image);
+    byte[] bytes = image.build().toByteArray();
+    imageBytes = bytes.length;
+    store.put(Keys.IMAGE, bytes);
+  }
+
+  private static Image readImage(int partition, Store store) {
+    byte[] stored = store.get(Keys.IMAGE);
+    if (stored == null) {
+      return Image.getDefaultInstance();
+    }
+    Image image = Codecs.parse(Image.parser(), stored);
+    if (image.getFormat() < 1 || image.getFormat() > FORMAT) {
+      throw new IllegalStateException(
+          "Partition %d is stored in format %d, but this version reads %d. Upgrade this server."
+              .formatted(partition, image.getFormat(), FORMAT));
+    }
+    return image;
+  }
+}

@@ -1,0 +1,70 @@
+package squall.core.state;
+
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import squall.core.proto.Phase;
+
+/**
+ * Finds the started jobs whose deadline has come, earliest first. A renewal only writes a number.
+ * Every few seconds one pass collects the deadlines before the next pass, and a healthy lease is
+ * never among them. When that happens differs between replicas; what is found due does not.
+ */
+public final class Timers {
+  private static final int MIN_LOOK_AHEAD_MS = 1_000;
+
+  private record Due(long atMs, long batch, int index) implements Comparable<Due> {
+    @Override
+    public int compareTo(Due other) {
+      if (atMs != other.atMs) {
+        return Long.compare(atMs, other.atMs);
+      }
+      return batch != other.batch
+          ? Long.compare(batch, other.batch)
+          : Integer.compare(index, other.index);
+    }
+  }
+
+  private final StartedJobs started;
+  private final Now now;
+  private final PriorityQueue<Due> soon = new PriorityQueue<>();
+
+  /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
+  private long horizonMs = -1;
+
+  private int lookAheadMs = MIN_LOOK_AHEAD_MS;
+
+  Timers(StartedJobs started, Now now) {
+    this.started = started;
+    this.now = now;
+  }
+
+  void set(Started job, long deadlineMs) {
+    job.setDeadlineMs(deadlineMs);
+    lookAheadMs = Math.max(MIN_LOOK_AHEAD_MS, now.leaseMs == 0 ? lookAheadMs : now.leaseMs / 3);
+    note(job);
+  }
+
+  /** The job whose deadline passed first, if any has. The caller must move it on. */
+  public @Nullable Started nextDue() {
+    if (now.clockMs > horizonMs) {
+      horizonMs = now.clockMs + lookAheadMs;
+      soon.clear();
+      started.forEachDueBy(horizonMs, this::note);
+    }
+    while (!soon.isEmpty() && soon.element().atMs <= now.clockMs) {
+      Due first = soon.element();
+      Started job = started.find(first.batch, first.index);
+      if (job != null && job.phase() != Phase.PHASE_WAITING && job.deadlineMs() == first.atMs) {
+        return job;
+      }
+      soon.remove();
+    }
+    return null;
+  }
+
+  private void note(Started job) {
+    if (job.deadlineMs() <= horizonMs && job.phase() != Phase.PHASE_WAITING) {
+      soon.add(new Due(job.deadlineMs(), job.batchId(), job.index));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package squall.core;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+import squall.core.state.Batch;
+import squall.core.state.Batches;
+import squall.core.state.LengthIndex;
+import squall.core.state.Now;
+import squall.core.state.PartitionView;
+import squall.core.state.Pool;
+import squall.core.state.Settings;
+import squall.core.state.Started;
+
+/** Who may write what. */
+final class PackagesTest {
+  private static final JavaClasses CORE =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("/proto/"))
+          .importPackages("squall.core");
+
+  @Test
+  void eachPackageUsesOnlyThoseBelowIt() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("root")
+        .definedBy("squall.core")
+        .layer("command")
+        .definedBy("squall.core.command")
+        .layer("query")
+        .definedBy("squall.core.query")
+        .layer("state")
+        .definedBy("squall.core.state")
+        .layer("model")
+        .definedBy("squall.core.model")
+        .whereLayer("command")
+        .mayOnlyAccessLayers("query", "state", "model")
+        .whereLayer("query")
+        .mayOnlyAccessLayers("state", "model")
+        .whereLayer("state")
+        .mayOnlyAccessLayers("model")
+        .whereLayer("model")
+        .mayNotAccessAnyLayer()
+        .check(CORE);
+  }
+
+  @Test
+  void noFieldCanBeWrittenFromAnotherPackage() {
+    fields().that().arePublic().should().beFinal().check(CORE);
+  }
+
+  @Test
+  void queriesSeeOnlyViews() {
+    var views =
+        belongToAnyOf(
+            PartitionView.class,
+            Now.class,
+            Batch.class,
+            Batches.Slice.class,
+            Pool.class,
+            Settings.class,
+            Started.class,
+            LengthIndex.Block.class);
+    noClasses()
+        .that()
+        .resideInAPackage("squall.core.query")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.<JavaMethodCall>describe(
+                "it may change state",
+                call ->
+                    resideInAPackage("squall.core.state")
+                            .and(not(views))
+                            .test(call.getTargetOwner())
+                        && !isStatic(call)))
+        .check(CORE);
+  }
+
+  private static boolean isStatic(JavaMethodCall call) {
+    return call.getTarget()
+        .resolveMember()
+        .orElseThrow()
+        .getModifiers()
+        .contains(JavaModifier.STATIC);
+  }
+}

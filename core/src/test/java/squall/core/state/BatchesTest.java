@@ -1,0 +1,225 @@
+package squall.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Axis;
+import squall.api.Lease;
+import squall.api.Row;
+import squall.api.SweepOptions;
+import squall.api.Verb;
+import squall.core.Shard;
+import squall.core.model.JobId;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.Filter;
+import squall.core.proto.Order;
+import squall.core.proto.Ruling;
+import squall.core.proto.StagePages;
+import squall.core.proto.SweepDefinition;
+
+class BatchesTest {
+  private static final ByteString ROWS = ByteString.copyFromUtf8("sixteen bytes id");
+
+  private final Shard shard = new Shard();
+
+  private static Order.Builder keyed(Order.Builder order, String digest) {
+    return order.setKey(ByteString.copyFromUtf8("key")).setDigest(ByteString.copyFromUtf8(digest));
+  }
+
+  private static SweepDefinition.Builder indexes(String indexes) {
+    return SweepDefinition.newBuilder().setIndexes(indexes);
+  }
+
+  private static Act.Builder act(Verb verb, String indexes) {
+    return Act.newBuilder().setVerb(verb).setFilter(Filter.newBuilder().setIndexes(indexes));
+  }
+
+  private List<Integer> leaseIndexes(int count) {
+    return shard.lease(count).stream().map(Lease::getIndex).toList();
+  }
+
+  private long submitRows(int count) {
+    List<Row> rows =
+        IntStream.rangeClosed(1, count)
+            .mapToObj(i -> Row.newBuilder().addValues("test " + i).addValues("fw" + i % 3).build())
+            .toList();
+    List<ByteString> pages = Shard.pages(rows);
+    StagePages.Builder stage = StagePages.newBuilder().setRowsId(ROWS).addAllPages(pages);
+    IntStream.range(0, pages.size()).forEach(stage::addNumbers);
+    shard.order(Order.newBuilder().setStage(stage));
+    return shard.submit(
+        Shard.sweep(
+            spec().addCommand("{test}/{FW}/{index}/{other}"),
+            indexes("1-" + count).setRowsId(ROWS).addColumns("test").addColumns("fw")));
+  }
+
+  @Test
+  void anActionOnAQueueFindsItsSavedBatchesHoweverFarApartTheyLie() {
+    List<Long> batches =
+        IntStream.range(0, 30)
+            .mapToObj(i -> shard.submit(Shard.jobs(spec().setQueue("q" + i % 3), 2)))
+            .toList();
+    shard.restless.restart(0);
+    ActOnQueue.Builder cancel =
+        ActOnQueue.newBuilder().setQueue("q1").setAct(act(Verb.VERB_CANCEL, ""));
+
+    assertThat(shard.order(Order.newBuilder().setActOnQueue(cancel)).getChanged()).isEqualTo(20);
+    for (int i = 0; i < batches.size(); i++) {
+      assertThat(shard.counts(batches.get(i)).getCancelled()).isEqualTo(i % 3 == 1 ? 2 : 0);
+    }
+  }
+
+  @Test
+  void aRepeatedKeyMakesNoSecondJobAndAnotherDigestIsRefused() {
+    long batch = shard.submit(keyed(Shard.jobs(spec(), 3), "same"));
+
+    assertThat(shard.submit(keyed(Shard.jobs(spec(), 3), "same"))).isEqualTo(batch);
+    assertThat(shard.order(keyed(Shard.jobs(spec(), 4), "other")).getRuling())
+        .isEqualTo(Ruling.RULING_KEY_CONFLICT);
+    assertThat(shard.lease(10)).hasSize(3);
+  }
+
+  @Test
+  void jobsLeaveInTheOrderInWhichTheyCameEachWithItsOwnCommand() {
+    List<Long> batches =
+        IntStream.range(0, 12).mapToObj(_ -> shard.submit(Shard.jobs(spec(), 70))).toList();
+
+    List<Lease> leases = shard.lease(12 * 70);
+    for (int i = 0; i < 12 * 70; i++) {
+      assertThat(shard.id(leases.get(i))).isEqualTo(new JobId(batches.get(i / 70), i % 70));
+      assertThat(leases.get(i).getCommandList()).containsExactly("run", "" + i % 70);
+    }
+  }
+
+  @Test
+  void threeMillionJobsAreStoredAndCancelledAsARange() {
+    long sweep = shard.submit(Shard.sweep(spec().addCommand("x"), indexes("1-3000000")));
+
+    assertThat(shard.act(sweep, act(Verb.VERB_CANCEL, "3-3000000")).getChanged())
+        .isEqualTo(2_999_998);
+    shard.restless.restart(0);
+    assertThat(shard.restless.store.bytes()).isLessThan(10_000);
+    assertThat(leaseIndexes(5)).containsExactly(1, 2);
+  }
+
+  @Test
+  void heldJobsStayPutAndUrgentOnesGoFirst() {
+    long sweep = shard.submit(Shard.sweep(spec().addCommand("x"), indexes("1-9")));
+    shard.act(sweep, act(Verb.VERB_HOLD, "1-3,9"));
+    shard.act(sweep, act(Verb.VERB_PRIORITIZE, "8-9").setPriority(5));
+
+    assertThat(shard.counts(sweep).getHeld()).isEqualTo(4);
+    assertThat(leaseIndexes(9)).containsExactly(8, 4, 5, 6, 7);
+    shard.act(sweep, act(Verb.VERB_RELEASE, ""));
+    assertThat(leaseIndexes(9)).containsExactly(9, 1, 2, 3);
+  }
+
+  @Test
+  void aRunningJobThatIsHeldStaysPutWhenItComesBack() {
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.act(job.batch(), act(Verb.VERB_HOLD, ""));
+    shard.release(lease);
+
+    assertThat(shard.lease(1)).isEmpty();
+    assertThat(shard.job(job).getHeld()).isTrue();
+  }
+
+  @Test
+  void rowsFillInTheCommandAndCanBeSelectedByColumn() {
+    long sweep = submitRows(130);
+    Filter.Builder others = Filter.newBuilder().putWhere("FW", "fw1");
+
+    assertThat(shard.act(sweep, act(Verb.VERB_CANCEL, "").setFilter(others)).getChanged())
+        .isEqualTo(44);
+    List<Lease> leases = shard.lease(130);
+    assertThat(leases).hasSize(86);
+    assertThat(leases.getLast().getCommandList()).containsExactly("test 129/fw0/129/{other}");
+  }
+
+  @Test
+  void aProductVariesItsLastAxisFastest() {
+    SweepDefinition.Builder product =
+        indexes("1-4")
+            .addProduct(Axis.newBuilder().setName("a").addValues("x").addValues("y"))
+            .addProduct(Axis.newBuilder().setName("b").addValues("1").addValues("2"));
+    shard.submit(Shard.sweep(spec().addCommand("{a}{b}"), product));
+
+    assertThat(shard.lease(4))
+        .extracting(l -> l.getCommand(0))
+        .containsExactly("x1", "x2", "y1", "y2");
+  }
+
+  @Test
+  void aSweepNeverRunsMoreThanItsCap() {
+    var capped = indexes("1-9").setOptions(SweepOptions.newBuilder().setMaxRunning(2));
+    shard.submit(Shard.sweep(spec().addCommand("x"), capped));
+    List<Lease> first = shard.lease(9);
+
+    assertThat(first).hasSize(2);
+    assertThat(shard.hints().getLanes(0).getStartable()).isZero();
+    shard.complete(first.getFirst(), 0, "");
+    assertThat(leaseIndexes(9)).containsExactly(3);
+  }
+
+  @Test
+  void aSweepIsCancelledAtItsLimitOfFailures() {
+    var limited = indexes("1-9").setOptions(SweepOptions.newBuilder().setMaxFailures(2));
+    long sweep = shard.submit(Shard.sweep(spec().addCommand("x"), limited));
+    shard.complete(shard.lease(), 1, "");
+    assertThat(shard.counts(sweep).getCancelled()).isZero();
+    shard.complete(shard.lease(), 1, "");
+
+    assertThat(shard.counts(sweep).getCancelled()).isEqualTo(7);
+  }
+
+  @Test
+  void aBatchWaitsUntilItIsUnblocked() {
+    JobId job = shard.submitOne(spec().setAfter("j35s-0"));
+    assertThat(shard.lease(1)).isEmpty();
+
+    shard.act(job.batch(), Act.newBuilder().setUnblock(true));
+    assertThat(shard.lease(1)).hasSize(1);
+  }
+
+  @Test
+  void deletingFinishedWorkLeavesOnlyTheJournalAndHowItEnded() {
+    long sweep = submitRows(200);
+    assertThat(shard.act(sweep, act(Verb.VERB_DELETE, "")).getRuling())
+        .isEqualTo(Ruling.RULING_UNFINISHED);
+    for (Lease lease : shard.lease(200)) {
+      shard.checkpoint(lease, 1, "state");
+      shard.complete(lease, 0, "output");
+    }
+
+    assertThat(shard.act(sweep, act(Verb.VERB_DELETE, "")).getChanged()).isEqualTo(200);
+    shard.restless.restart(0);
+    assertThat(shard.restless.store.keys.remove(Keys.deleted(sweep))).isEmpty();
+    assertThat(shard.restless.store.keys.keySet()).allMatch(key -> key[0] == 'I' || key[0] == 'J');
+    assertThat(shard.submitOne(spec()).batch()).isGreaterThan(sweep);
+  }
+
+  @Test
+  void aLargeDeletionAsksForTheSaveThatFreesItsDisk() {
+    long sweep = submitRows(2_000);
+    shard.act(sweep, act(Verb.VERB_CANCEL, ""));
+    assertThat(shard.steady.wantsSave()).isFalse();
+
+    shard.act(sweep, act(Verb.VERB_DELETE, ""));
+
+    assertThat(shard.steady.wantsSave()).isTrue();
+  }
+
+  @Test
+  void sweepOfAnEarlierReleaseKeepsTheBracesInItsVariables() {
+    shard.submit(
+        Shard.sweep(spec().putEnv("A", "{index}"), SweepDefinition.newBuilder().setIndexes("1")));
+
+    assertThat(shard.lease().getSpec().getEnvOrThrow("A")).isEqualTo("{index}");
+  }
+}

@@ -1,0 +1,87 @@
+package squall.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Job;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.Verb;
+import squall.core.Shard;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.Commands;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.Order;
+import squall.core.proto.Query;
+import squall.core.proto.Verdict;
+
+/** Deleted jobs leave next to nothing in the store. */
+final class DeletingTest {
+  private final Shard shard = new Shard();
+
+  @Test
+  void theJournalLetsGoOfDeletedJobsAndStillListsTheRest() {
+    Commands.Builder submit = Commands.newBuilder();
+    IntStream.range(0, 900).forEach(_ -> submit.addOrders(Shard.jobs(spec().setQueue("old"), 6)));
+    shard.apply(submit.addOrders(Shard.jobs(spec(), 40)));
+    List<Lease> leases = new ArrayList<>(shard.lease(5_440));
+    Collections.shuffle(leases, new Random(1));
+    Verdict.Builder success = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
+    for (List<Lease> some : Lists.partition(leases, 500)) {
+      Commands.Builder results = Commands.newBuilder();
+      some.forEach(lease -> results.addFinishes(shard.finish(lease, success)));
+      shard.apply(results);
+    }
+    shard.steady.restart(0);
+    assertThat(journalBytes()).isGreaterThan(40_000);
+
+    Act.Builder delete = Act.newBuilder().setVerb(Verb.VERB_DELETE);
+    shard.order(
+        Order.newBuilder().setActOnQueue(ActOnQueue.newBuilder().setQueue("old").setAct(delete)));
+    shard.fidgets = false;
+    List<Boolean> comparisons = new ArrayList<>();
+    for (int tick = 0; tick < 12; tick++) {
+      shard.advance(200);
+      comparisons.addAll(shard.check());
+    }
+
+    assertThat(comparisons).isNotEmpty().containsOnly(true);
+    assertThat(journalBytes()).isLessThan(2_000);
+    assertThat(
+            shard
+                .query(Query.newBuilder().setFollow(FollowQuery.newBuilder().setLimit(100)))
+                .getJobsList())
+        .map(Job::getId)
+        .isEqualTo(
+            leases.stream()
+                .filter(lease -> lease.getSpec().getQueue().equals("default"))
+                .map(Lease::getJobId)
+                .toList());
+  }
+
+  @Test
+  void deletingAFewLargeOutputsBringsOnTheSaveThatFreesThem() {
+    long batch = shard.submit(Shard.jobs(spec(), 50));
+    shard.lease(50).forEach(lease -> shard.complete(lease, 0, "x".repeat(60_000)));
+    shard.steady.restart(0);
+
+    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_DELETE));
+
+    assertThat(shard.steady.wantsSave()).isTrue();
+    assertThat(shard.steady.store.bytes()).isLessThan(1_000);
+  }
+
+  private long journalBytes() {
+    return shard.steady.store.keys.subMap(Keys.JOURNAL, Keys.after(Keys.JOURNAL)).values().stream()
+        .mapToLong(block -> block.length)
+        .sum();
+  }
+}

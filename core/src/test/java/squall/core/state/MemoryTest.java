@@ -1,0 +1,103 @@
+package squall.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.openjdk.jol.info.GraphLayout;
+import squall.api.Attempt;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.Row;
+import squall.core.MemoryStore;
+import squall.core.Partition;
+import squall.core.Shard;
+import squall.core.model.Entry;
+import squall.core.model.JobId;
+import squall.core.proto.Commands;
+import squall.core.proto.Grant;
+import squall.core.proto.Order;
+
+/** What a running job keeps in memory does not depend on its settings or its past. */
+final class MemoryTest {
+  private static final int JOBS = 1_500;
+
+  private final MemoryStore store = new MemoryStore();
+  private final Partition partition = Partition.open(0, 1, store);
+
+  @Test
+  void aRunningSingleJobTakesLessThan350BytesWhateverItsSettings() {
+
+    run(1); // This fills the caches.
+
+    long before = liveBytes();
+    run(3);
+    long perJob = (liveBytes() - before) / JOBS;
+
+    assertThat(perJob).isBetween(100L, 350L);
+    assertThat(partition.memory().getStartedBytes()).isGreaterThan(2 * JOBS * perJob);
+  }
+
+  @Test
+  void attemptsWithOutputAreStoredUntilTheJobEnds() {
+    Shard shard = new Shard();
+    JobId job = shard.submitOne(spec().setRetries(30));
+    for (int attempt = 0; attempt < 25; attempt++) {
+      shard.complete(shard.lease(), 1, attempt + "x".repeat(500));
+      shard.advance(61_000);
+    }
+    byte[] key = Keys.attempts(job.batch(), job.index());
+    assertThat(shard.steady.store.get(key)).isNotNull();
+
+    Lease last = shard.lease();
+    shard.complete(last, 0, "");
+
+    List<String> kept = IntStream.range(6, 25).mapToObj(i -> i + "x".repeat(500)).toList();
+    assertThat(last.getAttemptsList()).map(Attempt::getDetail).isEqualTo(kept);
+    assertThat(shard.job(job).getAttemptsList().subList(0, 19)).isEqualTo(last.getAttemptsList());
+    assertThat(shard.steady.store.get(key)).isNull();
+  }
+
+  /** Submits and leases jobs that each have a name and 80 variables, in this entry and the next. */
+  private void run(int entry) {
+    JobSpec.Builder spec = spec();
+    IntStream.range(0, 80).forEach(i -> spec.putEnv("VARIABLE_" + i, "v".repeat(50)));
+    Commands.Builder submit = Commands.newBuilder().setHintsSince(0);
+    IntStream.range(0, JOBS).forEach(i -> submit.addOrders(withLongCommand(spec.setName("t" + i))));
+    long lane =
+        partition
+            .apply(entry, Entry.encode(submit.build(), List.of()), true)
+            .getHints()
+            .getLanes(0)
+            .getId();
+    Commands.Builder grant = Commands.newBuilder().setLeaseMs(Shard.LEASE_MS);
+    grant.addGrants(Grant.newBuilder().setLane(lane).setCount(JOBS).setWorker("w"));
+    while (partition
+            .apply(entry + 1, Entry.encode(grant.setHintsSince(0).build(), List.of()), true)
+            .getHints()
+            .getLanesCount()
+        > 0) {}
+    store.inSave(() -> partition.save(entry + 1));
+  }
+
+  private static Order.Builder withLongCommand(JobSpec.Builder spec) {
+    Order.Builder order = Shard.jobs(spec, 1);
+    Row command = Row.newBuilder().addValues("x".repeat(2_000)).build();
+    order
+        .getSubmitBuilder()
+        .getBatchesBuilder(0)
+        .clearPages()
+        .addAllPages(Shard.pages(List.of(command)));
+    return order;
+  }
+
+  private long liveBytes() {
+    System.setProperty("jol.magicFieldOffset", "true"); // It cannot look into records otherwise.
+    System.setProperty("jol.skipHotspotSAAttach", "true");
+    store.inSave(() -> {}); // Lets go of the copies that the last save made.
+    return GraphLayout.parseInstance(partition).totalSize()
+        - GraphLayout.parseInstance(store).totalSize();
+  }
+}
