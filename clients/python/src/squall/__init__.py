@@ -11,7 +11,7 @@ from .errors import (
     SquallError,
     UnavailableError,
 )
-from .replies import Counts, Job, Page, Result, State
+from .replies import Counts, Job, Page, Result, State, Waiver
 from .requests import File, JobSpec, Selection, SweepOptions
 
 __all__ = [
@@ -32,6 +32,7 @@ __all__ = [
     "State",
     "SweepOptions",
     "UnavailableError",
+    "Waiver",
     "load_checkpoint",
     "save_checkpoint",
 ]

@@ -28,6 +28,7 @@ class Result:
         data: The JSON object that it wrote to SQUALL_RESULT.
         outcome: Such as "succeeded", "failed", "timeout" or "out_of_memory".
         epoch: The lease that wrote it.
+        skipped: Its exit code is one of `skip_on`.
     """
 
     exit_code: int
@@ -35,6 +36,7 @@ class Result:
     data: Json
     outcome: str
     epoch: int
+    skipped: bool = False
 
     @staticmethod
     def from_json(result: Json) -> "Result":
@@ -44,7 +46,20 @@ class Result:
             data=result.get("data", {}),
             outcome=result.get("outcome", "").removeprefix("OUTCOME_").lower(),
             epoch=result.get("epoch", 0),
+            skipped=result.get("skipped", False),
         )
+
+
+@dataclass(frozen=True, slots=True)
+class Waiver:
+    """A decision that a failure fails no gate or dependency. `by` is the name of a token."""
+
+    by: str
+    reason: str
+
+    @staticmethod
+    def from_json(waiver: Json) -> "Waiver":
+        return Waiver(waiver.get("by", ""), waiver.get("reason", ""))
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,6 +72,7 @@ class Job:
         params: Its row, by column.
         result: Present once it has succeeded or failed.
         flaky: It succeeded only after a failure: its own, or that of a job that it reruns.
+        waiver: Present if it failed, and somebody has waived that.
         raw: The whole job object of the protocol, with its attempts and settings.
     """
 
@@ -68,6 +84,7 @@ class Job:
     result: Result | None
     raw: Json
     flaky: bool = False
+    waiver: Waiver | None = None
 
     @staticmethod
     def from_json(job: Json) -> "Job":
@@ -80,6 +97,7 @@ class Job:
             result=Result.from_json(job["result"]) if "result" in job else None,
             raw=job,
             flaky=job.get("flaky", False),
+            waiver=Waiver.from_json(job["waiver"]) if "waiver" in job else None,
         )
 
     def __repr__(self) -> str:
@@ -92,6 +110,8 @@ class Counts:
 
     Attributes:
         flaky: Part of `succeeded`.
+        skipped: Part of `succeeded`.
+        waived: Part of `failed`.
         filtered_by_state: The selection named states, so jobs that did not pass may be left out.
     """
 
@@ -103,6 +123,8 @@ class Counts:
     cancelled: int
     flaky: int = 0
     filtered_by_state: bool = False
+    skipped: int = 0
+    waived: int = 0
 
     @property
     def ended(self) -> bool:
@@ -110,12 +132,15 @@ class Counts:
 
     @property
     def all_succeeded(self) -> bool:
-        """A gate: false also if there are no jobs, or if they were chosen by their state."""
-        return self.succeeded == self.total > 0 and not self.filtered_by_state
+        """A gate: every job has succeeded, or its failure is waived.
+
+        It is false also if there are no jobs, or if they were chosen by their state.
+        """
+        return self.succeeded + self.waived == self.total > 0 and not self.filtered_by_state
 
     @staticmethod
     def from_json(counts: Json) -> "Counts":
-        names = ("total", *(state.value for state in State), "flaky")
+        names = ("total", *(state.value for state in State), "flaky", "skipped", "waived")
         numbers = {name: int(counts.get(name, 0)) for name in names}
         return Counts(**numbers, filtered_by_state=counts.get("filteredByState", False))
 

@@ -16,6 +16,8 @@ public final class JobCounts {
         .setCancelled(state == JobState.JOB_STATE_CANCELLED ? 1 : 0)
         .setHeld(state == JobState.JOB_STATE_QUEUED && job.getHeld() ? 1 : 0)
         .setFlaky(job.getFlaky() ? 1 : 0)
+        .setSkipped(job.getResult().getSkipped() ? 1 : 0)
+        .setWaived(job.hasWaiver() ? 1 : 0)
         .build();
   }
 
@@ -28,7 +30,9 @@ public final class JobCounts {
         .setFailed(sum.getFailed() + more.getFailed())
         .setCancelled(sum.getCancelled() + more.getCancelled())
         .setHeld(sum.getHeld() + more.getHeld())
-        .setFlaky(sum.getFlaky() + more.getFlaky());
+        .setFlaky(sum.getFlaky() + more.getFlaky())
+        .setSkipped(sum.getSkipped() + more.getSkipped())
+        .setWaived(sum.getWaived() + more.getWaived());
   }
 
   public static boolean hasEnded(Job job) {

@@ -45,6 +45,9 @@ public final class Limits {
 
   public static final int SLOTS = 65_536;
 
+  /** Kinds of counted things that one worker has, or one job uses. */
+  public static final int RESOURCES = 64;
+
   /** IDs in one read, leases in one renewal, and jobs in one page. */
   public static final int ITEMS_IN_CALL = 100_000;
 

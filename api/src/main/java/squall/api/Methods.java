@@ -24,6 +24,7 @@ public final class Methods {
           "GetGroup",
           "Fit",
           "ListQueues",
+          "ListPools",
           "GetTimeline",
           "GetCluster");
 

@@ -172,6 +172,8 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
         .setSucceeded((int) counts.getSucceeded())
         .setFailed((int) counts.getFailed())
         .setCancelled((int) counts.getCancelled())
+        .setSkipped((int) counts.getSkipped())
+        .setWaived((int) counts.getWaived())
         .build();
   }
 

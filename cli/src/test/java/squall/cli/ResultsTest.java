@@ -29,6 +29,7 @@ import squall.api.CheckpointInfo;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Result;
+import squall.api.Waiver;
 
 /** Whatever a job printed stays text, in every format. */
 @Timeout(60)
@@ -124,6 +125,26 @@ class ResultsTest {
     }
     assertThat(junit("s1 --indexes 1-2 --state failed").getElementsByTagName("error").getLength())
         .isZero();
+  }
+
+  @Test
+  void aSkipAndAWaivedFailurePassTheGateAndStayInSight() throws Exception {
+    cluster.addSweep(
+        "s2",
+        "",
+        job(1, JOB_STATE_SUCCEEDED).setResult(Result.newBuilder().setExitCode(77).setSkipped(true)),
+        nasty.clone().setIndex(2).setWaiver(Waiver.newBuilder().setBy("qa").setReason("=bug <7>")));
+
+    Desk.Run wait = desk.run("wait", "s2");
+    assertThat(wait.exitCode()).isEqualTo(ExitCode.OK);
+    assertThat(wait.out()).contains("1 succeeded (1 skipped), 1 failed (1 waived)");
+    Document report = junit("s2");
+    assertThat(report.getDocumentElement().getAttribute("skipped")).isEqualTo("2");
+    assertThat(report.getDocumentElement().getAttribute("failures")).isEqualTo("0");
+    assertThat(report.getElementsByTagName("failure").getLength()).isZero();
+    assertThat(report.getElementsByTagName("skipped").item(1).getTextContent())
+        .contains("failed (exit code -1), waived by qa: =bug <7>", "<b>\"]]>");
+    assertThat(desk.run("results", "s2", "--format", "csv").out()).contains(",qa,'=bug <7>\n");
   }
 
   @Test

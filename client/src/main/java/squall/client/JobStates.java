@@ -19,6 +19,8 @@ public final class JobStates {
         .setCancelled(sweep.getCancelled())
         .setHeld(sweep.getHeld())
         .setFlaky(sweep.getFlaky())
+        .setSkipped(sweep.getSkipped())
+        .setWaived(sweep.getWaived())
         .build();
   }
 
@@ -44,10 +46,13 @@ public final class JobStates {
     return JobCounts.allEnded(counts);
   }
 
-  /** A gate: false also if there are no jobs, or if they were chosen by their state. */
+  /**
+   * A gate: every job has succeeded, or its failure is waived. It is false also if there are no
+   * jobs, or if they were chosen by their state.
+   */
   public static boolean allSucceeded(Counts counts) {
     return counts.getTotal() > 0
-        && counts.getSucceeded() == counts.getTotal()
+        && counts.getSucceeded() + counts.getWaived() == counts.getTotal()
         && !counts.getFilteredByState();
   }
 }

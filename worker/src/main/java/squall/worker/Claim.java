@@ -1,6 +1,7 @@
 package squall.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
@@ -23,6 +24,7 @@ final class Claim {
   final String queue;
   final int slots;
   final int memoryMib;
+  final Map<String, Integer> use;
   final boolean suspect;
 
   /** Kept only until the job starts, since its command and checkpoint may be large. */
@@ -75,6 +77,7 @@ final class Claim {
     ref = LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch()).build();
     slots = Math.max(1, lease.getSpec().getSlots());
     memoryMib = lease.getSpec().getMemoryMib();
+    use = Map.copyOf(lease.getSpec().getUseMap());
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
     queue = lease.getSpec().getQueue();

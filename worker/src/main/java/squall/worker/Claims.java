@@ -27,6 +27,7 @@ final class Claims {
   final SetupProgress setups = new SetupProgress();
 
   private final Troubles troubles;
+  private final Devices devices;
   private final String worker;
   private final Scheduler scheduler;
   private final Runner runner;
@@ -57,6 +58,7 @@ final class Claims {
     this.observer = observer;
     this.onChange = onChange;
     room = new Room(settings);
+    devices = new Devices(settings);
     outbox = new Outbox(scheduler, observer, onChange, this::close);
     judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
@@ -221,8 +223,11 @@ final class Claims {
   }
 
   private void startIfReady(Claim claim) {
-    Lease lease = claim.unstarted;
-    if (lease != null && claim.awaitedRenewal == 0 && claim.predecessor == null) {
+    if (claim.unstarted == null || claim.awaitedRenewal != 0 || claim.predecessor != null) {
+      return;
+    }
+    Lease lease = devices.take(claim, claim.unstarted);
+    if (lease != null) {
       claim.unstarted = null;
       running++;
       claim.run = runner.start(lease, new Attempt(claim, lease));
@@ -356,6 +361,10 @@ final class Claims {
       claim.endedAtMs = scheduler.nowMs();
       running--;
       room.free(claim);
+      if (!claim.use.isEmpty()) {
+        devices.giveBack(claim);
+        byJob.values().forEach(Claims.this::startIfReady);
+      }
       setups.stopAwaiting(claim);
       if (!claim.closed) {
         conclude(ending);

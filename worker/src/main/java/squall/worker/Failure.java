@@ -1,5 +1,6 @@
 package squall.worker;
 
+import java.util.ArrayList;
 import java.util.List;
 import squall.api.Attempt;
 import squall.api.Lease;
@@ -14,8 +15,9 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
    * @param family the sweep, or for a lone job its program: jobs that tend to fail alike
    * @param doubts how often machines that doubted themselves have handed it back
    * @param ourDoubts how often that was this machine
+   * @param expectedCodes the exit codes that the job is retried or skipped for
    */
-  record Background(String family, int doubts, int ourDoubts, List<Integer> retryOn) {
+  record Background(String family, int doubts, int ourDoubts, List<Integer> expectedCodes) {
     static Background of(Lease lease, String worker) {
       int doubts = 0;
       int ours = 0;
@@ -25,7 +27,9 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
           ours += attempt.getWorker().equals(worker) ? 1 : 0;
         }
       }
-      return new Background(family(lease), doubts, ours, lease.getSpec().getRetryOnList());
+      List<Integer> expected = new ArrayList<>(lease.getSpec().getRetryOnList());
+      expected.addAll(lease.getSpec().getSkipOnList());
+      return new Background(family(lease), doubts, ours, expected);
     }
 
     private static String family(Lease lease) {

@@ -109,7 +109,7 @@ final class Judge {
     long nowMs = scheduler.nowMs();
     return failure.ranMs() < QUICK_MS
         && (outcome == Outcome.OUTCOME_UNSPECIFIED || outcome == Outcome.OUTCOME_LAUNCH_FAILED)
-        && !job.retryOn().contains(failure.ending().exitCode())
+        && !job.expectedCodes().contains(failure.ending().exitCode())
         && job.ourDoubts() < MOST_OWN_DOUBTS
         && job.doubts() < MOST_DOUBTS
         && !(job.doubts() > job.ourDoubts() && isProven())

@@ -183,6 +183,7 @@ public final class Worker {
   private WorkerStatus status() {
     return WorkerStatus.newBuilder()
         .setBusySlots(claims.room.busySlots())
+        .putAllBusyResources(claims.room.busyResources())
         .setQuarantine(claims.quarantine())
         .setLeaving(draining || departure.isAnnounced())
         .addAllFailedSetups(claims.failedSetups.all())
@@ -221,6 +222,7 @@ public final class Worker {
         .setMemoryMib(settings.memoryMib())
         .putAllLabels(settings.labels())
         .addAllSecrets(settings.secrets())
+        .putAllResources(settings.resourceCounts())
         .setReconnect(connection.everHeard())
         .build();
   }

@@ -151,7 +151,8 @@ class LeavingTest {
   @Test
   void idleTimeCountsFromTheLastJob() {
     machine.worker.leave(Duration.ZERO);
-    Settings settings = new Settings("thrifty", 1, 0, Map.of(), List.of(), Duration.ofMinutes(1));
+    Settings settings =
+        new Settings("thrifty", 1, 0, Map.of(), List.of(), Map.of(), Duration.ofMinutes(1));
     FakeMachine thrifty = new FakeMachine(cluster, settings);
     time.advance(50_000);
     cluster.submit(100_000);

@@ -1,5 +1,6 @@
 package squall.cli.output;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -15,16 +16,22 @@ import squall.api.Outcome;
 public final class JobText {
   private JobText() {}
 
-  /** Such as "held", "succeeded (flaky)" or "failed (exit code 3)". */
+  /** Such as "held", "succeeded (flaky)" or "failed (exit code 3, waived)". */
   public static String state(Job job) {
-    String state = Text.word(job.getState());
-    if (job.getState() == JobState.JOB_STATE_FAILED) {
-      return state + " (" + ending(job) + ")";
-    }
     if (job.getState() == JobState.JOB_STATE_QUEUED && job.getHeld()) {
       return "held";
     }
-    return job.getFlaky() ? state + " (flaky)" : state;
+    return Text.word(job.getState())
+        + aside(
+            job.getState() == JobState.JOB_STATE_FAILED ? ending(job) : "",
+            job.hasWaiver() ? "waived" : "",
+            job.getResult().getSkipped() ? "skipped" : "",
+            job.getFlaky() ? "flaky" : "");
+  }
+
+  /** Such as "by anna: known bug 17". */
+  public static String waiver(Job job) {
+    return "by " + job.getWaiver().getBy() + ": " + job.getWaiver().getReason();
   }
 
   public static String ending(Job job) {
@@ -41,18 +48,34 @@ public final class JobText {
   /** Such as "100 jobs: 97 succeeded (2 flaky), 3 failed". States with no job are left out. */
   public static String counts(Counts counts) {
     StringJoiner states = new StringJoiner(", ", ": ", "").setEmptyValue("");
-    part(states, counts.getQueued(), "queued", counts.getHeld(), "held");
-    part(states, counts.getRunning(), "running", 0, "");
-    part(states, counts.getSucceeded(), "succeeded", counts.getFlaky(), "flaky");
-    part(states, counts.getFailed(), "failed", 0, "");
-    part(states, counts.getCancelled(), "cancelled", 0, "");
+    part(states, counts.getQueued(), "queued", some(counts.getHeld(), "held"));
+    part(states, counts.getRunning(), "running");
+    part(
+        states,
+        counts.getSucceeded(),
+        "succeeded",
+        some(counts.getSkipped(), "skipped"),
+        some(counts.getFlaky(), "flaky"));
+    part(states, counts.getFailed(), "failed", some(counts.getWaived(), "waived"));
+    part(states, counts.getCancelled(), "cancelled");
     return Text.count(counts.getTotal(), "job") + states;
   }
 
-  private static void part(StringJoiner parts, long count, String state, long some, String kind) {
+  /** Such as "2 flaky", or nothing for 0. */
+  public static String some(long count, String kind) {
+    return count == 0 ? "" : Text.count(count) + " " + kind;
+  }
+
+  /** Those that are not empty, in brackets after a space. */
+  public static String aside(String... remarks) {
+    StringJoiner text = new StringJoiner(", ", " (", ")").setEmptyValue("");
+    Arrays.stream(remarks).filter(remark -> !remark.isEmpty()).forEach(text::add);
+    return text.toString();
+  }
+
+  private static void part(StringJoiner parts, long count, String state, String... remarks) {
     if (count > 0) {
-      String aside = some == 0 ? "" : " (" + Text.count(some) + " " + kind + ")";
-      parts.add(Text.count(count) + " " + state + aside);
+      parts.add(some(count, state) + aside(remarks));
     }
   }
 

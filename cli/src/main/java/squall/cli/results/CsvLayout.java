@@ -50,7 +50,10 @@ final class CsvLayout implements Layout {
           ofAttempt("cpu_ms", Attempt::getCpuMs),
           ofAttempt("peak_memory_mib", Attempt::getPeakMemoryMib),
           new Column("data", CsvLayout::data),
-          new Column("output", job -> job.getResult().getOutput()));
+          new Column("output", job -> job.getResult().getOutput()),
+          new Column("skipped", job -> job.getResult().getSkipped()),
+          new Column("waived_by", job -> job.getWaiver().getBy()),
+          new Column("waiver_reason", job -> job.getWaiver().getReason()));
 
   private final List<Column> columns = new ArrayList<>(BEFORE);
 

@@ -62,7 +62,7 @@ final class Export {
         writeSweeps(selector.getQueue());
       }
       writeJobs(selector);
-      writeActions(selector.toBuilder().clearWhere().build());
+      writeActions(selector.toBuilder().clearWhere().clearWhereNot().build());
     }
     line("end", _ -> totals());
     json.flush();

@@ -60,6 +60,10 @@ final class JsonLayout implements Layout {
     }
     json.writeStringField("cancelReason", job.getCancelReason());
     json.writeBooleanField("flaky", job.getFlaky());
+    if (job.hasWaiver()) {
+      json.writeFieldName("waiver");
+      ProtoJson.write(json, job.getWaiver());
+    }
   }
 
   private static void result(JsonGenerator json, Result result) throws IOException {
@@ -72,6 +76,7 @@ final class JsonLayout implements Layout {
       ProtoJson.write(json, result.getData());
     }
     json.writeStringField("outcome", result.getOutcome().name());
+    json.writeBooleanField("skipped", result.getSkipped());
     json.writeEndObject();
   }
 
@@ -90,11 +95,7 @@ final class JsonLayout implements Layout {
     json.writeNumberField("timeoutMs", spec.getTimeoutMs());
     json.writeStringField("timeoutColumn", spec.getTimeoutColumn());
     unsigned(json, "retries", spec.getRetries());
-    json.writeArrayFieldStart("retryOn");
-    for (int exitCode : spec.getRetryOnList()) {
-      json.writeNumber(exitCode);
-    }
-    json.writeEndArray();
+    numbers(json, "retryOn", spec.getRetryOnList());
     unsigned(json, "retryOnLimit", spec.getRetryOnLimit());
     json.writeStringField("checkpointSignal", spec.getCheckpointSignal());
     unsigned(json, "saveTimeMs", spec.getSaveTimeMs());
@@ -106,6 +107,16 @@ final class JsonLayout implements Layout {
     json.writeBooleanField("afterAny", spec.getAfterAny());
     json.writeStringField("filesDigest", spec.getFilesDigest());
     list(json, "perJobEnv", spec.getPerJobEnvList());
+    numbers(json, "skipOn", spec.getSkipOnList());
+    list(json, "afterAll", spec.getAfterAllList());
+    list(json, "afterEnded", spec.getAfterEndedList());
+    json.writeStringField("afterEach", spec.getAfterEach());
+    json.writeObjectFieldStart("use");
+    for (var resource : spec.getUseMap().entrySet()) {
+      unsigned(json, resource.getKey(), resource.getValue());
+    }
+    json.writeEndObject();
+    json.writeStringField("pool", spec.getPool());
     json.writeEndObject();
   }
 
@@ -125,6 +136,15 @@ final class JsonLayout implements Layout {
 
   private static void unsigned(JsonGenerator json, String name, int value) throws IOException {
     json.writeNumberField(name, Integer.toUnsignedLong(value));
+  }
+
+  private static void numbers(JsonGenerator json, String name, List<Integer> values)
+      throws IOException {
+    json.writeArrayFieldStart(name);
+    for (int value : values) {
+      json.writeNumber(value);
+    }
+    json.writeEndArray();
   }
 
   private static void list(JsonGenerator json, String name, List<String> values)

@@ -15,7 +15,8 @@ import squall.cli.output.Text;
 
 /**
  * JUnit's XML, as CI servers read it. A job that was cancelled or has not ended is an error, so
- * that a report is green only if everything ran and passed.
+ * that a report is green only if everything ran and passed. A waived failure is skipped, and says
+ * so.
  */
 final class JunitLayout implements Layout {
   /** GitLab shows only this text of a failed test. The whole output follows it. */
@@ -38,9 +39,12 @@ final class JunitLayout implements Layout {
   }
 
   private static String totals(Counts counts, int moreErrors) {
-    return " tests=\"%d\" failures=\"%d\" errors=\"%d\" skipped=\"0\""
+    return " tests=\"%d\" failures=\"%d\" errors=\"%d\" skipped=\"%d\""
         .formatted(
-            counts.getTotal() + moreErrors, counts.getFailed(), counts.getCancelled() + moreErrors);
+            counts.getTotal() + moreErrors,
+            counts.getFailed() - counts.getWaived(),
+            counts.getCancelled() + moreErrors,
+            counts.getSkipped() + counts.getWaived());
   }
 
   @Override
@@ -96,6 +100,9 @@ final class JunitLayout implements Layout {
     if (job.getFlaky()) {
       property(xml, "flaky", "true");
     }
+    if (job.hasWaiver()) {
+      property(xml, "waived", JobText.waiver(job));
+    }
     if (job.getResult().hasData()) {
       property(xml, "data", ProtoJson.toString(job.getResult().getData()));
     }
@@ -111,12 +118,22 @@ final class JunitLayout implements Layout {
   private static void verdict(StringBuilder xml, Job job) {
     switch (job.getState()) {
       case JOB_STATE_SUCCEEDED -> {
-        if (job.getFlaky()) {
+        if (job.getResult().getSkipped()) {
+          String message = "skipped with exit code " + job.getResult().getExitCode();
+          mark(xml, "skipped", message, job.getResult().getOutput());
+        } else if (job.getFlaky()) {
           mark(xml, "flakyFailure", "passed only after a failure", "");
         }
       }
-      case JOB_STATE_FAILED ->
-          mark(xml, "failure", JobText.ending(job), job.getResult().getOutput());
+      case JOB_STATE_FAILED -> {
+        String ending = JobText.ending(job);
+        if (job.hasWaiver()) {
+          String message = "failed (%s), waived %s".formatted(ending, JobText.waiver(job));
+          mark(xml, "skipped", message, job.getResult().getOutput());
+        } else {
+          mark(xml, "failure", ending, job.getResult().getOutput());
+        }
+      }
       case JOB_STATE_CANCELLED ->
           mark(xml, "error", ("cancelled " + job.getCancelReason()).strip(), "");
       case JOB_STATE_QUEUED, JOB_STATE_RUNNING, JOB_STATE_UNSPECIFIED, UNRECOGNIZED ->

@@ -91,9 +91,7 @@ final class ResultsCommand extends ClientCommand {
     if (follow && selector.getWithReruns()) {
       throw CliException.usage("--follow cannot fold reruns. Follow each sweep, or wait first.");
     }
-    if (follow
-        && format == Format.JUNIT
-        && (cursorFile != null || !Selectors.states(selector).isEmpty())) {
+    if (follow && format == Format.JUNIT && (cursorFile != null || Selectors.isByState(selector))) {
       throw CliException.usage(
           "A JUnit report of some jobs could look like a pass of all. Leave out --follow.");
     }
@@ -123,25 +121,25 @@ final class ResultsCommand extends ClientCommand {
   private static JunitLayout junit(SquallClient client, Selector selector) {
     Selector anyState = Selectors.inAnyState(selector);
     Counts all = Selectors.countSome(client, anyState);
+    boolean byState = !anyState.equals(selector);
+    Counts shown = byState ? Selectors.count(client, selector) : all;
     boolean settled = !selector.getId().isEmpty() && JobStates.allEnded(all);
-    Optional<Counts> totals =
-        settled
-            ? Optional.of(anyState.equals(selector) ? all : Selectors.count(client, selector))
-            : Optional.empty();
     TestNames names =
         new TestNames(sweep -> String.join(" ", client.sweep(sweep).getJob().getCommandList()));
     return new JunitLayout(
-        Selectors.arguments(selector), totals, leftOut(Selectors.states(selector), all), names);
+        Selectors.arguments(selector),
+        settled ? Optional.of(shown) : Optional.empty(),
+        byState ? leftOut(all, shown) : 0,
+        names);
   }
 
   /** A job that has not ended may be in any state by the time that it is listed. */
-  private static long leftOut(List<String> states, Counts all) {
-    if (states.isEmpty()) {
-      return 0;
-    }
-    long failed = states.contains("failed") ? 0 : all.getFailed();
-    long cancelled = states.contains("cancelled") ? 0 : all.getCancelled();
-    return failed + cancelled + all.getQueued() + all.getRunning();
+  private static long leftOut(Counts all, Counts shown) {
+    return Math.max(0, endedBadly(all) - endedBadly(shown)) + all.getQueued() + all.getRunning();
+  }
+
+  private static long endedBadly(Counts counts) {
+    return counts.getFailed() - counts.getWaived() + counts.getCancelled();
   }
 
   private void writeAll(SquallClient client, Selector selector, JobWriter writer)

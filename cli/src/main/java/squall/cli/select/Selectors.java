@@ -1,9 +1,11 @@
 package squall.cli.select;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import squall.api.Condition;
 import squall.api.Counts;
 import squall.api.Ids;
 import squall.api.JobRequest;
@@ -34,7 +36,8 @@ public final class Selectors {
   }
 
   public static boolean isNarrowed(Selector selector) {
-    return !selector.getIndexes().isEmpty() || selector.getWhereCount() > 0;
+    return !selector.getIndexes().isEmpty()
+        || selector.getWhereCount() + selector.getWhereNotCount() > 0;
   }
 
   public static boolean isWholeSweep(Selector selector) {
@@ -51,7 +54,17 @@ public final class Selectors {
 
   /** Every job that may yet come to match, as only a job's state changes. */
   public static Selector inAnyState(Selector selector) {
-    return selector.toBuilder().removeWhere(STATE).build();
+    return selector.toBuilder()
+        .removeWhere(STATE)
+        .clearWhereNot()
+        .addAllWhereNot(
+            Iterables.filter(selector.getWhereNotList(), not -> !not.getKey().equals(STATE)))
+        .build();
+  }
+
+  /** Whether it takes or leaves out jobs by their state. */
+  public static boolean isByState(Selector selector) {
+    return !inAnyState(selector).equals(selector);
   }
 
   /** The states that it asks for; none if it takes any. */
@@ -112,6 +125,9 @@ public final class Selectors {
       words.addAll(List.of("--indexes", selector.getIndexes()));
     }
     selector.getWhereMap().forEach((k, v) -> words.addAll(List.of("--where", k + "=" + v)));
+    for (Condition not : selector.getWhereNotList()) {
+      words.addAll(List.of("--where", not.getKey() + "!=" + not.getValue()));
+    }
     return Text.line(Text.shell(words));
   }
 }

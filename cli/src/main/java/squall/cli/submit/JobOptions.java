@@ -11,9 +11,9 @@ import picocli.CommandLine.Option;
 import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.Sizes;
 import squall.cli.CliException;
 import squall.cli.Converters;
-import squall.cli.Quantities;
 import squall.cli.Terminal;
 import squall.cli.select.Pairs;
 
@@ -173,7 +173,7 @@ final class JobOptions {
             .setQueue(queue)
             .setPriority(priority)
             .setSlots(slots)
-            .setMemoryMib(memory == null ? 0 : Quantities.mebibytes(memory))
+            .setMemoryMib(memory == null ? 0 : Sizes.mebibytes(memory))
             .putAllRequire(sorted("--require", require))
             .putAllEnv(sorted("--env", env.stream().map(v -> withValue(v, terminal)).toList()))
             .addAllSecrets(secrets)

@@ -24,6 +24,7 @@ final class JobView {
             .add("Job", job.getId())
             .add("State", JobText.state(job))
             .add("Reason", job.getCancelReason())
+            .addIf(job.hasWaiver(), "Waived", JobText.waiver(job))
             .add(job.getSpec())
             .add("Parameters", JobText.pairs(job.getParamsMap()))
             .add("Submitted", Text.time(job.getSubmittedMs()) + " by " + job.getSubmittedBy())

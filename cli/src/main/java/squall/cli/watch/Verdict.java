@@ -8,6 +8,7 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
+import squall.cli.output.Text;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
 import squall.client.SquallClient;
@@ -66,9 +67,11 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   void advise(Terminal terminal) {
     if (job != null && !job.getCancelReason().isEmpty()) {
       terminal.note("Reason: " + job.getCancelReason());
-    } else if (counts.getFailed() > 0 && job == null) {
+    } else if (counts.getFailed() > counts.getWaived() && job == null) {
       String reruns = selector.getWithReruns() ? " --with-reruns" : "";
       terminal.note("See why: squall failures " + Selectors.arguments(selector) + reruns);
+    } else if (job != null && job.hasWaiver()) {
+      terminal.note(Text.line("Waived " + JobText.waiver(job)));
     } else if (counts.getFailed() > 0 && job != null && !job.getResult().getOutput().isBlank()) {
       terminal.note(JobView.outputEnd(job));
     }

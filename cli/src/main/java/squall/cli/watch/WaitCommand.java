@@ -26,7 +26,8 @@ import squall.client.SquallClient;
 @Command(
     description = {
       "Wait until jobs have ended, and show their progress.",
-      "Exits with 0 if all succeeded, 1 if any failed or was cancelled, and 4 if --timeout passed."
+      "Exits with 0 if all succeeded or are waived, 1 if any other failed or was cancelled, and 4"
+          + " if --timeout passed."
           + " A filter on state, or one that matches no job, exits with 2."
           + " No outage of the cluster ends the wait, and Ctrl-C leaves the jobs alone."
     },
@@ -53,7 +54,7 @@ final class WaitCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) throws InterruptedException {
     List<Selector> selectors = selection.each().stream().map(reruns::apply).toList();
-    if (!Selectors.states(selectors.getFirst()).isEmpty()) {
+    if (Selectors.isByState(selectors.getFirst())) {
       throw CliException.usage(
           "wait takes no filter on state, which would leave jobs that did not pass out of its"
               + " verdict. Leave it out, or count by state with 'squall status'.");

@@ -1,5 +1,7 @@
 package squall.cli.worker;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -8,15 +10,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import squall.api.CountedThings;
 import squall.api.Limits;
+import squall.api.Sizes;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
-import squall.cli.Quantities;
 import squall.cli.Terminal;
 import squall.cli.select.Pairs;
 import squall.client.ConnectionSettings;
@@ -67,6 +72,13 @@ public final class WorkerCommand implements Callable<Integer> {
       paramLabel = "K=V",
       description = "A label that jobs can --require. Repeatable.")
   private List<String> labels = new ArrayList<>();
+
+  @Option(
+      names = "--resource",
+      paramLabel = "NAME=A,B",
+      description =
+          "Counted things that jobs can --use, each by its own name, such as gpu=0,1. Repeatable.")
+  private List<String> resources = new ArrayList<>();
 
   @Option(
       names = "--secret",
@@ -167,14 +179,31 @@ public final class WorkerCommand implements Callable<Integer> {
     }
     // A tenth is left for the system, the worker, and jobs that reserve nothing.
     long memoryMib =
-        memory != null ? Quantities.mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
+        memory != null ? Sizes.mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
     return new Settings(
         name != null ? name : Hardware.hostName() + "-" + ProcessHandle.current().pid(),
         slots,
         Math.clamp(memoryMib, 1, Integer.MAX_VALUE),
         Pairs.parse("--label", labels),
         secrets.stream().distinct().toList(),
+        resources(),
         idleExit != null ? idleExit : Duration.ZERO);
+  }
+
+  private Map<String, List<String>> resources() {
+    Map<String, List<String>> all = new TreeMap<>();
+    Pairs.parse("--resource", resources)
+        .forEach(
+            (kind, text) -> {
+              List<String> devices = Splitter.on(',').trimResults().splitToList(text);
+              if (devices.contains("") || Set.copyOf(devices).size() < devices.size()) {
+                throw CliException.usage(
+                    "--resource %s=%s: name each one once, as in gpu=0,1.", kind, text);
+              }
+              all.put(kind, devices);
+            });
+    CountedThings.checkResources(Maps.transformValues(all, List::size), 1);
+    return all;
   }
 
   private RunnerSettings runnerSettings(String worker) throws IOException, InterruptedException {
@@ -191,7 +220,7 @@ public final class WorkerCommand implements Callable<Integer> {
         List.of(),
         grace,
         finallyTime,
-        (long) Quantities.mebibytes(cacheSize) << 20);
+        (long) Sizes.mebibytes(cacheSize) << 20);
   }
 
   private Map<String, String> variables(String option, List<String> names) {

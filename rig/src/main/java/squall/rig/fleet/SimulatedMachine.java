@@ -51,6 +51,7 @@ final class SimulatedMachine implements Machine, Scheduler {
             0,
             Map.of("zone", berth.zone()),
             List.of(),
+            Map.of(),
             Duration.ofMillis(script.scenario().fleet().idleExitMs()));
     worker =
         new Worker(settings, this, link, new SleepingRunner(harness), Witness.NONE, this::onExit);

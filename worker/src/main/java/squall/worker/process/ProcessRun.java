@@ -373,6 +373,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       Outcome outcome =
           interruption != Outcome.OUTCOME_UNSPECIFIED ? interruption : verdict.outcome();
       if (outcome == Outcome.OUTCOME_UNSPECIFIED) {
+        if (spec.getSkipOnList().contains(verdict.exitCode())) {
+          return "skipped";
+        }
         outcome = verdict.exitCode() == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED;
       }
       return outcome.name().substring("OUTCOME_".length()).toLowerCase(Locale.ROOT);

@@ -33,7 +33,7 @@ public record ActionLog(Finder finder) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ListActionsReply>> list(ListActionsRequest request) {
-    Selector selector = request.getSelector().toBuilder().clearWhere().build();
+    Selector selector = request.getSelector().toBuilder().clearWhere().clearWhereNot().build();
     Target target = Target.of(selector, finder.partitionCount());
     long[] positions = Cursor.ACTIONS.decode(request.getPageToken(), finder.partitionCount());
     return () ->

@@ -187,6 +187,8 @@ public final class SweepReads {
         .setCancelled(toIntExact(counts.getCancelled()))
         .setHeld(toIntExact(counts.getHeld()))
         .setFlaky(toIntExact(counts.getFlaky()))
+        .setSkipped(toIntExact(counts.getSkipped()))
+        .setWaived(toIntExact(counts.getWaived()))
         .setJob(header.getSpec())
         .setOptions(header.getSweep().getOptions())
         .addAllColumns(header.getSweep().getColumnsList())

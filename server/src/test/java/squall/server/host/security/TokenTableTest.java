@@ -75,7 +75,8 @@ class TokenTableTest {
             "Act",
             "SetFleet",
             "Retire",
-            "SetQueue");
+            "SetQueue",
+            "SetPool");
   }
 
   @Test

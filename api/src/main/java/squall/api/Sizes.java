@@ -1,0 +1,33 @@
+package squall.api;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Sizes as users write them: 512M, 1.5GiB. Units are binary, as in Slurm. */
+public final class Sizes {
+  private static final Pattern SIZE =
+      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,20})?) ?([KMGT])(?:I?B?)");
+
+  private Sizes() {}
+
+  /** Rounds up, or throws IllegalArgumentException with a message for the user. */
+  public static int mebibytes(String text) {
+    Matcher size = SIZE.matcher(text.strip().toUpperCase(Locale.ROOT));
+    if (!size.matches()) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a size. Give a unit, as in 512M or 2G.");
+    }
+    BigDecimal kibibytes = BigDecimal.valueOf(1L << (10 * "KMGT".indexOf(size.group(2))));
+    BigDecimal mebibytes =
+        new BigDecimal(size.group(1))
+            .multiply(kibibytes)
+            .divide(BigDecimal.valueOf(1024), 0, RoundingMode.CEILING);
+    if (mebibytes.compareTo(BigDecimal.valueOf(Integer.MAX_VALUE)) > 0) {
+      throw new IllegalArgumentException(text + " is more than any machine has.");
+    }
+    return mebibytes.intValue();
+  }
+}

@@ -1,0 +1,63 @@
+package squall.worker;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.api.CountedThings;
+import squall.api.Lease;
+
+/**
+ * Says which of a worker's resources each job gets. A job holds them from its start until nothing
+ * of it is left, whatever has become of its lease.
+ */
+final class Devices {
+  /** By resource. The one that has been free longest is given next. */
+  private final Map<String, Deque<String>> free = new HashMap<>();
+
+  private final Map<Claim, Map<String, List<String>>> held = new HashMap<>();
+
+  Devices(Settings settings) {
+    settings.resources().forEach((name, devices) -> free.put(name, new ArrayDeque<>(devices)));
+  }
+
+  /** The lease with its devices among its variables, or null if too few are free. */
+  @Nullable Lease take(Claim claim, Lease lease) {
+    if (claim.use.isEmpty()) {
+      return lease;
+    }
+    if (claim.use.entrySet().stream().anyMatch(use -> free(use.getKey()).size() < use.getValue())) {
+      return null;
+    }
+    Lease.Builder equipped = lease.toBuilder();
+    Map<String, List<String>> own = new HashMap<>();
+    claim.use.forEach(
+        (name, count) -> {
+          List<String> devices = new ArrayList<>();
+          while (devices.size() < count) {
+            devices.add(free(name).remove());
+          }
+          own.put(name, devices);
+          String variable = CountedThings.variable(name);
+          equipped
+              .getSpecBuilder()
+              .putEnv(variable, String.join(",", devices))
+              .addPerJobEnv(variable);
+        });
+    held.put(claim, own);
+    return equipped.build();
+  }
+
+  void giveBack(Claim claim) {
+    Objects.requireNonNull(held.remove(claim))
+        .forEach((name, devices) -> free(name).addAll(devices));
+  }
+
+  private Deque<String> free(String name) {
+    return free.computeIfAbsent(name, _ -> new ArrayDeque<>());
+  }
+}
