@@ -14,6 +14,7 @@ final class Inode {
   private final List<Change> unsynced = new ArrayList<>();
   private Bytes current = new Bytes();
   private Bytes synced = new Bytes();
+  private boolean dropped;
 
   long size() {
     return current.size;
@@ -40,9 +41,15 @@ final class Inode {
     unsynced.clear();
   }
 
+  /** As Linux does: the unsynced writes can still be read, but no later sync saves them. */
+  void failSync() {
+    dropped |= unsynced.removeIf(Write.class::isInstance);
+  }
+
   /** Keeps none of the unsynced changes, all up to some byte, or a scatter of sectors. */
   void losePower(RandomGenerator random) {
     if (unsynced.isEmpty()) {
+      current = dropped ? synced.copy() : current;
       return;
     }
     switch (random.nextInt(3)) {

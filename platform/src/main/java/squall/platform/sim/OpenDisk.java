@@ -105,6 +105,10 @@ record OpenDisk(Run run, SimDisk disk) implements Disk {
     public void sync() throws IOException {
       checkOpen();
       run.beforeSync();
+      if (disk.failsSyncs()) {
+        file.failSync();
+        throw new IOException("Input/output error");
+      }
       file.sync();
     }
 

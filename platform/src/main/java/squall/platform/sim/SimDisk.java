@@ -26,6 +26,7 @@ public final class SimDisk {
   private long minLatencyMicros = 200;
   private long maxLatencyMicros = 3_000;
   private boolean stalled;
+  private boolean failsSyncs;
 
   SimDisk(Host host, RandomGenerator random) {
     this.host = host;
@@ -51,6 +52,15 @@ public final class SimDisk {
 
   public boolean isStalled() {
     return stalled;
+  }
+
+  /** A file's sync throws, and what it was to save is lost at the next loss of power. */
+  public void setFailsSyncs(boolean failsSyncs) {
+    this.failsSyncs = failsSyncs;
+  }
+
+  boolean failsSyncs() {
+    return failsSyncs;
   }
 
   /** Writes that would take files and store together past this many bytes fail. */

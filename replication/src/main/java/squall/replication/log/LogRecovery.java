@@ -54,13 +54,18 @@ final class LogRecovery {
     Segment segment = readHeader(name, file);
     segments.add(segment);
     segment.grow(0, 0, nowMs);
+    int lastFrame = Segment.HEADER_BYTES;
     while (segment.length() < bytes.limit()) {
+      int start = (int) segment.length();
       if (!readFrame(segment)) {
         trimTail(name, segment, last);
         break;
       }
+      lastFrame = start;
     }
     if (last) {
+      // If its sync failed, the kernel may still show the frame and yet never write it.
+      file.write(lastFrame, bytes.slice(lastFrame, (int) segment.length() - lastFrame));
       file.sync();
     }
   }

@@ -81,6 +81,23 @@ class SharedLogTest {
   }
 
   @Test
+  void aFrameWhoseSyncFailedLastsOnceARestartHasReadIt() throws IOException {
+    writeOneByOne(1);
+    SharedLog log = reopen();
+    disk.setFailsSyncs(true);
+    append(log, 2);
+    world.runFor(20);
+    disk.setFailsSyncs(false);
+    reopen();
+    assertThat(found).containsExactly(1L, 2L);
+
+    host.crash(Host.Crash.POWER_LOSS);
+    reopen();
+
+    assertThat(found).containsExactly(1L, 2L);
+  }
+
+  @Test
   void aMissingSegmentIsDamage() throws IOException {
     writeOneByOne(12);
     disk.delete(Segment.name(2));
