@@ -6,6 +6,12 @@ global:
 rule_files:
   - alerts.yml
 
+# Without an Alertmanager, alerts show only on Prometheus's own page. See alertmanager.yml.
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ["localhost:9093"]
+
 scrape_configs:
   - job_name: squall
     scheme: https

@@ -63,6 +63,10 @@ class MonitoringTest(unittest.TestCase):
         fired = re.findall(r'alertname="(\w+)"', (MONITORING / "alerts.test.yml").read_text())
         self.assertEqual(set(alerts), set(fired))
 
+    def test_alerts_are_sent_on(self) -> None:
+        self.assertIn("alertmanagers:", (MONITORING / "prometheus.yml").read_text())
+        self.assertIn("webhook_configs:", (MONITORING / "alertmanager.yml").read_text())
+
     @needs_promtool
     def test_the_metrics_follow_the_conventions(self) -> None:
         self.promtool("check", "metrics", given=self.metrics)
