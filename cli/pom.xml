@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>squall</groupId><artifactId>squall-parent</artifactId><version>0.1.0</version></parent>
+  <parent><groupId>squall</groupId><artifactId>squall-parent</artifactId><version>0.2.0</version></parent>
   <artifactId>squall-cli</artifactId>
   <description>The squall command.</description>
 
@@ -43,7 +43,7 @@
         <configuration>
           <archive>
             <!-- The ahead-of-time cache is valid only for one order of jars, which lib/* would not keep. -->
-            <manifest><addClasspath>true</addClasspath><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
+            <manifest><addClasspath>true</addClasspath></manifest>
           </archive>
         </configuration>
         <executions>

@@ -25,6 +25,8 @@ for archive in ./*.tar.gz; do
 done
 full=("$dir/with space"/squall-[0-9]*/bin/squall)
 small=("$dir/with space"/squall-worker-*/bin/squall)
+cmp "$checkout/CHANGELOG.md" "${full[0]%/bin/squall}/CHANGELOG.md"
+cmp "$checkout/CHANGELOG.md" "${small[0]%/bin/squall}/CHANGELOG.md"
 
 # With this flag Java refuses to start if a cache did not survive the move.
 export SQUALL_JAVA_OPTS=-XX:AOTMode=on

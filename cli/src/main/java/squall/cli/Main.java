@@ -3,9 +3,9 @@ package squall.cli;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine;
+import squall.api.Release;
 
 /** The squall command. */
 public final class Main {
@@ -40,7 +40,7 @@ public final class Main {
           rest.isEmpty()
               ? print(terminal, Overview.text())
               : dispatch(terminal, Stream.concat(rest.stream(), Stream.of("--help")).toList());
-      case "version", "--version", "-V" -> print(terminal, "squall " + version());
+      case "version", "--version", "-V" -> print(terminal, "squall " + Release.VERSION);
       default -> parserFor(terminal, args.getFirst()).execute(rest.toArray(String[]::new));
     };
   }
@@ -48,11 +48,6 @@ public final class Main {
   private static int print(Terminal terminal, String text) {
     terminal.println(text);
     return ExitCode.OK;
-  }
-
-  /** The version in the jar's manifest. */
-  public static String version() {
-    return Optional.ofNullable(Main.class.getPackage().getImplementationVersion()).orElse("dev");
   }
 
   private static CommandLine parserFor(Terminal terminal, String name) {

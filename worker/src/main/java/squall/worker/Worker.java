@@ -7,6 +7,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
+import squall.api.Release;
 import squall.api.RenewalAnswer;
 import squall.api.ServerMessage;
 import squall.api.Tail;
@@ -50,6 +51,7 @@ public final class Worker {
   private boolean greeted;
   private boolean quiet;
   private boolean draining;
+  private boolean idleExit;
   private boolean flushQueued;
   private boolean statusOverdue;
   private boolean gone;
@@ -111,6 +113,7 @@ public final class Worker {
 
   private void onIdle() {
     observer.onNote("No work for a while: leaving.");
+    idleExit = true;
     leave(Duration.ZERO);
   }
 
@@ -186,6 +189,7 @@ public final class Worker {
         .putAllBusyResources(claims.room.busyResources())
         .setQuarantine(claims.quarantine())
         .setLeaving(draining || departure.isAnnounced())
+        .setIdleExit(idleExit)
         .addAllFailedSetups(claims.failedSetups.all())
         .setSetupSlots(claims.setups.slots())
         .addAllPassedSetups(claims.setups.passed())
@@ -224,6 +228,7 @@ public final class Worker {
         .addAllSecrets(settings.secrets())
         .putAllResources(settings.resourceCounts())
         .setReconnect(connection.everHeard())
+        .setVersion(Release.VERSION)
         .build();
   }
 

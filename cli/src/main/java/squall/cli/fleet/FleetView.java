@@ -42,6 +42,12 @@ final class FleetView {
             Locale.ROOT,
             "%,.2f machine-hours so far, in the whole cluster.",
             fleet.getMachineHours()));
+    if (fleet.getByVersionCount() > 0) {
+      StringJoiner versions = new StringJoiner(", ", "Workers' versions: ", ".");
+      new TreeMap<>(fleet.getByVersionMap())
+          .forEach((version, n) -> versions.add(version(version) + " on " + Text.count(n)));
+      lines.add(versions.toString());
+    }
     if (fleet.getBraked()) {
       lines.add("The brake is on, so no job starts. Lift it with 'squall fleet brake off'.");
     }
@@ -78,7 +84,8 @@ final class FleetView {
   }
 
   private static Table machines(Fleet fleet) {
-    Table table = new Table("MACHINE", "SLOTS", "BUSY", "MEMORY", "SERVER", "LABELS", "STATE");
+    Table table =
+        new Table("MACHINE", "SLOTS", "BUSY", "MEMORY", "SERVER", "VERSION", "LABELS", "STATE");
     for (Machine machine : fleet.getMachinesList()) {
       long memory = (long) machine.getHello().getMemoryMib() << 20;
       table.row(
@@ -87,10 +94,15 @@ final class FleetView {
           machine.getStatus().getBusySlots(),
           memory == 0 ? "-" : Text.bytes(memory),
           machine.getServer(),
+          version(machine.getHello().getVersion()),
           Text.clip(JobText.pairs(new TreeMap<>(machine.getHello().getLabelsMap())), 40),
           state(machine));
     }
     return table;
+  }
+
+  private static String version(String version) {
+    return version.isEmpty() ? "unknown" : Text.line(version);
   }
 
   private static String unlisted(Fleet fleet) {

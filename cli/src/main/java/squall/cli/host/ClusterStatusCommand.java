@@ -67,7 +67,16 @@ final class ClusterStatusCommand extends ClientCommand {
 
   private static Table servers(ClusterStatus status) {
     Table table =
-        new Table("SERVER", "STATE", "ZONE", "REPLICAS", "LEADERS", "WORKERS", "FREE DISK", "URL");
+        new Table(
+            "SERVER",
+            "STATE",
+            "ZONE",
+            "REPLICAS",
+            "LEADERS",
+            "WORKERS",
+            "FREE DISK",
+            "VERSION",
+            "URL");
     for (ServerStatus server : status.getServersList()) {
       table.row(
           server.getName(),
@@ -77,6 +86,7 @@ final class ClusterStatusCommand extends ClientCommand {
           server.getLeaders(),
           server.getWorkers(),
           server.getState().equals("unreachable") ? "-" : Text.bytes(server.getFreeDiskBytes()),
+          server.getVersion().isEmpty() ? "-" : server.getVersion(),
           server.getUrl());
     }
     return table;

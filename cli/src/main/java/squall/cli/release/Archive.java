@@ -9,8 +9,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import squall.api.Release;
 import squall.cli.Commands;
-import squall.cli.Main;
 
 /**
  * Makes one release archive.
@@ -33,7 +33,7 @@ record Archive(Edition edition, Processor processor, Path checkout, Path build, 
   }
 
   private String name() {
-    return String.join("-", edition.title(), Main.version(), processor.platform());
+    return String.join("-", edition.title(), Release.VERSION, processor.platform());
   }
 
   private Path root() {

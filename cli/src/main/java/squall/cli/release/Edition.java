@@ -59,9 +59,21 @@ enum Edition {
   List<String> extras() {
     return switch (this) {
       case FULL ->
-          List.of("LICENSE", "README.md", "clients", "deploy", "docs", "examples", "scenarios");
+          List.of(
+              "CHANGELOG.md",
+              "LICENSE",
+              "README.md",
+              "clients",
+              "deploy",
+              "docs",
+              "examples",
+              "scenarios");
       case WORKER ->
-          List.of("LICENSE", "deploy/boot-worker.sh", "deploy/systemd/squall-worker.service");
+          List.of(
+              "CHANGELOG.md",
+              "LICENSE",
+              "deploy/boot-worker.sh",
+              "deploy/systemd/squall-worker.service");
     };
   }
 }

@@ -19,9 +19,9 @@ import squall.api.ListActionsReply;
 import squall.api.ListActionsRequest;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
+import squall.api.Release;
 import squall.api.Selector;
 import squall.api.Sweep;
-import squall.cli.Main;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
@@ -84,7 +84,7 @@ final class Export {
 
   private void header(Selector selector) throws IOException {
     json.writeNumberField("format", FORMAT);
-    json.writeStringField("squall", Main.version());
+    json.writeStringField("squall", Release.VERSION);
     json.writeStringField("cluster", clusterId());
     json.writeNumberField("atMs", System.currentTimeMillis());
     ProtoJson.writeFields(json, selector);

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import squall.api.Release;
 import squall.cli.ExitCode;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.Ports;
@@ -61,7 +62,7 @@ class OperationsTest {
 
   private void tokensWorkAtOnceEverywhereUntilRevoked() throws IOException {
     String reader = admin("a", "token", "create", "viewer", "--role", "read-only").ok();
-    assertThat(as(reader, "b", "cluster", "status").ok()).contains("is healthy");
+    assertThat(as(reader, "b", "cluster", "status").ok()).contains("is healthy", Release.VERSION);
     assertThat(as(reader, "b", "token", "list").err()).contains("role read-only");
 
     admin("a", "token", "revoke", "viewer").ok();

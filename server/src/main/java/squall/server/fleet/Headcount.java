@@ -1,5 +1,6 @@
 package squall.server.fleet;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.Comparator.comparing;
 
 import java.util.Collection;
@@ -33,7 +34,9 @@ final class Headcount {
   static Fleet of(String server, Stream<Session> alive, FleetRequest request) {
     List<Session> chosen = alive.filter(s -> matches(s.hello(), request.getLabelsMap())).toList();
     Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
+    Map<String, Integer> byVersion = new TreeMap<>();
     for (Session session : chosen) {
+      byVersion.merge(session.hello().getVersion(), 1, Integer::sum);
       for (var label : session.hello().getLabelsMap().entrySet()) {
         String name = label.getKey() + "=" + label.getValue();
         add(byLabel.computeIfAbsent(name, _ -> FleetCounts.newBuilder()), counts(session));
@@ -41,19 +44,31 @@ final class Headcount {
     }
     Stream<Machine> machines =
         request.getMachines() == 0 ? Stream.of() : chosen.stream().map(s -> machine(server, s));
-    return fleet(total(chosen.stream()), byLabel, machines, request).build();
+    return fleet(total(chosen.stream()), byLabel, machines, request)
+        .putAllByVersion(commonest(byVersion))
+        .build();
   }
 
   static Fleet.Builder merge(Collection<Fleet> parts, FleetRequest request) {
     Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
+    Map<String, Integer> byVersion = new TreeMap<>();
     for (Fleet part : parts) {
+      part.getByVersionMap().forEach((version, n) -> byVersion.merge(version, n, Integer::sum));
       part.getByLabelMap()
           .forEach(
               (label, counts) ->
                   add(byLabel.computeIfAbsent(label, _ -> FleetCounts.newBuilder()), counts));
     }
     Stream<Machine> machines = parts.stream().flatMap(part -> part.getMachinesList().stream());
-    return fleet(sum(parts.stream().map(Fleet::getTotal)), byLabel, machines, request);
+    return fleet(sum(parts.stream().map(Fleet::getTotal)), byLabel, machines, request)
+        .putAllByVersion(commonest(byVersion));
+  }
+
+  private static Map<String, Integer> commonest(Map<String, Integer> machines) {
+    return machines.entrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> -entry.getValue()))
+        .limit(MAX_LABELS)
+        .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   static FleetCounts total(Stream<Session> sessions) {

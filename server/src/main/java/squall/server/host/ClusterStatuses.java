@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import squall.api.ClusterStatus;
 import squall.api.PartitionStatus;
+import squall.api.Release;
 import squall.api.ServerStatus;
 import squall.core.model.Codecs;
 import squall.platform.Loop;
@@ -32,7 +33,8 @@ final class ClusterStatuses {
         OWN_STATUS,
         loop,
         (_, answer) -> {
-          OwnStatus.Builder own = OwnStatus.newBuilder().setWorkers(workers.getAsInt());
+          OwnStatus.Builder own =
+              OwnStatus.newBuilder().setWorkers(workers.getAsInt()).setVersion(Release.VERSION);
           answer.accept(own.addAllProblems(divergences.problems()).build().toByteString());
         });
   }
@@ -60,7 +62,10 @@ final class ClusterStatuses {
         .thenCombine(
             shortages(),
             (answers, shortages) ->
-                withServers(status.addAllProblems(shortages), view.servers(), answers));
+                withServers(
+                    status.addAllProblems(shortages).setNowMs(loop.wallMs()),
+                    view.servers(),
+                    answers));
   }
 
   /** Of memory, as this server's front sees them. */
@@ -81,7 +86,8 @@ final class ClusterStatuses {
     for (int i = 0; i < servers.size(); i++) {
       OwnStatus own = answers.get(i);
       status
-          .addServers(status(servers.get(i)).setWorkers(own.getWorkers()))
+          .addServers(
+              status(servers.get(i)).setWorkers(own.getWorkers()).setVersion(own.getVersion()))
           .addAllProblems(own.getProblemsList())
           .setHealthy(status.getHealthy() && own.getProblemsCount() == 0);
     }

@@ -39,6 +39,7 @@ final class Hellos {
       throw INVALID.because("A worker's `memoryMib` must be below 2^31.");
     }
     Reports.requireSize("worker's name", Utf8.encodedLength(hello.getWorker()), Limits.NAME_BYTES);
+    Reports.requireSize("worker's version", hello.getVersionBytes().size(), Limits.NAME_BYTES);
     Reports.requireSize("worker's description", hello.getSerializedSize(), MAX_BYTES);
     return hello;
   }

@@ -7,6 +7,7 @@ import static squall.server.ToyMachine.hello;
 
 import io.grpc.Status;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import squall.api.Drain;
 import squall.api.ExplainReply;
@@ -49,6 +50,15 @@ class FleetsServiceTest {
     assertThat(look().getTotal().getBusySlots()).isEqualTo(10);
     assertThat(look().getByLabelOrThrow("zone=a").getSlots()).isEqualTo(8);
     assertThat(look().getWantedSlots()).isEqualTo(60);
+  }
+
+  @Test
+  void workersAreCountedByVersion() {
+    fleet.add(hello("a", 1).setVersion("0.2.0"));
+    fleet.add(hello("b", 1).setVersion("0.2.0"));
+    fleet.add(1, 1);
+
+    assertThat(look().getByVersionMap()).isEqualTo(Map.of("0.2.0", 2, "", 1));
   }
 
   @Test
