@@ -2,6 +2,7 @@ package squall.worker;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
@@ -20,12 +21,17 @@ final class Claim {
 
   private static final int LARGEST_LIGHT_BYTES = 16 << 10;
 
+  static final Consumer<ReleaseRequest.Builder> LEAVING =
+      release -> release.setDetail("its machine was leaving");
+
   final LeaseRef ref;
   final String queue;
   final int slots;
   final int memoryMib;
   final Map<String, Integer> use;
   final boolean suspect;
+  final int saveTimeMs;
+  final boolean hasFinally;
 
   /** Kept only until the job starts, since its command and checkpoint may be large. */
   @Nullable Lease unstarted;
@@ -48,6 +54,16 @@ final class Claim {
   long endedAtMs = Long.MAX_VALUE;
 
   boolean askedToSave;
+
+  /** When the time for the save that it was last asked for is over. */
+  long saveDueAtMs = Long.MIN_VALUE;
+
+  /** It is to be handed back whether or not it saves. */
+  boolean mustGo;
+
+  /** Says why, in the release of a job that was interrupted. */
+  Consumer<ReleaseRequest.Builder> releaseMark = LEAVING;
+
   boolean stopping;
 
   /** The lease is over as far as the servers go: lost, or ended by an answered report. */
@@ -81,11 +97,32 @@ final class Claim {
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
     queue = lease.getSpec().getQueue();
+    int askedMs = lease.getSpec().getSaveTimeMs();
+    saveTimeMs = askedMs == 0 ? Limits.DEFAULT_SAVE_TIME_MS : askedMs;
+    hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     unstarted = lease;
   }
 
   String jobId() {
     return ref.getJobId();
+  }
+
+  /** Whether its job runs, and has come to no end by itself. */
+  boolean isInterruptible() {
+    return run != null && !stopping && verdict == null;
+  }
+
+  void stop(Outcome reason) {
+    if (run != null && !stopping) {
+      stopping = true;
+      run.stop(reason);
+    }
+  }
+
+  void stopForRelease() {
+    if (isInterruptible()) {
+      stop(Outcome.OUTCOME_RELEASED);
+    }
   }
 
   /** Until then a shutdown voids the verdict, which is therefore not reported. */

@@ -21,6 +21,7 @@ final class Claims {
 
   final Room room;
   final Outbox outbox;
+  final HandBacks handBacks;
   final Judge judge;
   final Throttle throttle;
   final FailedSetups failedSetups;
@@ -42,7 +43,7 @@ final class Claims {
   /** The verdicts that only wait until no shutdown can void them. */
   private int held;
 
-  private boolean handingBack;
+  private boolean leaving;
   private boolean shuttingDown;
 
   Claims(
@@ -60,6 +61,7 @@ final class Claims {
     room = new Room(settings);
     devices = new Devices(settings);
     outbox = new Outbox(scheduler, observer, onChange, this::close);
+    handBacks = new HandBacks(scheduler);
     judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
     troubles = new Troubles(throttle, witness, room::busySlots, this::report);
@@ -68,6 +70,10 @@ final class Claims {
 
   int size() {
     return byJob.size();
+  }
+
+  List<Claim> all() {
+    return List.copyOf(byJob.values());
   }
 
   /** The leases that run or wait for the servers. */
@@ -112,7 +118,7 @@ final class Claims {
     if (old != null) {
       replace(old, claim);
     }
-    if (handingBack) {
+    if (leaving) {
       release(claim, UNUSED);
     } else if (lease.getLosses() >= Limits.LOSSES_TO_FAIL) {
       String why =
@@ -161,38 +167,25 @@ final class Claims {
   /** Voids the verdicts that the same shutdown may have caused. */
   void onShutdown() {
     shuttingDown = true;
-    for (Claim claim : List.copyOf(byJob.values())) {
+    for (Claim claim : all()) {
       Ending voided = claim.verdict;
       if (voided != null && scheduler.nowMs() < claim.verdictStandsAtMs()) {
         claim.verdict = null;
         if (claim.run == null) {
           release(claim, voided);
         } else {
-          stop(claim, Outcome.OUTCOME_RELEASED);
+          claim.stop(Outcome.OUTCOME_RELEASED);
         }
       }
     }
   }
 
-  /** Begins to hand every job back: those that can be asked to save first are. */
-  void handBack() {
-    handingBack = true;
-    for (Claim claim : List.copyOf(byJob.values())) {
+  /** Starts no more jobs. */
+  void onLeaving() {
+    leaving = true;
+    for (Claim claim : all()) {
       if (claim.unstarted != null) {
         release(claim, UNUSED);
-      } else if (claim.run != null && isInterruptible(claim) && claim.run.askToSave()) {
-        claim.askedToSave = true;
-      } else if (isInterruptible(claim)) {
-        stop(claim, Outcome.OUTCOME_RELEASED);
-      }
-    }
-  }
-
-  /** Stops the jobs that were asked to save and have not. */
-  void stopAll() {
-    for (Claim claim : byJob.values()) {
-      if (claim.askedToSave && isInterruptible(claim)) {
-        stop(claim, Outcome.OUTCOME_RELEASED);
       }
     }
   }
@@ -208,10 +201,6 @@ final class Claims {
         finish(claim, claim.completion(verdict.withOutput(output)));
       }
     }
-  }
-
-  private static boolean isInterruptible(Claim claim) {
-    return claim.run != null && !claim.stopping && claim.verdict == null;
   }
 
   private void replace(Claim old, Claim claim) {
@@ -234,15 +223,10 @@ final class Claims {
     }
   }
 
-  private void stop(Claim claim, Outcome reason) {
-    if (claim.run != null && !claim.stopping) {
-      claim.stopping = true;
-      claim.run.stop(reason);
-    }
-  }
-
   private void release(Claim claim, Ending usage) {
-    finish(claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine was leaving", usage));
+    Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
+    claim.releaseMark.accept(report.getReleaseBuilder());
+    finish(claim, report.build());
   }
 
   /** Ends the lease of a job that has ended, but with a verdict only once that stands. */
@@ -256,7 +240,7 @@ final class Claims {
         claim.verdictStandsAtMs() - scheduler.nowMs(),
         () -> {
           held--;
-          if (handingBack && last.getComplete().getExitCode() == KILLED_BY_TERM) {
+          if (leaving && last.getComplete().getExitCode() == KILLED_BY_TERM) {
             release(claim, UNUSED);
           } else {
             finish(claim, last);
@@ -285,14 +269,14 @@ final class Claims {
   }
 
   private void close(Claim claim, Outcome reason) {
-    if (isInterruptible(claim)) {
+    if (claim.isInterruptible()) {
       String why = reason == Outcome.OUTCOME_CANCELLED ? "it was cancelled" : "its lease is lost";
       observer.onNote("Stopping job " + claim.jobId() + ": " + why + ".");
     }
     claim.closed = true;
     claim.checkpoint = null;
     neverStart(claim);
-    stop(claim, reason);
+    claim.stop(reason);
     forgetIfDone(claim);
   }
 
@@ -339,8 +323,8 @@ final class Claims {
       }
       claim.save(checkpoint);
       outbox.post(claim);
-      if (claim.askedToSave && isInterruptible(claim)) {
-        stop(claim, Outcome.OUTCOME_RELEASED);
+      if (claim.askedToSave) {
+        claim.stopForRelease();
       }
     }
 

@@ -1,61 +1,102 @@
 package squall.worker;
 
+import squall.api.Limits;
+
 /**
- * The timetable of leaving. Jobs run on for as long as the warning allows. Then come 20 s: they are
- * asked to save, stopped, and handed back, and at the end the worker goes whatever is left undone.
+ * The timetable of leaving. Each job runs on until only its own save time and a margin are left.
+ * Near the end all leases are released, and then the worker goes whatever is left undone.
  */
 final class Departure {
-  private static final long STOP_AT_MS = 8_000;
-  private static final long RELEASE_AT_MS = 17_000;
-  private static final long GONE_AT_MS = 19_500;
+  private static final long NEVER = Long.MAX_VALUE;
 
-  /** A warning up to this long is acted on at once. */
-  private static final long SHORT_WARNING_MS = 30_000;
+  /** Between the end of a job's save time and the machine's, for its checkpoint to be accepted. */
+  private static final long MARGIN_MS = 4_000;
+
+  /** More of that, for a job with a finally script. */
+  private static final long FINALLY_MS = 5_000;
+
+  private static final long RELEASE_BEFORE_END_MS = 2_000;
+  private static final long EXIT_BEFORE_END_MS = 500;
+
+  /** A worker that is told no time takes this long, after the longest save time. */
+  private static final long WINDING_UP_MS = 12_000;
+
+  /** A warning this short is of no use, and more likely comes of a wrong clock. */
+  private static final long SHORTEST_WARNING_MS = 5_000;
 
   /** Spreads the checkpoints of a whole zone that was warned in one instant. */
-  private static final long SPREAD_MS = 8_000;
+  private static final long LONGEST_SPREAD_MS = 8_000;
+
+  private static final int WARNING_TO_SPREAD = 6;
 
   /** A cloud repeats its notice, and the time left in each is rounded. */
   private static final long SAME_WARNING_MS = 3_000;
 
   private final Scheduler scheduler;
   private final Claims claims;
-  private final Runnable onTimeUp;
-  private final Alarm handBack;
-  private long deadlineMs = Long.MAX_VALUE;
-  private long handBackAtMs = Long.MAX_VALUE;
+  private final Alarm nextHandBack;
+  private final Alarm release;
+  private final Alarm exit;
+
+  /** When the machine goes, if a warning has said so. */
+  private long deadlineMs = NEVER;
+
+  /** How much earlier than it must this worker hands its jobs back. */
+  private long headStartMs;
+
+  private boolean atOnce;
 
   Departure(Scheduler scheduler, Claims claims, Runnable onTimeUp) {
     this.scheduler = scheduler;
     this.claims = claims;
-    this.onTimeUp = onTimeUp;
-    handBack = new Alarm(scheduler, this::handBack);
+    nextHandBack = new Alarm(scheduler, this::handBackDueJobs);
+    release = new Alarm(scheduler, claims::releaseAll);
+    exit = new Alarm(scheduler, onTimeUp);
   }
 
   boolean isAnnounced() {
-    return handBackAtMs != Long.MAX_VALUE;
+    return atOnce || deadlineMs != NEVER;
   }
 
   /** A later warning counts only if it names an earlier end. */
   void warn(long warningMs) {
-    if (scheduler.nowMs() + warningMs > deadlineMs - SAME_WARNING_MS) {
-      return;
-    }
-    deadlineMs = scheduler.nowMs() + warningMs;
-    long delayMs =
-        warningMs <= SHORT_WARNING_MS
-            ? 0
-            : warningMs - SHORT_WARNING_MS + scheduler.random().nextLong(SPREAD_MS);
-    if (scheduler.nowMs() + delayMs < handBackAtMs) {
-      handBackAtMs = scheduler.nowMs() + delayMs;
-      handBack.setIn(delayMs);
+    long nowMs = scheduler.nowMs();
+    if (warningMs < SHORTEST_WARNING_MS && !atOnce) {
+      atOnce = true;
+      endBy(nowMs + longestSaveMs() + WINDING_UP_MS);
+    } else if (warningMs >= SHORTEST_WARNING_MS
+        && nowMs + warningMs <= deadlineMs - SAME_WARNING_MS) {
+      deadlineMs = nowMs + warningMs;
+      long spreadMs = Math.min(LONGEST_SPREAD_MS, warningMs / WARNING_TO_SPREAD);
+      headStartMs = scheduler.random().nextLong(spreadMs);
+      endBy(deadlineMs);
     }
   }
 
-  private void handBack() {
-    claims.handBack();
-    scheduler.schedule(STOP_AT_MS, claims::stopAll);
-    scheduler.schedule(RELEASE_AT_MS, claims::releaseAll);
-    scheduler.schedule(GONE_AT_MS, onTimeUp);
+  private long longestSaveMs() {
+    long longestMs = Limits.DEFAULT_SAVE_TIME_MS;
+    for (Claim claim : claims.all()) {
+      longestMs = Math.max(longestMs, claim.isInterruptible() ? claim.saveTimeMs : 0);
+    }
+    return longestMs;
+  }
+
+  private void endBy(long endMs) {
+    release.setBy(endMs - RELEASE_BEFORE_END_MS);
+    exit.setBy(endMs - EXIT_BEFORE_END_MS);
+    claims.onLeaving();
+    handBackDueJobs();
+  }
+
+  private void handBackDueJobs() {
+    for (Claim claim : claims.all()) {
+      long needsMs = claim.saveTimeMs + MARGIN_MS + (claim.hasFinally ? FINALLY_MS : 0);
+      long dueMs = deadlineMs - headStartMs - needsMs;
+      if (atOnce || dueMs <= scheduler.nowMs()) {
+        claims.handBacks.require(claim, Claim.LEAVING);
+      } else {
+        nextHandBack.setBy(dueMs);
+      }
+    }
   }
 }

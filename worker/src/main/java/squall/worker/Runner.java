@@ -20,11 +20,22 @@ public interface Runner {
     boolean askToSave();
 
     /**
+     * The same, but in a way that harms no job. One that has not begun to save by the end of the
+     * wait can again come to its end by itself, and says so with {@link Events#decided}.
+     */
+    default boolean askToSaveOrRunOn(long waitMs) {
+      return askToSave();
+    }
+
+    /**
      * Stops the job, which must still report its end. Called at most once.
      *
      * @param reason cancelled, lost or released
      */
     void stop(Outcome reason);
+
+    /** Ends the grace period of a job that is being stopped. */
+    default void kill() {}
 
     /**
      * Returns the output to record for a job whose tidying up the worker can no longer wait for.

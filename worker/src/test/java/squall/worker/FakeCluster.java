@@ -291,6 +291,7 @@ final class FakeCluster implements Witness {
           FakeJob job = job(report.getRelease().getId());
           boolean held = job.isHeldWith(report.getRelease().getEpoch());
           if (held) {
+            job.endedAtMs = time.nowMs();
             job.endAttempt(report.getRelease().getOutcome(), JobState.JOB_STATE_QUEUED);
           }
           yield held;

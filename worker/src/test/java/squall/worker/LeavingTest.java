@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Order;
 import squall.api.ServerMessage;
 
@@ -24,12 +26,12 @@ class LeavingTest {
   private final FakeMachine machine = new FakeMachine(cluster, 4);
 
   @Test
-  void aWarningSavesAndHandsBackEveryJobAtOnce() {
+  void aWarningThatNamesNoTimeSavesAndHandsBackEveryJobAtOnce() {
     FakeJob saver = saver();
     FakeJob plain = cluster.submit(HOUR);
     time.advance(100);
 
-    machine.worker.leave(Duration.ofSeconds(30));
+    machine.worker.leave(Duration.ZERO);
     time.advance(1_000);
 
     assertThat(saver.checkpoint.getData().toStringUtf8()).isEqualTo("on request");
@@ -47,12 +49,86 @@ class LeavingTest {
     time.advance(100);
     FakeJob late = cluster.submit(1);
 
-    time.advance(89_000);
+    time.advance(99_000);
     assertThat(brief.state).isEqualTo(JOB_STATE_SUCCEEDED);
     assertThat(endless.state).isEqualTo(JOB_STATE_RUNNING);
-    time.advance(11_000);
+    time.advance(10_000);
     assertThat(endless.outcomes()).containsExactly(OUTCOME_RELEASED);
     assertThat(late.executions).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 2", "30, 12", "30, 25", "120, 12", "120, 60"})
+  void eachJobRunsOnUntilItsOwnSaveTimeAndAMarginAreLeft(int warningS, int saveS) {
+    FakeJob slow = saver();
+    slow.spec.setSaveTimeMs(saveS * 1_000);
+    FakeJob plain = cluster.submit(HOUR);
+    machine.saveMs = saveS * 1_000L;
+    time.advance(100);
+    long endMs = time.nowMs() + warningS * 1_000L;
+    machine.worker.leave(Duration.ofSeconds(warningS));
+    time.advance(warningS * 1_000L - 3_900);
+
+    assertThat(slow.checkpoint.getData().toStringUtf8()).isEqualTo("on request");
+    assertThat(List.of(slow, plain)).map(FakeJob::outcomes).containsOnly(List.of(OUTCOME_RELEASED));
+    long spreadMs = warningS == 30 ? 5_000 : 8_000;
+    assertThat(endMs - slow.endedAtMs).isLessThan(4_000 + spreadMs);
+    assertThat(endMs - plain.endedAtMs).isBetween(11_000L, 12_000 + spreadMs);
+    assertThat(machine.exit).isNotNull();
+  }
+
+  @Test
+  void aShutdownWaitsForTheLongestSaveTime() {
+    FakeJob job = saver();
+    job.spec.setSaveTimeMs(40_000);
+    machine.saveMs = 40_000;
+    time.advance(100);
+    machine.worker.shutDown();
+    time.advance(40_100);
+
+    assertThat(job.checkpoint.getData().toStringUtf8()).isEqualTo("on request");
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(machine.exit).isNotNull();
+  }
+
+  @Test
+  void aShutdownEndsTheUseOfALongWarning() {
+    FakeJob job = saver();
+    time.advance(100);
+    machine.worker.leave(Duration.ofMinutes(2));
+    time.advance(10_000);
+    machine.worker.shutDown();
+    time.advance(1_000);
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
+  @Test
+  void aJobThatCannotSaveInTimeIsHandedBackBeforeTheMachineGoes() {
+    FakeJob job = saver();
+    job.spec.setSaveTimeMs(60_000);
+    machine.saveMs = 60_000;
+    time.advance(100);
+    machine.worker.leave(Duration.ofSeconds(30));
+    time.advance(29_900);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(machine.exit).isNotNull();
+  }
+
+  @Test
+  void aZoneWithThirtySecondsDoesNotHandBackAllAtOnce() {
+    List<FakeMachine> zone = Stream.generate(() -> new FakeMachine(cluster, 1)).limit(80).toList();
+    cluster.sweep(84, HOUR);
+    time.advance(100);
+    zone.forEach(each -> each.worker.leave(Duration.ofSeconds(30)));
+    long left = 0;
+    for (int second = 0; second < 30; second++) {
+      time.advance(1_000);
+      long before = left;
+      left = zone.stream().filter(each -> each.exit != null).count();
+      assertThat(left - before).isLessThan(30);
+    }
+    assertThat(left).isEqualTo(80);
   }
 
   @Test
@@ -61,7 +137,7 @@ class LeavingTest {
     cluster.sweep(44, HOUR);
     time.advance(100);
     Set<Long> leftSoFar = new HashSet<>();
-    for (int seconds = 120; seconds > 20; seconds--) {
+    for (int seconds = 120; seconds > 10; seconds--) {
       for (FakeMachine each : zone) {
         each.worker.leave(Duration.ofSeconds(seconds));
       }

@@ -53,6 +53,7 @@ final class CheckpointFile {
   private @Nullable Save unread;
 
   private Copy copy = Copy.NONE;
+  private long changes;
   private long creations;
   private long closes;
   private boolean busy;
@@ -94,7 +95,14 @@ final class CheckpointFile {
     unwatch.run();
   }
 
+  /** Rises whenever the job touches the file. */
+  long changes() {
+    events.catchUp();
+    return changes;
+  }
+
   private void onEvent(Event event) {
+    changes++;
     switch (event) {
       case CREATED -> {
         copy = Copy.CREATED;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.JobSpec;
@@ -46,6 +47,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final long RETRY_MS = 200;
   private static final long RESULT_PATIENCE_MS = 30_000;
 
+  /** A signal to save that the job is free to ignore. */
+  private record SaveRequest(long untilMs, long changesBefore) {}
+
   private final Machine machine;
   private final RunnerSettings settings;
   private final Lease lease;
@@ -58,6 +62,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private Runnable withdrawFetch = () -> {};
   private volatile SetupCache.@Nullable Setup setup;
   private volatile @Nullable ProcessTree tree;
+  private @Nullable CheckpointFile checkpoint;
+  private @Nullable SaveRequest saveRequest;
   private boolean launched;
 
   /** The job came to its end before we interrupted it. */
@@ -85,26 +91,38 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public boolean askToSave() {
-    Optional<Signal> signal = Signal.named(spec.getCheckpointSignal());
-    ProcessTree running = tree;
-    if (signal.isEmpty() || running == null) {
-      return false;
-    }
-    machine
-        .loop()
-        .execute(
-            () -> {
-              if (!decided) {
-                interrupt(Outcome.OUTCOME_RELEASED);
-                running.signal(signal.get());
-              }
-            });
-    return true;
+    return withSignal(
+        (running, signal) -> {
+          interrupt(Outcome.OUTCOME_RELEASED);
+          if (!running.signalHandlers(signal)) {
+            // It may be waiting for the signal in another way.
+            running.signalCommand(signal);
+          }
+        });
+  }
+
+  @Override
+  public boolean askToSaveOrRunOn(long waitMs) {
+    return withSignal(
+        (running, signal) -> {
+          long changes = checkpointChanges();
+          if (running.signalHandlers(signal)) {
+            saveRequest = new SaveRequest(machine.loop().nowMs() + waitMs, changes);
+          }
+        });
   }
 
   @Override
   public void stop(Outcome reason) {
     machine.loop().execute(() -> stopNow(reason));
+  }
+
+  @Override
+  public void kill() {
+    ProcessTree running = tree;
+    if (running != null) {
+      machine.loop().execute(running::kill);
+    }
   }
 
   @Override
@@ -130,6 +148,34 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   public void onSetupFailed(String setupOutput) {
     launched = true;
     end(Ending.of(Outcome.OUTCOME_SETUP_FAILED, NOT_STARTED, setupOutput));
+  }
+
+  private boolean withSignal(BiConsumer<ProcessTree, Signal> action) {
+    Optional<Signal> signal = Signal.named(spec.getCheckpointSignal());
+    ProcessTree running = tree;
+    if (signal.isEmpty() || running == null) {
+      return false;
+    }
+    machine
+        .loop()
+        .execute(
+            () -> {
+              if (!decided) {
+                action.accept(running, signal.get());
+              }
+            });
+    return true;
+  }
+
+  private long checkpointChanges() {
+    return checkpoint == null ? 0 : checkpoint.changes();
+  }
+
+  /** A job that saves and exits, however late, has not come to its end. */
+  private boolean mayBeAnsweringRequest() {
+    return saveRequest != null
+        && (machine.loop().nowMs() < saveRequest.untilMs()
+            || checkpointChanges() != saveRequest.changesBefore());
   }
 
   private void interrupt(Outcome reason) {
@@ -184,7 +230,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private final JobFolder folder;
     private final List<Path> visible;
     private final Map<String, String> variables;
-    private @Nullable CheckpointFile checkpoint;
     private boolean checkpointTooLarge;
     private final Health.Before before = machine.health().before();
     private @Nullable Trouble trouble;
@@ -254,6 +299,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     @Override
     public void onDecided(ProcessTree.Result soFar) {
+      if (interruption == Outcome.OUTCOME_UNSPECIFIED && !decided && mayBeAnsweringRequest()) {
+        interruption = Outcome.OUTCOME_RELEASED;
+      }
       if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
         decided = true;
         decidedAtMs = machine.loop().nowMs();

@@ -136,17 +136,24 @@ final class ProcessTree {
   }
 
   /**
-   * Sends a signal to the processes that have a handler for it. That reaches a program behind a
-   * wrapper script, and spares the wrapper and any helpers, which it would kill. If none has one,
-   * it goes to the command, which may be waiting for it in another way.
+   * Sends a signal to the processes that have a handler for it, and returns whether there are any.
+   * That reaches a program behind a wrapper script, and spares the wrapper and any helpers, which
+   * it would kill.
    */
-  void signal(Signal signal) {
+  boolean signalHandlers(Signal signal) {
     if (!rootLives()) {
-      return;
+      return false;
     }
     List<Integer> ready = members();
     ready.removeIf(pid -> !Processes.hasHandler(pid, signal));
-    (ready.isEmpty() ? List.of(root.pid()) : ready).forEach(signal::sendTo);
+    ready.forEach(signal::sendTo);
+    return !ready.isEmpty();
+  }
+
+  void signalCommand(Signal signal) {
+    if (rootLives()) {
+      signal.sendTo(root.pid());
+    }
   }
 
   void charge(Child.Remains remains) {
@@ -172,7 +179,10 @@ final class ProcessTree {
     return pids;
   }
 
-  private void kill() {
+  void kill() {
+    if (gone) {
+      return;
+    }
     if (!killing) {
       killing = true;
       timers.add(loop.schedule(UNKILLABLE_MS, this::abandon));

@@ -90,8 +90,16 @@ class NoticesTest {
     assertThat(gcp.ask()).isEmpty();
     assertThat(gcp.ask()).isEmpty();
     body = "TRUE";
-    assertThat(gcp.ask()).contains(Duration.ZERO);
+    assertThat(gcp.ask()).contains(Duration.ofSeconds(29));
     assertThat(asked.getLast()).contains("wait_for_change=true", "last_etag=v1");
+  }
+
+  @Test
+  void gcpsFlagOfUnknownAgeMeansNow() throws IOException {
+    NoticeSource gcp = source(Cloud.GCP);
+    body = "TRUE";
+    assertThat(gcp.ask()).contains(Duration.ZERO);
+    assertThat(gcp.ask()).contains(Duration.ZERO);
   }
 
   @ParameterizedTest

@@ -6,12 +6,14 @@ import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Checkpoint;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.worker.Ending;
 
 class CheckpointFileTest extends Bench {
   private static final String SAVE = "save() { printf \"$1\" > new; mv new $SQUALL_CHECKPOINT; }; ";
@@ -138,5 +140,44 @@ class CheckpointFileTest extends Bench {
     assertThat(job.run.askToSave()).isTrue();
     assertThat(job.end().output()).as("sleep lived to get TERM").endsWith("143\ninner ended\n");
     assertThat(job.saves).containsExactly("asked");
+  }
+
+  @Test
+  void aJobWithNoHandlerIsNotHarmedByARequestToSave() throws Exception {
+    Job job = askedToSaveOrRunOn("", 60_000);
+    Files.createFile(dir.resolve("go"));
+    assertThat(job.end().exitCode()).isEqualTo(7);
+    assertThat(job.decided).isNotNull();
+  }
+
+  @Test
+  void aJobThatIgnoresARequestToSaveEarnsItsVerdictAfterTheWait() throws Exception {
+    Job job = askedToSaveOrRunOn("trap 'echo ignored' USR1;", 0).saying("ignored");
+    Files.createFile(dir.resolve("go"));
+    assertThat(job.end().exitCode()).isEqualTo(7);
+    assertThat(job.decided).isNotNull();
+  }
+
+  @Test
+  void anExitInAnswerToARequestToSaveIsNoVerdict() throws Exception {
+    Job unsaved = askedToSaveOrRunOn("trap 'exit 0' USR1;", 60_000);
+    Job late = askedToSaveOrRunOn("trap 'sleep 0.1; save late; exit 0' USR1;", 0);
+    assertThat(List.of(unsaved.end(), late.end())).allMatch(Ending::succeeded);
+    assertThat(unsaved.decided).isNull();
+    assertThat(late.decided).isNull();
+    assertThat(late.saves).containsExactly("late");
+  }
+
+  private Job askedToSaveOrRunOn(String trap, long waitMs) {
+    Job job =
+        start(
+                script(
+                        SAVE
+                            + trap
+                            + "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; exit 7")
+                    .setSpec(JobSpec.newBuilder().setCheckpointSignal("USR1")))
+            .saying("ready");
+    assertThat(job.run.askToSaveOrRunOn(waitMs)).isTrue();
+    return job;
   }
 }
