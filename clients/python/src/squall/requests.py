@@ -35,6 +35,9 @@ class JobSpec:
         retry_on: Exit codes that are tried again without using `retries`.
         checkpoint_signal: The signal that asks the job to save on a reclaim warning, as "USR1".
         save_time_s: How long the job needs between that signal and its save. 0 means 8.
+        slice_s: In a sweep, a job that has run this long saves and goes to the back, while others
+            wait. It needs `checkpoint_signal`.
+        preempt: If it finds no room, jobs of lower priority that can save make way.
         keep_checkpoint: Keeps the last checkpoint of a job that fails.
         cwd: An existing folder to run in, instead of a fresh one.
         setup_script: For `sh -c`, run once on a machine before the first job that needs it.
@@ -60,6 +63,8 @@ class JobSpec:
     retry_on: Sequence[int] = ()
     checkpoint_signal: str = ""
     save_time_s: float = 0
+    slice_s: float = 0
+    preempt: bool = False
     keep_checkpoint: bool = False
     cwd: str = ""
     setup_script: str = ""
@@ -91,6 +96,8 @@ class JobSpec:
             retryOn=list(self.retry_on),
             checkpointSignal=self.checkpoint_signal,
             saveTimeMs=math.ceil(self.save_time_s * 1000),
+            sliceMs=math.ceil(self.slice_s * 1000),
+            preempt=self.preempt,
             keepCheckpoint=self.keep_checkpoint,
             cwd=self.cwd,
             setupScript=self.setup_script,

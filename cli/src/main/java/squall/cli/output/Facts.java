@@ -37,6 +37,8 @@ public final class Facts {
         .add("Retry on", retryOn)
         .add("Save signal", spec.getCheckpointSignal())
         .addIf(spec.getSaveTimeMs() > 0, "Save time", Text.duration(spec.getSaveTimeMs()))
+        .addIf(spec.getSliceMs() > 0, "Slice", Text.duration(spec.getSliceMs()))
+        .addIf(spec.getPreempt(), "Preempts", "jobs of lower priority")
         .add("Folder", spec.getCwd())
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())

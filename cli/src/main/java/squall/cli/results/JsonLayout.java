@@ -99,6 +99,8 @@ final class JsonLayout implements Layout {
     unsigned(json, "retryOnLimit", spec.getRetryOnLimit());
     json.writeStringField("checkpointSignal", spec.getCheckpointSignal());
     unsigned(json, "saveTimeMs", spec.getSaveTimeMs());
+    json.writeNumberField("sliceMs", spec.getSliceMs());
+    json.writeBooleanField("preempt", spec.getPreempt());
     json.writeBooleanField("keepCheckpoint", spec.getKeepCheckpoint());
     json.writeStringField("cwd", spec.getCwd());
     json.writeStringField("setupScript", spec.getSetupScript());
@@ -131,6 +133,7 @@ final class JsonLayout implements Layout {
     json.writeNumberField("cpuMs", attempt.getCpuMs());
     unsigned(json, "peakMemoryMib", attempt.getPeakMemoryMib());
     json.writeStringField("detail", attempt.getDetail());
+    json.writeNumberField("spentMs", attempt.getSpentMs());
     json.writeEndObject();
   }
 

@@ -159,6 +159,23 @@ final class JobOptions {
   private @Nullable String saveTime;
 
   @Option(
+      names = "--slice",
+      paramLabel = "DURATION",
+      order = 142,
+      description =
+          "While other jobs of its sweep wait, a job that has run this long saves and goes to the"
+              + " back. Needs --checkpoint-signal.")
+  private @Nullable String slice;
+
+  @Option(
+      names = "--preempt",
+      order = 143,
+      description =
+          "If there is no room, jobs of lower priority that have a --checkpoint-signal save and"
+              + " make way.")
+  private boolean preempt;
+
+  @Option(
       names = "--keep-checkpoint",
       order = 149,
       description = "Keep a failed job's last checkpoint, for 'squall reproduce'.")
@@ -190,6 +207,7 @@ final class JobOptions {
     }
     addTimeout(spec);
     addSaveTime(spec);
+    addSlice(spec.setPreempt(preempt));
     addAfter(spec);
     return spec.build();
   }
@@ -212,6 +230,20 @@ final class JobOptions {
       spec.setTimeoutColumn(timeout.substring(1, timeout.length() - 1));
     } else {
       spec.setTimeoutMs(Durations.parse(timeout).toMillis());
+    }
+  }
+
+  private void addSlice(JobSpec.Builder spec) {
+    if (slice == null) {
+      return;
+    }
+    if (checkpointSignal.isEmpty()) {
+      throw CliException.usage(
+          "--slice needs --checkpoint-signal, the signal that asks the job to save.");
+    }
+    spec.setSliceMs(Durations.parse(slice).toMillis());
+    if (spec.getSliceMs() == 0) {
+      throw CliException.usage("--slice must be longer than 0, such as 10m.");
     }
   }
 

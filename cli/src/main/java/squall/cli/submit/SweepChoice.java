@@ -85,6 +85,11 @@ final class SweepChoice {
       throw CliException.usage("--estimate and --like need the columns of --each or --product.");
     }
     if (kinds == 0) {
+      if (job.getSliceMs() != 0) {
+        throw CliException.usage(
+            "--slice makes room for other jobs of a sweep, so it needs --array, --each or"
+                + " --product.");
+      }
       if (!options().equals(SweepOptions.getDefaultInstance())) {
         throw CliException.usage(
             "--max-running, --max-failures and --deadline need --array, --each or --product.");

@@ -29,6 +29,7 @@ final class Attempt {
   int resumedWriter;
   int resumedWorkMs;
   int runMs;
+  int restartMs;
 
   long savedSequence;
   int savedDigest;
@@ -47,6 +48,10 @@ final class Attempt {
 
   /** When its job had done this much work. */
   long reachedMs(int workMs) {
-    return (long) startedMs + workMs - resumedWorkMs;
+    return workingFromMs() + workMs - resumedWorkMs;
+  }
+
+  long workingFromMs() {
+    return (long) startedMs + restartMs;
   }
 }

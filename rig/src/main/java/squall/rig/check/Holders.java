@@ -110,9 +110,12 @@ final class Holders {
     boolean keptAll = keptAll(attempt, why);
     long keptMs = keptAll ? leftMs : Math.max(0, attempt.savedWorkMs - attempt.resumedWorkMs);
     machine.follow(
-        attempt.startedMs, keptMs, untilMs, (from, to) -> findings.worked(job.source, from, to));
+        attempt.workingFromMs(),
+        keptMs,
+        untilMs,
+        (from, to) -> findings.worked(job.source, from, to));
     if (!keptAll) {
-      long doneMs = machine.follow(attempt.startedMs, leftMs, untilMs, (_, _) -> {});
+      long doneMs = machine.follow(attempt.workingFromMs(), leftMs, untilMs, (_, _) -> {});
       findings.interrupted(atMs, Math.max(0, doneMs - keptMs), why == Stop.RELEASED);
     }
   }

@@ -82,6 +82,7 @@ final class JobRules {
     attempt.startedMs = (int) event.getAtMs();
     attempt.slots = grant.getSlots();
     attempt.runMs = grant.getRunMs();
+    attempt.restartMs = grant.getRestartMs();
     checkpoints.resumed(attempt, grant.getResume());
     holders.start(attempt);
     if (waited) {

@@ -78,7 +78,8 @@ final class ScriptRunner implements Runner {
             randomText(job.token(), passed),
             filler - passed,
             Evidence.output(lease.getJobId(), lease.getEpoch(), job),
-            job.exitCode())
+            job.exitCode(),
+            job.recipe().restartMs())
         .forEach(word -> real.addCommand(word.toString()));
     if (job.recipe().checkpointMs() > 0) {
       real.getSpecBuilder().setCheckpointSignal("USR1");

@@ -65,6 +65,9 @@ final class SleepingRunner implements Runner {
     /** When it would have started, had it done all its work here. */
     private final long originMs;
 
+    /** The work in the checkpoint that it resumed from. */
+    private final int resumedMs;
+
     private int nextStopMs;
     private boolean over;
 
@@ -73,16 +76,17 @@ final class SleepingRunner implements Runner {
       this.epoch = lease.getEpoch();
       this.behaviour = behaviour;
       this.events = events;
-      int doneMs =
+      resumedMs =
           lease.hasCheckpoint()
               ? Evidence.savePoint(job, 0, lease.getCheckpoint().getData()).getWorkMs()
               : 0;
-      originMs = awakeMs() - doneMs;
-      nextStopMs = behaviour.nextStopMs(doneMs);
+      originMs =
+          awakeMs() - resumedMs + (lease.hasCheckpoint() ? behaviour.recipe().restartMs() : 0);
+      nextStopMs = behaviour.nextStopMs(resumedMs);
     }
 
     void sleep() {
-      harness.scheduler().schedule(Math.max(0, nextStopMs - doneMs()), this);
+      harness.scheduler().schedule(Math.max(0, originMs + nextStopMs - awakeMs()), this);
     }
 
     @Override
@@ -122,7 +126,8 @@ final class SleepingRunner implements Runner {
     }
 
     private int doneMs() {
-      return (int) Math.min(behaviour.runMs(), awakeMs() - originMs);
+      return Math.clamp(
+          awakeMs() - originMs, Math.min(resumedMs, behaviour.runMs()), behaviour.runMs());
     }
 
     private void save() {

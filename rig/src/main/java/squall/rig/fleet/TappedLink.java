@@ -72,6 +72,7 @@ final class TappedLink implements Link {
         .setSource(job.recipe().source())
         .setQueue(job.queue())
         .setRunMs(job.runMs())
+        .setRestartMs(lease.hasCheckpoint() ? job.recipe().restartMs() : 0)
         .setSlots(Math.max(1, lease.getSpec().getSlots()));
   }
 

@@ -10,9 +10,16 @@ import squall.api.Limits;
  *
  * @param checkpointMs 0 if its jobs never checkpoint
  * @param outputBytes the median size of their outputs
+ * @param restartMs how long one that resumes takes to load its checkpoint
  */
 public record Recipe(
-    int source, long checkpointMs, int checkpointBytes, int outputBytes, double fail, RunTime run) {
+    int source,
+    long checkpointMs,
+    int checkpointBytes,
+    int outputBytes,
+    double fail,
+    RunTime run,
+    int restartMs) {
   /** Every job of a source with this median prints exactly this much. */
   public static final int LEAST_OUTPUT_BYTES = 64;
 
@@ -53,7 +60,8 @@ public record Recipe(
         + " "
         + fail
         + " "
-        + times;
+        + times
+        + (restartMs == 0 ? "" : " " + restartMs);
   }
 
   static Recipe parse(String text) {
@@ -64,7 +72,8 @@ public record Recipe(
         words.nextInt(),
         words.nextInt(),
         real(words),
-        runTime(words));
+        runTime(words),
+        words.hasNext() ? words.nextInt() : 0);
   }
 
   private static RunTime runTime(Scanner words) {

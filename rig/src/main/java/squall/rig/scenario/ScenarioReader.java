@@ -145,8 +145,10 @@ public final class ScenarioReader {
 
   private List<Source> sources(double durationS) {
     List<Source> sources = new ArrayList<>();
-    for (Table table : top.tables("source")) {
-      Source source = source(table, sources.size(), durationS);
+    List<Table> tables = top.tables("source");
+    boolean anyPreempts = tables.stream().anyMatch(table -> table.flag("preempt"));
+    for (Table table : tables) {
+      Source source = source(table, sources.size(), durationS, anyPreempts);
       table.finish();
       table.require(
           !source.floodsCalls() || (source.batch() == 1 && source.cancel() == 0),
@@ -172,7 +174,7 @@ public final class ScenarioReader {
     return OptionalDouble.of(table.number("estimate_sigma"));
   }
 
-  private Source source(Table table, int index, double durationS) {
+  private Source source(Table table, int index, double durationS, boolean anyPreempts) {
     table.require(table.has("rate_per_s") != table.has("count"), "give either rate_per_s or count");
     table.require(!table.flag("sweep") || table.has("count"), "a sweep needs a count");
     table.require(
@@ -180,6 +182,12 @@ public final class ScenarioReader {
         "the jobs of a sweep share their variables, so it takes no env_vars");
     table.require(!table.text("name").isBlank(), "name must not be empty");
     double checkpointS = table.number("checkpoint_s", 30);
+    long sliceMs = table.has("slice_s") ? Math.max(1, pace.ms(table.positive("slice_s"))) : 0;
+    table.require(
+        sliceMs == 0 || (table.flag("sweep") && checkpointS > 0),
+        "slice_s needs sweep = true, and a checkpoint_s above 0");
+    long restartMs = pace.ms(table.number("restart_s", 0));
+    table.require(restartMs <= MAX_RUN_MS, "restart_s may be at most 20 days");
     return new Source(
         table.text("name"),
         Weights.zipf(table.whole("queues", 1, MAX_QUEUES, 1), table.number("zipf", 0)),
@@ -203,9 +211,13 @@ public final class ScenarioReader {
                 Limits.OUTPUT_BYTES,
                 Recipe.LEAST_OUTPUT_BYTES),
             table.share("fail", 0),
-            runTime(table)),
+            runTime(table),
+            (int) restartMs),
         table.whole("env_vars", 0, MAX_ENV_VARS, 0),
         estimateSigma(table),
+        sliceMs,
+        table.flag("preempt"),
+        checkpointS > 0 && (sliceMs > 0 || anyPreempts),
         table.share("cancel", 0),
         pace.ms(table.number("cancel_within_s", 60)),
         table.flag("flood"));

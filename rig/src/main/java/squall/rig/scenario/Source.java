@@ -9,6 +9,8 @@ import java.util.OptionalDouble;
  * @param count 0 for a stream
  * @param weight the fair-share weight of each of its queues
  * @param estimateSigma of the log-normal error of its estimates, if it has any
+ * @param sliceMs 0 for no slices
+ * @param signalled whether its jobs have a checkpoint signal, as slices and victims need
  * @param flood whether it is meant to be more than the servers can take
  */
 public record Source(
@@ -27,6 +29,9 @@ public record Source(
     Recipe recipe,
     int envVars,
     OptionalDouble estimateSigma,
+    long sliceMs,
+    boolean preempt,
+    boolean signalled,
     double cancel,
     long cancelWithinMs,
     boolean flood) {

@@ -2,6 +2,7 @@
 # goes or when it gets USR1, and resumes from its checkpoint. Times are in milliseconds.
 # shellcheck shell=sh
 total=$1 first_save=$2 save_every=$3 header=$4 filler=$5 more_filler=$6 output=$7 exit_code=$8
+restart=$9
 exec 2>/dev/null
 # A small host runs a thousand of these scripts, so they start few processes, and load no locale.
 export LC_ALL=C
@@ -21,6 +22,10 @@ save() {
 worked=0
 [ -f "$SQUALL_CHECKPOINT" ] && worked=$((0x$(head -c 32 "$SQUALL_CHECKPOINT" | tail -c 8)))
 trap : USR1
+if [ "$worked" -gt 0 ] && [ "$restart" -gt 0 ]; then
+  sleep "${restart}e-3" &
+  until wait $!; do save; done
+fi
 
 while [ "$worked" -lt "$total" ]; do
   step=$((total - worked))

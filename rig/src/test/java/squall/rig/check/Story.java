@@ -32,6 +32,7 @@ public final class Story {
 
   private final List<Event> events = new ArrayList<>();
   private final Map<Integer, WorkerTap> taps = new HashMap<>();
+  private int restartMs;
   private long nowMs;
   private long reports;
 
@@ -137,11 +138,15 @@ public final class Story {
     add(Event.newBuilder().setServer(ServerChange.newBuilder().setName(name).setKind(kind)));
   }
 
+  public void restartsTake(int seconds) {
+    restartMs = seconds * 1000;
+  }
+
   public Holder grant(String job, int epoch, int machine, Checkpoint... resume) {
     Lease.Builder lease = Lease.newBuilder().setJobId(job).setEpoch(epoch);
     List.of(resume).forEach(lease::setCheckpoint);
     WorkerTap tap =
-        taps.computeIfAbsent(machine, it -> new WorkerTap(it, Story::describe, events::add));
+        taps.computeIfAbsent(machine, it -> new WorkerTap(it, this::describe, events::add));
     tap.received(ServerMessage.newBuilder().addLeases(lease).build(), nowMs);
     return new Holder(tap, job, epoch);
   }
@@ -164,8 +169,12 @@ public final class Story {
     return succeeded(id, epoch, Evidence.output(id, epoch, 0));
   }
 
-  private static Granted.Builder describe(Lease lease) {
-    return Granted.newBuilder().setToken(Seeds.of(lease.getJobId())).setRunMs(RUN_MS).setSlots(1);
+  private Granted.Builder describe(Lease lease) {
+    return Granted.newBuilder()
+        .setToken(Seeds.of(lease.getJobId()))
+        .setRunMs(RUN_MS)
+        .setRestartMs(lease.hasCheckpoint() ? restartMs : 0)
+        .setSlots(1);
   }
 
   private void add(Event.Builder event) {

@@ -84,6 +84,7 @@ class ScenarioReaderTest {
           count = 5 | count = 5;rate_per_s = 1  | either rate_per_s or count
           count = 5 | count = 5;fail = 2        | source 1: fail is a share
           count = 5 | count = 5;start_s = -1    | start_s must be a number from 0
+          count = 5 | count = 5;slice_s = 60    | slice_s needs sweep = true
           uniform   | normal                    | one of uniform, pareto, lognormal
           uniform   | pareto                    | alpha is required
           cap = 2   | cap = 2;[[event]];at_s = 1;kind = "server_kill";target = "all" | every copy

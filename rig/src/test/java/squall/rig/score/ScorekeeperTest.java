@@ -95,6 +95,18 @@ class ScorekeeperTest {
   }
 
   @Test
+  void loadingACheckpointIsNotUsefulWork() {
+    story.restartsTake(10);
+    Holder first = story.grant("j", 1, 0);
+    story.after(30);
+    first.save(3).accepted();
+    first.release().accepted();
+    story.grant("j", 2, 0, first.checkpoint(3));
+    story.after(20);
+    assertThat(report().goodput()).isEqualTo(0.8);
+  }
+
+  @Test
   void aSaveThatAPauseMadeLateIsNotTimed() {
     Holder holder = story.grant("j", 1, 0);
     story.after(5).mark(0, Mark.MARK_PAUSED);

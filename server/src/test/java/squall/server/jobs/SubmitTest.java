@@ -116,6 +116,8 @@ class SubmitTest {
         arguments(job("x").setCheckpointSignal("KILL"), 400, "Choose from HUP"),
         arguments(job("x").setSaveTimeMs(1), 400, "needs `checkpoint_signal`"),
         arguments(job("x").setCheckpointSignal("USR1").setSaveTimeMs(-1), 400, "`save_time_ms`"),
+        arguments(job("x").setSliceMs(1), 400, "needs `checkpoint_signal`"),
+        arguments(job("x").setCheckpointSignal("USR1").setSliceMs(1), 400, "Only a sweep"),
         arguments(job("x").addRetryOn(0), 400, "`retry_on`"),
         arguments(job("x").setCwd("here"), 400, "absolute"),
         arguments(job("x").setTimeoutColumn("t"), 400, "Only a sweep"),

@@ -104,6 +104,11 @@ public final class Specs {
       throw INVALID.because(
           "`save_time_ms` needs `checkpoint_signal`, the signal that asks the job to save.");
     }
+    Checks.inRange("slice_ms", job.getSliceMs(), Durations.LONGEST.toMillis());
+    if (job.getSliceMs() != 0 && job.getCheckpointSignal().isEmpty()) {
+      throw INVALID.because(
+          "`slice_ms` needs `checkpoint_signal`, the signal that asks the job to save.");
+    }
     Checks.inRange("retries", job.getRetries(), MAX_RETRIES);
     Checks.inRange("retry_on_limit", job.getRetryOnLimit(), MAX_RETRIES);
     Checks.atMost("Required labels", job.getRequireCount(), MAX_NEEDS);

@@ -82,6 +82,9 @@ final class PlainJobs {
       throw INVALID.because("Only a sweep has columns. Use `timeout_ms`, not `timeout_column`.");
     }
     JobSpec settings = Specs.complete(job, files.digest(), token).clearCommand().build();
+    if (job.getSliceMs() != 0) {
+      throw INVALID.because("Only a sweep has slices, as a job gives way to others of its sweep.");
+    }
     if (commands.rows() > 0 && !settings.equals(spec)) {
       endBatch();
     }
