@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -64,6 +65,25 @@ class CampaignTest {
         .contains(
             "some failed", "2 jobs, exit code 1", "it fails here too", "really broken", "ship 4.3");
     assertThat(desk.resolve("report.xml")).content().contains("tests=\"2\" failures=\"0\"");
+  }
+
+  @Test
+  void logsFollowAJobThroughItsAttemptsAndShowEach() {
+    String script =
+        "for i in 1 2; do echo try $SQUALL_ATTEMPT.$i; sleep 1; done; [ $SQUALL_ATTEMPT = 2 ]";
+    cluster.squall("hold", "--queue=followed").ok();
+    String job =
+        cluster.squall("submit", "--queue=followed", "--retries=1", "--", "sh", "-c", script).ok();
+    var followed = CompletableFuture.supplyAsync(() -> cluster.squall("logs", "-f", job));
+    cluster.squall("release", "--queue=followed").ok();
+
+    assertThat(followed.join().ok().lines())
+        .containsExactly("try 1.1", "try 1.2", "try 2.1", "try 2.2");
+    assertThat(cluster.squall("logs", job, "--attempt=1").ok()).isEqualTo("try 1.1\ntry 1.2");
+    assertThat(cluster.squall("logs", job, "-f").ok()).isEqualTo("try 2.1\ntry 2.2");
+    assertThat(cluster.squall("logs", job, "--attempt=3").err()).contains("has 2 attempts");
+    assertThat(cluster.squall("failures", job, "--state=flaky", "--pattern=try (.)").ok())
+        .contains("1 job failed at least once", "exit code 1: 1");
   }
 
   @Test

@@ -28,8 +28,13 @@ import squall.client.SquallClient;
     description = {
       "Group failed jobs by cause, largest group first.",
       "Each group has an example, and any parameter or machine that stands out in it."
+          + " With --state flaky it groups the failures that jobs got over."
     },
-    footer = {"  squall failures $sweep", "  squall failures $sweep --where firmware=4.2 --json"})
+    footer = {
+      "  squall failures $sweep",
+      "  squall failures $sweep --where firmware=4.2 --json",
+      "  squall failures $sweep --pattern 'assert (\\w+)'"
+    })
 final class FailuresCommand extends ClientCommand {
   @Mixin private Selection selection = new Selection();
 
@@ -39,6 +44,20 @@ final class FailuresCommand extends ClientCommand {
       converter = Converters.Positive.class,
       description = "At most this many groups. Default: 20.")
   private int limit = 20;
+
+  @Option(
+      names = "--pattern",
+      paramLabel = "REGEX",
+      description =
+          "The cause is what this matches, or what its groups capture, in the last line of output"
+              + " that has a match.")
+  private String pattern = "";
+
+  @Option(
+      names = "--field",
+      paramLabel = "NAME",
+      description = "The cause is this field of what the job wrote to SQUALL_RESULT, such as a.b.")
+  private String field = "";
 
   @Mixin private RerunsOption reruns = new RerunsOption();
 
@@ -52,23 +71,26 @@ final class FailuresCommand extends ClientCommand {
   protected int run(SquallClient client) {
     Selector selector = reruns.apply(selection.one());
     var request = FailuresRequest.newBuilder().setSelector(selector).setLimit(limit);
+    request.setPattern(pattern).setField(field);
     FailuresReply reply = client.call(JobsGrpc.getFailuresMethod(), request.build());
+    boolean flaky = Selectors.states(selector).contains("flaky");
     if (reply.getFailed() == 0) {
       Counts all = Selectors.countSome(client, Selectors.inAnyState(selector));
       if (!JobStates.allSucceeded(all)) {
         terminal.warn("not every job has passed. " + JobText.counts(all) + ".");
       }
     }
-    json.print(terminal, reply, () -> describe(reply));
+    json.print(terminal, reply, () -> describe(reply, flaky));
     return ExitCode.OK;
   }
 
-  private static String describe(FailuresReply reply) {
+  private static String describe(FailuresReply reply, boolean flaky) {
     if (reply.getFailed() == 0) {
-      return "No job has failed.";
+      return flaky ? "No job is flaky." : "No job has failed.";
     }
     StringJoiner text = new StringJoiner("\n\n");
-    text.add(Text.count(reply.getFailed(), "job") + " failed.");
+    String failed = flaky ? " failed at least once" : " failed";
+    text.add(Text.count(reply.getFailed(), "job") + failed + waived(reply.getWaived()) + ".");
     reply.getGroupsList().forEach(group -> text.add(describe(group)));
     int shown = reply.getGroupsList().stream().mapToInt(FailureGroup::getCount).sum();
     if (shown < reply.getFailed()) {
@@ -77,11 +99,21 @@ final class FailuresCommand extends ClientCommand {
     return text.toString();
   }
 
+  private static String waived(int jobs) {
+    return jobs == 0 ? "" : " (" + Text.count(jobs) + " waived)";
+  }
+
   private static String describe(FailureGroup group) {
     StringJoiner lines = new StringJoiner("\n  ");
     String ending = JobText.ending(group.getOutcome(), group.getExitCode());
     String message = group.getMessage().isEmpty() ? "" : ": " + group.getMessage();
-    lines.add(Text.line(Text.count(group.getCount(), "job") + ", " + ending + message));
+    lines.add(
+        Text.line(
+            Text.count(group.getCount(), "job")
+                + waived(group.getWaived())
+                + ", "
+                + ending
+                + message));
     boolean masked = !group.getExampleMessage().equals(group.getMessage());
     String example = group.getExample() + (masked ? ": " + group.getExampleMessage() : "");
     lines.add("example     " + Text.line(example));

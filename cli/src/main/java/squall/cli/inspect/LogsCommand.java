@@ -3,27 +3,54 @@ package squall.cli.inspect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import squall.api.Attempt;
+import squall.api.Job;
+import squall.api.JobRequest;
+import squall.api.JobState;
 import squall.api.JobsGrpc;
 import squall.api.LogsReply;
+import squall.api.Outcome;
+import squall.cli.CliException;
 import squall.cli.ClientCommand;
+import squall.cli.Converters;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
 import squall.cli.select.Selectors;
+import squall.cli.watch.Outages;
+import squall.client.JobStates;
 import squall.client.SquallClient;
 
 @Command(
     description = "Print the end of a job's output, also while it runs.",
-    footer = "  squall logs $sweep:17")
+    footer = {"  squall logs $sweep:17", "  squall logs $sweep:17 --attempt 1"})
 final class LogsCommand extends ClientCommand {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
   @Parameters(paramLabel = "JOB", description = "A job's ID.")
   private String id = "";
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Go on printing, through any further attempts, until the job has ended.")
+  private boolean follow;
+
+  @Option(
+      names = "--attempt",
+      paramLabel = "N",
+      converter = Converters.Positive.class,
+      description =
+          "That attempt's, as 'squall status' numbers them. One that gave no result keeps only its"
+              + " last KiB.")
+  private @Nullable Integer attempt;
 
   @Option(names = "--raw", description = "Keep colours and other control characters.")
   private boolean raw;
@@ -35,15 +62,110 @@ final class LogsCommand extends ClientCommand {
   }
 
   @Override
-  protected int run(SquallClient client) throws IOException {
-    LogsReply logs = client.call(JobsGrpc.getGetLogsMethod(), Selectors.job(id));
+  protected int run(SquallClient client) throws IOException, InterruptedException {
+    JobRequest request = Selectors.job(id);
+    if (follow) {
+      if (attempt != null) {
+        throw CliException.usage("Give --follow or --attempt, not both.");
+      }
+      follow(client);
+      return ExitCode.OK;
+    }
+    LogsReply logs =
+        attempt == null
+            ? client.call(JobsGrpc.getGetLogsMethod(), request)
+            : ofAttempt(client, client.job(id), attempt);
+    if (logs.getOutput().isEmpty() && !json.wanted()) {
+      String which = attempt == null ? id : "Attempt " + attempt + " of " + id;
+      terminal.note(which + " has no output. State: " + JobText.state(client.job(id)) + ".");
+    } else {
+      print(logs);
+    }
+    return ExitCode.OK;
+  }
+
+  private LogsReply ofAttempt(SquallClient client, Job job, int number) {
+    if (number > job.getAttemptsCount()) {
+      throw CliException.usage(
+          "%s has %s on record.", id, Text.count(job.getAttemptsCount(), "attempt"));
+    }
+    Attempt chosen = job.getAttempts(number - 1);
+    if (chosen.getOutcome() == Outcome.OUTCOME_UNSPECIFIED) {
+      return client.call(JobsGrpc.getGetLogsMethod(), Selectors.job(id));
+    }
+    boolean gaveResult = job.hasResult() && job.getResult().getEpoch() == chosen.getEpoch();
+    return LogsReply.newBuilder()
+        .setOutput(gaveResult ? job.getResult().getOutput() : chosen.getDetail())
+        .build();
+  }
+
+  private void follow(SquallClient client) throws IOException, InterruptedException {
+    Outages outages = new Outages(terminal);
+    Job job = client.job(id);
+    int first = job.getEpoch() + (job.getState() == JobState.JOB_STATE_QUEUED ? 1 : 0);
+    for (int epoch = first; ; ) {
+      int least = epoch;
+      job =
+          outages.readUntil(() -> client.job(id), now -> hasEnded(now) || now.getEpoch() >= least);
+      Attempt next =
+          job.getAttemptsList().stream()
+              .filter(it -> it.getEpoch() >= least)
+              .findFirst()
+              .orElse(null);
+      if (next == null) {
+        return;
+      }
+      if (epoch > first) {
+        terminal.note("It runs again, on " + Text.line(next.getWorker()) + ".");
+      }
+      followAttempt(client, outages, next.getEpoch());
+      epoch = next.getEpoch() + 1;
+    }
+  }
+
+  /** The job is read after each look, to be sure that the look was at this attempt. */
+  private void followAttempt(SquallClient client, Outages outages, int epoch)
+      throws IOException, InterruptedException {
+    OutputFollower output = new OutputFollower();
+    while (true) {
+      LogsReply look =
+          outages.read(() -> client.call(JobsGrpc.getGetLogsMethod(), Selectors.job(id)));
+      Job job = outages.read(() -> client.job(id));
+      if (job.getState() != JobState.JOB_STATE_RUNNING || job.getEpoch() != epoch) {
+        for (int number = 1; number <= job.getAttemptsCount(); number++) {
+          if (job.getAttempts(number - 1).getEpoch() == epoch) {
+            printNews(output, ofAttempt(client, job, number));
+          }
+        }
+        return;
+      }
+      if (look.getLive()) {
+        printNews(output, look);
+      }
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+  }
+
+  private void printNews(OutputFollower output, LogsReply look) throws IOException {
+    String news = output.news(look.getOutput());
+    if (output.skipped()) {
+      terminal.note("Some output is missing here: only its end is kept.");
+    }
+    if (!news.isEmpty()) {
+      print(look.toBuilder().setOutput(news).build());
+    }
+  }
+
+  private void print(LogsReply logs) throws IOException {
     if (json.wanted()) {
       terminal.printJson(logs);
-    } else if (logs.getOutput().isEmpty()) {
-      terminal.note(id + " has no output. State: " + JobText.state(client.job(id)) + ".");
     } else {
       terminal.out().write((raw ? logs.getOutput() : Text.block(logs.getOutput())).getBytes(UTF_8));
     }
-    return ExitCode.OK;
+    terminal.out().flush();
+  }
+
+  private static boolean hasEnded(Job job) {
+    return JobStates.allEnded(JobStates.counts(job));
   }
 }

@@ -17,7 +17,7 @@ enum Edition {
 
   /** How the names begin of the jars that the client's commands need beyond the worker's. */
   private static final List<String> CLIENT_JARS =
-      List.of("squall.jar", "squall-core", "RoaringBitmap", "commons-");
+      List.of("squall.jar", "squall-core", "RoaringBitmap", "commons-", "re2j");
 
   /** On a worker's class path only for when the rig starts it. */
   private static final List<String> REHEARSAL_JARS = List.of("squall-rig", "fastutil");

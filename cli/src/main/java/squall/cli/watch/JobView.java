@@ -42,12 +42,15 @@ final class JobView {
   }
 
   private static Table attempts(Job job) {
-    Table table = new Table("EPOCH", "MACHINE", "STARTED", "RAN", "CPU", "MEMORY", "ENDED", "");
+    Table table =
+        new Table("ATTEMPT", "EPOCH", "MACHINE", "STARTED", "RAN", "CPU", "MEMORY", "ENDED", "");
+    int number = 0;
     for (Attempt attempt : job.getAttemptsList()) {
       boolean running = attempt.getOutcome() == Outcome.OUTCOME_UNSPECIFIED;
       long memory = (long) attempt.getPeakMemoryMib() << 20;
       List<String> detail = lastLines(attempt.getDetail(), 1);
       table.row(
+          ++number,
           attempt.getEpoch(),
           attempt.getWorker(),
           Text.time(attempt.getStartedMs()),

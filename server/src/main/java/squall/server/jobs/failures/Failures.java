@@ -4,15 +4,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
 import squall.api.Job;
+import squall.core.failures.Causes;
+import squall.core.failures.Groups;
+import squall.core.failures.Traits;
+import squall.core.model.BatchIds;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;
 import squall.server.jobs.find.Finder;
@@ -27,6 +35,7 @@ import squall.server.jobs.input.Checks;
  * is never held up, and compares each group with a sample of all the jobs that ended.
  */
 public final class Failures {
+  private static final List<String> STATES = List.of("failed", "waived", "flaky");
   private static final int DEFAULT_GROUPS = 20;
   private static final int MAX_GROUPS = 10_000;
   private static final int PAGE_JOBS = 256;
@@ -38,7 +47,8 @@ public final class Failures {
   private final Finder finder;
   private final SharedReads<Question, FailuresReply> reads = new SharedReads<>(this::read);
 
-  private record Question(Target target, int limit) {}
+  /** Callers share a read only if they ask the same. */
+  private record Question(Target target, FailuresRequest request) {}
 
   public Failures(Finder finder) {
     this.finder = finder;
@@ -47,33 +57,77 @@ public final class Failures {
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<FailuresReply>> group(FailuresRequest request) {
     Target target = Target.foldable(request.getSelector(), finder.partitionCount());
-    if (!target.states().isEmpty() && !target.states().contains("failed")) {
-      throw INVALID.because("Only failed jobs are grouped. Leave the state out of `where`.");
+    List<String> asked = target.states().isEmpty() ? List.of("failed") : target.states();
+    String[] states = asked.stream().filter(STATES::contains).toArray(String[]::new);
+    if (states.length == 0) {
+      throw INVALID.because(
+          "Only jobs that are failed, waived or flaky are grouped. Name those, or no state.");
     }
+    var _ = Checks.parsed(() -> Causes.of(request));
     int limit = Checks.pageSize(request.getLimit(), DEFAULT_GROUPS, MAX_GROUPS);
-    return () -> reads.get(new Question(target, limit));
+    FailuresRequest how = request.toBuilder().clearSelector().setLimit(limit).build();
+    return () -> reads.get(new Question(target.inStates(states), how));
   }
 
   private CompletableFuture<FailuresReply> read(Question question) {
-    return finder.resolve(question.target).thenCompose(target -> read(target, question.limit));
+    return finder.resolve(question.target).thenCompose(target -> read(target, question.request));
   }
 
-  private CompletableFuture<FailuresReply> read(Target target, int limit) {
-    Groups groups = new Groups();
+  private CompletableFuture<FailuresReply> read(Target target, FailuresRequest request) {
+    Causes causes = Causes.of(request);
+    int pageBytes = Math.min(PAGE_BYTES, causes.bytesAtOnce());
+    Groups groups = new Groups(causes);
     Traits all = new Traits(SAMPLE_JOBS);
-    return scan(target.inStates("failed"), groups::add)
-        .thenCompose(
+    LongSet passedInRerun = new LongOpenHashSet();
+    Consumer<Job> selected =
+        job -> {
+          if (!groups.add(job)) {
+            passedInRerun.add(identity(job));
+          }
+        };
+    Consumer<Job> earlier =
+        job -> {
+          if (passedInRerun.remove(identity(job))) {
+            groups.add(job.toBuilder().clearWaiver().build());
+          }
+        };
+    CompletableFuture<Boolean> done = scan(target, pageBytes, selected);
+    for (Target sweep : familyNewestFirst(target)) {
+      done =
+          done.thenCompose(
+              _ ->
+                  passedInRerun.isEmpty()
+                      ? completedFuture(true)
+                      : scan(sweep.inStates("failed", "flaky"), pageBytes, earlier));
+    }
+    return done.thenCompose(
             _ ->
                 groups.isEmpty()
                     ? completedFuture(true)
                     : sample(target.inStates("succeeded", "failed"), all::add))
-        .thenApply(_ -> groups.largest(limit, all));
+        .thenApply(_ -> groups.largest(request.getLimit(), all));
   }
 
-  private CompletableFuture<Boolean> scan(Target target, Consumer<Job> visitor) {
+  /** Where the failures are of jobs that passed in a rerun. */
+  private List<Target> familyNewestFirst(Target target) {
+    Stream<Long> family =
+        Stream.concat(
+            target.scope().getRerunsList().reversed().stream(), Stream.of(target.batch()));
+    return target.withReruns()
+        ? family.map(id -> Target.of(BatchIds.sweepText(id), finder.partitionCount())).toList()
+        : List.of();
+  }
+
+  /** The same for a job and a rerun of it with the same parameters. */
+  private static long identity(Job job) {
+    return (long) job.getIndex() << Integer.SIZE
+        | Integer.toUnsignedLong(job.getParamsMap().hashCode());
+  }
+
+  private CompletableFuture<Boolean> scan(Target target, int pageBytes, Consumer<Job> visitor) {
     Scan scan =
         new Scan(
-            page -> Query.newBuilder().setList(page.setLimit(PAGE_JOBS).setLimitBytes(PAGE_BYTES)),
+            page -> Query.newBuilder().setList(page.setLimit(PAGE_JOBS).setLimitBytes(pageBytes)),
             reply -> reply.getJobsList().forEach(visitor));
     return finder.scan(target, scan).thenApply(_ -> true);
   }
@@ -82,7 +136,7 @@ public final class Failures {
   private CompletableFuture<Boolean> sample(Target ended, Consumer<Job> visitor) {
     if (ended.isSweep()) {
       return Indexes.select(finder, ended)
-          .thenCompose(all -> scan(ended.at(draw(ended.batch(), all)), visitor));
+          .thenCompose(all -> scan(ended.at(draw(ended.batch(), all)), PAGE_BYTES, visitor));
     }
     ScanQuery.Builder first =
         ScanQuery.newBuilder()

@@ -1,4 +1,4 @@
-package squall.server.jobs.failures;
+package squall.core.failures;
 
 import java.util.List;
 import java.util.Locale;
@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** Finds the line of a job's output that says why it failed, and masks what differs by job. */
 final class Messages {
-  private static final int LINES_SEARCHED = 40;
+  private static final int LINES_SEARCHED = 80;
   private static final int MAX_CHARS = 200;
 
   private static final List<String> ALARMS =
@@ -28,11 +28,8 @@ final class Messages {
           "mismatch",
           "killed");
 
-  /** Lines that follow a failure whatever its cause: stack frames, and a wrapper's last word. */
-  private static final Pattern BOILERPLATE =
-      Pattern.compile(
-          "at .*|file \".*|traceback .*|make(\\[\\d+])?: \\*\\*\\*.*|.*exit(ed with)?"
-              + " (code|status):? \\d+\\W*|\\W*(tests? |build )?fail(ed|ure)?\\W*");
+  /** What pytest puts before a cause, and which would make a group of each test. */
+  private static final Pattern LEAD_IN = Pattern.compile("^(?:(?:FAILED|ERROR) \\S+ - |E {3,})");
 
   private static final Pattern COLOURS = Pattern.compile("\u001b\\[[0-9;?]*[A-Za-z]");
 
@@ -50,7 +47,10 @@ final class Messages {
 
   private Messages() {}
 
-  /** The last line that sounds like a cause, or failing that the last that says anything. */
+  /**
+   * The last line that sounds like a cause. Failing that it is the last that says anything, and
+   * only then a runner's summary.
+   */
   static String tellingLine(String output) {
     String lastPlain = "";
     String lastOfAll = "";
@@ -62,14 +62,20 @@ final class Messages {
       String lower = line.toLowerCase(Locale.ROOT);
       boolean alarming = soundsAlarming(lower);
       lastOfAll = lastOfAll.isEmpty() ? line : lastOfAll;
-      if ((alarming || lastPlain.isEmpty()) && !BOILERPLATE.matcher(lower).matches()) {
+      if ((alarming || lastPlain.isEmpty())
+          && !Verdicts.isSummary(lower)
+          && !Verdicts.isBoilerplate(lower)) {
         if (alarming) {
-          return line;
+          return LEAD_IN.matcher(line).replaceFirst("");
         }
         lastPlain = line;
       }
     }
     return lastPlain.isEmpty() ? lastOfAll : lastPlain;
+  }
+
+  static String withoutColours(String text) {
+    return text.indexOf('\u001b') < 0 ? text : COLOURS.matcher(text).replaceAll("");
   }
 
   static String mask(String line) {
@@ -83,8 +89,8 @@ final class Messages {
   }
 
   /** What a terminal would show of a line, cut to a length that suits a table. */
-  private static String tidy(String raw) {
-    String line = (raw.indexOf('\u001b') < 0 ? raw : COLOURS.matcher(raw).replaceAll("")).strip();
+  static String tidy(String raw) {
+    String line = withoutColours(raw).strip();
     line = line.substring(line.lastIndexOf('\r') + 1);
     if (line.length() <= MAX_CHARS) {
       return line;

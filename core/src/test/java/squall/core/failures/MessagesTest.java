@@ -1,7 +1,10 @@
-package squall.server.jobs.failures;
+package squall.core.failures;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +32,34 @@ class MessagesTest {
             Messages.tellingLine(
                 "\u001b[31mIOException: gone\u001b[0m\r\n\tat A.fail(A.java:3)\r\n"))
         .isEqualTo("IOException: gone");
+  }
+
+  /** Each file is the end of what that runner printed for a failing test. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "cpython-buffer | AttributeError: 'numpy.ndarray' object has no attribute 'tostring'",
+        "cpython-threading | Exception: threading is already imported",
+        "unittest | AssertionError: 1 != 2",
+        "pytest | KeyError: 'port'",
+        "cargo | assertion `left == right` failed",
+        "ctest | checksum mismatch at 0x40",
+        "node | error: '1 == 2'"
+      })
+  void aRunnersSummaryIsPassedOver(String runner, String cause) throws IOException {
+    String output = Resources.toString(Resources.getResource("failures/" + runner + ".txt"), UTF_8);
+
+    assertThat(Messages.tellingLine(output)).isEqualTo(cause);
+  }
+
+  @Test
+  void aShortCauseIsNotTakenForASummary() {
+    assertThat(Messages.tellingLine("error count reset\ncalibration failed\n1 test failed\n"))
+        .isEqualTo("calibration failed");
+    assertThat(Messages.tellingLine("booting\nE_NO_DEVICE\n")).isEqualTo("E_NO_DEVICE");
+    assertThat(Messages.tellingLine("booting\nerror 17\n")).isEqualTo("error 17");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package squall.server.jobs.failures;
+package squall.core.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -27,7 +27,7 @@ class GroupsTest {
 
   @Test
   void endlessCausesShareOneGroupAndTheCountsStillAddUp() {
-    Groups groups = new Groups();
+    Groups groups = new Groups(Causes.GUESSED);
     IntStream.range(0, 30_000).forEach(i -> groups.add(failed(i, "no " + word(i), "a")));
 
     FailuresReply reply = groups.largest(Integer.MAX_VALUE, new Traits(1));
@@ -40,7 +40,7 @@ class GroupsTest {
 
   @Test
   void aCommonValueStandsOutAmongThousandsOfRareOnes() {
-    Groups groups = new Groups();
+    Groups groups = new Groups(Causes.GUESSED);
     Traits all = new Traits(100);
     IntStream.range(0, 9_000)
         .forEach(i -> groups.add(failed(i, "broken", i % 3 == 0 ? "bad" : word(i))));

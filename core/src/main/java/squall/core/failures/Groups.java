@@ -1,19 +1,23 @@
-package squall.server.jobs.failures;
+package squall.core.failures;
 
 import static java.util.Comparator.comparingInt;
 
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import squall.api.Attempt;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.Outcome;
 import squall.api.Result;
 
 /** Failed jobs, sorted by cause as they stream past. Its memory does not grow with their number. */
-final class Groups {
+public final class Groups {
   /** Further messages are counted together, by exit code. */
   private static final int MAX_CAUSES = 10_000;
 
@@ -23,6 +27,9 @@ final class Groups {
   private static final int VALUES_KEPT = 32;
   private static final String OTHER = "(other messages)";
 
+  private static final Set<Outcome> FAILURES =
+      EnumSet.range(Outcome.OUTCOME_FAILED, Outcome.OUTCOME_KILLS_MACHINES);
+
   /** The example is the first by this order, so that it does not change from call to call. */
   private static final Comparator<Job> EARLIEST =
       comparingInt(Job::getIndex).thenComparing(Job::getId);
@@ -31,13 +38,16 @@ final class Groups {
       comparingInt((Group group) -> -group.count).thenComparing(group -> group.example, EARLIEST);
 
   private final Map<Cause, Group> groups = new LinkedHashMap<>();
+  private final Causes causes;
   private int failed;
+  private int waived;
 
   private record Cause(Outcome outcome, int exitCode, String message) {}
 
   private static final class Group {
     final @Nullable Traits traits;
     int count;
+    int waived;
     Job example = Job.getDefaultInstance();
     String exampleLine = "";
 
@@ -46,29 +56,58 @@ final class Groups {
     }
   }
 
-  void add(Job job) {
-    String line = Messages.tellingLine(job.getResult().getOutput());
+  public Groups(Causes causes) {
+    this.causes = causes;
+  }
+
+  /** Takes a failed job, or a flaky one. Returns false if none of its own attempts failed. */
+  public boolean add(Job job) {
+    if (job.getState() != JobState.JOB_STATE_SUCCEEDED) {
+      addFailed(job);
+      return true;
+    }
+    for (Attempt attempt : job.getAttemptsList().reversed()) {
+      if (FAILURES.contains(attempt.getOutcome())
+          && !job.getSpec().getRetryOnList().contains(attempt.getExitCode())) {
+        Result.Builder result =
+            Result.newBuilder()
+                .setOutcome(attempt.getOutcome())
+                .setExitCode(attempt.getExitCode())
+                .setOutput(attempt.getDetail());
+        addFailed(job.toBuilder().setResult(result).clearAttempts().addAttempts(attempt).build());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addFailed(Job job) {
+    Causes.Found found = causes.find(job.getResult());
     Group group =
         groups.computeIfAbsent(
-            cause(job.getResult(), Messages.mask(line)),
+            cause(job.getResult(), found.message()),
             _ -> new Group(groups.size() < MAX_WITH_TRAITS ? new Traits(VALUES_KEPT) : null));
     if (group.count++ == 0 || EARLIEST.compare(job, group.example) < 0) {
       group.example = Job.newBuilder().setId(job.getId()).setIndex(job.getIndex()).build();
-      group.exampleLine = line;
+      group.exampleLine = found.line();
     }
     if (group.traits != null) {
       group.traits.add(job);
     }
     failed++;
+    if (job.hasWaiver()) {
+      group.waived++;
+      waived++;
+    }
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return failed == 0;
   }
 
   /** {@code all} describes the ended jobs, failed or not. */
-  FailuresReply largest(int limit, Traits all) {
-    FailuresReply.Builder reply = FailuresReply.newBuilder().setFailed(failed);
+  public FailuresReply largest(int limit, Traits all) {
+    FailuresReply.Builder reply = FailuresReply.newBuilder().setFailed(failed).setWaived(waived);
     groups.entrySet().stream()
         .sorted(Map.Entry.comparingByValue(LARGEST))
         .limit(limit)
@@ -89,6 +128,7 @@ final class Groups {
     FailureGroup.Builder described =
         FailureGroup.newBuilder()
             .setCount(group.count)
+            .setWaived(group.waived)
             .setExample(group.example.getId())
             .setExitCode(cause.exitCode)
             .setOutcome(cause.outcome)

@@ -1,4 +1,4 @@
-package squall.server.jobs.failures;
+package squall.core.failures;
 
 import static java.util.Comparator.comparingInt;
 
@@ -15,7 +15,7 @@ import squall.api.Standout;
  * values than there is room for, the rare ones are evicted by the method of Misra and Gries, which
  * never loses a value that a good part of the jobs have.
  */
-final class Traits {
+public final class Traits {
   private static final String MACHINE = "machine";
   private static final int MAX_KEYS = 32;
   private static final int MAX_VALUE_CHARS = 256;
@@ -42,11 +42,11 @@ final class Traits {
     int credit;
   }
 
-  Traits(int valuesKept) {
+  public Traits(int valuesKept) {
     this.valuesKept = valuesKept;
   }
 
-  void add(Job job) {
+  public void add(Job job) {
     jobs++;
     if (job.getAttemptsCount() > 0) {
       count(MACHINE, job.getAttemptsList().getLast().getWorker());

@@ -1,0 +1,136 @@
+package squall.core.failures;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.Value;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.api.FailuresRequest;
+import squall.api.Result;
+
+/** Says why a job failed: by the user's field, else by the user's pattern, else by a guess. */
+public final class Causes {
+  public static final Causes GUESSED = new Causes(List.of(), null);
+
+  private static final int MAX_CHARS = 1_000;
+
+  /** Matching costs at most a step for each instruction of the pattern and character of output. */
+  private static final int MAX_INSTRUCTIONS = 500;
+
+  private static final int STEPS_FOR_JOB = 4 << 20;
+  private static final Pattern REPEAT = Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}");
+
+  private final List<String> field;
+  private final @Nullable Pattern pattern;
+
+  /**
+   * Why one job failed.
+   *
+   * @param message what its group has in common
+   * @param line how this job put it
+   */
+  record Found(String message, String line) {}
+
+  private Causes(List<String> field, @Nullable Pattern pattern) {
+    this.field = field;
+    this.pattern = pattern;
+  }
+
+  /** Throws an IllegalArgumentException, for the user to read, if the request is bad. */
+  public static Causes of(FailuresRequest request) {
+    if (request.getField().length() > MAX_CHARS || request.getPattern().length() > MAX_CHARS) {
+      throw new IllegalArgumentException(
+          "A pattern or a field has at most " + MAX_CHARS + " characters.");
+    }
+    return new Causes(
+        Splitter.on('.').omitEmptyStrings().splitToList(request.getField()),
+        request.getPattern().isEmpty() ? null : compile(request.getPattern()));
+  }
+
+  /** How much output can be examined in a few tens of milliseconds, at worst. */
+  public int bytesAtOnce() {
+    return pattern == null ? Integer.MAX_VALUE : STEPS_FOR_JOB / pattern.programSize();
+  }
+
+  Found find(Result result) {
+    String given = Messages.tidy(fieldOf(result));
+    if (!given.isEmpty()) {
+      return new Found(given, given);
+    }
+    Found matched = pattern == null ? null : match(pattern, result.getOutput());
+    if (matched != null) {
+      return matched;
+    }
+    String line = Messages.tellingLine(result.getOutput());
+    return new Found(Messages.mask(line), line);
+  }
+
+  private String fieldOf(Result result) {
+    Value value = Value.newBuilder().setStructValue(result.getData()).build();
+    for (String name : field) {
+      value = value.getStructValue().getFieldsOrDefault(name, Value.getDefaultInstance());
+    }
+    return switch (value.getKindCase()) {
+      case STRING_VALUE -> value.getStringValue();
+      case BOOL_VALUE -> Boolean.toString(value.getBoolValue());
+      case NUMBER_VALUE ->
+          BigDecimal.valueOf(value.getNumberValue()).stripTrailingZeros().toPlainString();
+      case STRUCT_VALUE, LIST_VALUE, NULL_VALUE, KIND_NOT_SET -> "";
+    };
+  }
+
+  private @Nullable Found match(Pattern wanted, String output) {
+    String end = output.substring(Math.max(0, output.length() - bytesAtOnce()));
+    for (String line : Messages.withoutColours(end).lines().toList().reversed()) {
+      Matcher match = wanted.matcher(line);
+      if (match.find()) {
+        String captured =
+            IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
+                .mapToObj(match::group)
+                .filter(Objects::nonNull)
+                .collect(joining(" "));
+        return new Found(Messages.tidy(captured), Messages.tidy(line));
+      }
+    }
+    return null;
+  }
+
+  private static Pattern compile(String text) {
+    try {
+      // The library writes out nested repeats in full, so they are bounded before it sees them.
+      Pattern pattern = copies(text) > 100 * MAX_INSTRUCTIONS ? null : Pattern.compile(text);
+      if (pattern == null || pattern.programSize() > MAX_INSTRUCTIONS) {
+        throw new IllegalArgumentException(
+            "The pattern is too large. Shorten it, or write + in place of a count such as {100}.");
+      }
+      return pattern;
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException(
+          "The pattern is not a regular expression in RE2's syntax: %s at `%s`."
+              .formatted(e.getDescription(), e.getPattern()),
+          e);
+    }
+  }
+
+  /** The most copies that its counted repeats can make of any part. */
+  private static double copies(String pattern) {
+    double copies = 1;
+    double innermost = 1;
+    for (Matcher repeat = REPEAT.matcher(pattern); repeat.find(); ) {
+      double count = Math.max(1, Double.parseDouble(repeat.group(1)));
+      if (pattern.startsWith(")", repeat.start() - 1)) {
+        copies *= count;
+      } else {
+        innermost = Math.max(innermost, count);
+      }
+    }
+    return copies * innermost;
+  }
+}
