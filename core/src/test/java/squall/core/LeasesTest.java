@@ -17,6 +17,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import squall.api.Attempt;
+import squall.api.CompleteRequest;
 import squall.api.Job;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -27,6 +28,8 @@ import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Commands;
 import squall.core.proto.Query;
+import squall.core.proto.Ruling;
+import squall.core.proto.Verdict;
 
 class LeasesTest {
   private final Shard shard = new Shard();
@@ -47,6 +50,48 @@ class LeasesTest {
     assertThat(shard.job(job)).isEqualTo(recorded);
     assertThat(recorded.getResult().getOutput()).isEqualTo("from the second");
     assertThat(recorded.getResult().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aProvisionalResultGoesToEachLaterHolderUntilOneRecordsIt() {
+    JobId job = shard.submitOne(spec().setRetries(1));
+    Lease lost = shard.lease();
+    assertThat(failProvisionally(lost)).isEqualTo(RULING_ACCEPTED);
+    assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
+    shard.letLeasesLapse();
+    assertThat(shard.job(job).hasResult()).isFalse();
+    assertThat(failProvisionally(lost)).isEqualTo(RULING_STALE);
+
+    shard.release(shard.lease());
+    Lease recorder = shard.lease();
+    assertThat(recorder.getProvisional())
+        .isEqualTo(CompleteRequest.newBuilder().setExitCode(3).setOutput("broken").build());
+    shard.complete(recorder, 3, "broken");
+    shard.advance(2_000);
+    Lease retry = shard.lease();
+    assertThat(retry.hasProvisional()).isFalse();
+    shard.complete(retry, 0, "");
+    assertThat(shard.job(job).getFlaky()).isTrue();
+  }
+
+  @Test
+  void aMachineThatDoubtsItselfTakesBackItsProvisionalResult() {
+    shard.submitOne(spec());
+    Lease lease = shard.lease();
+    failProvisionally(lease);
+    Verdict.Builder doubt = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, doubt)));
+    assertThat(shard.lease().hasProvisional()).isFalse();
+  }
+
+  private Ruling failProvisionally(Lease lease) {
+    Verdict.Builder failure =
+        Verdict.newBuilder()
+            .setOutcome(Outcome.OUTCOME_FAILED)
+            .setExitCode(3)
+            .setOutput(ByteString.copyFromUtf8("broken"));
+    var finish = shard.finish(lease, failure).setProvisional(true);
+    return shard.apply(Commands.newBuilder().addFinishes(finish)).getFinishes(0);
   }
 
   @Test

@@ -24,6 +24,9 @@ final class Claim {
   static final Consumer<ReleaseRequest.Builder> LEAVING =
       release -> release.setDetail("its machine was leaving");
 
+  /** A provisional result, and what waits for the servers' answer to it. */
+  record Provisional(Report report, Runnable onAnswer) {}
+
   final LeaseRef ref;
   final String queue;
   final int slots;
@@ -74,6 +77,9 @@ final class Claim {
 
   /** When it made the oldest save that has not been sent, if there is one. */
   long unsentSinceMs = Long.MAX_VALUE;
+
+  /** It goes after the checkpoint, unless the last report is ready by then. */
+  @Nullable Provisional provisional;
 
   /** The report that ends the lease. It goes after the checkpoint. */
   @Nullable Report last;
@@ -136,7 +142,7 @@ final class Claim {
   }
 
   boolean hasReport() {
-    return !closed && (checkpoint != null || last != null);
+    return !closed && (checkpoint != null || provisional != null || last != null);
   }
 
   int saveBytes() {
@@ -150,7 +156,7 @@ final class Claim {
 
   /** Whether what it has to report should wait for nothing. */
   boolean isUrgent() {
-    return last != null || stopping || askedToSave;
+    return last != null || provisional != null || stopping || askedToSave;
   }
 
   void save(ByteString data) {
@@ -176,6 +182,12 @@ final class Claim {
     if (ending.data().getFieldsCount() > 0) {
       complete.setData(ending.data());
     }
+    return Report.newBuilder().setComplete(complete).build();
+  }
+
+  /** Records how the command ended under an earlier lease. */
+  Report completion(CompleteRequest earlier) {
+    CompleteRequest.Builder complete = earlier.toBuilder().setId(jobId()).setEpoch(ref.getEpoch());
     return Report.newBuilder().setComplete(complete).build();
   }
 

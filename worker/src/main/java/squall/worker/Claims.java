@@ -28,6 +28,7 @@ final class Claims {
   final SetupProgress setups = new SetupProgress();
 
   private final Troubles troubles;
+  private final FinallyScripts finallyScripts;
   private final Devices devices;
   private final String worker;
   private final Scheduler scheduler;
@@ -61,6 +62,7 @@ final class Claims {
     room = new Room(settings);
     devices = new Devices(settings);
     outbox = new Outbox(scheduler, observer, onChange, this::close);
+    finallyScripts = new FinallyScripts(scheduler, outbox);
     handBacks = new HandBacks(scheduler);
     judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
@@ -118,7 +120,9 @@ final class Claims {
     if (old != null) {
       replace(old, claim);
     }
-    if (leaving) {
+    if (lease.hasProvisional()) {
+      finish(claim, claim.completion(lease.getProvisional()));
+    } else if (leaving) {
       release(claim, UNUSED);
     } else if (lease.getLosses() >= Limits.LOSSES_TO_FAIL) {
       String why =
@@ -337,6 +341,11 @@ final class Claims {
         claim.decidedAtMs = scheduler.nowMs();
       }
       claim.verdict = soFar;
+    }
+
+    @Override
+    public void beforeFinally(Ending ifLost, Runnable begin) {
+      finallyScripts.onDue(claim, ifLost, begin);
     }
 
     @Override

@@ -185,7 +185,8 @@ final class Outbox {
 
   private Report nextReport(Claim claim) {
     if (claim.checkpoint == null) {
-      return requireNonNull(claim.last).toBuilder().setId(nextId++).build();
+      Report next = claim.last != null ? claim.last : requireNonNull(claim.provisional).report();
+      return next.toBuilder().setId(nextId++).build();
     }
     return Report.newBuilder().setId(nextId++).setCheckpoint(claim.checkpoint).build();
   }
@@ -200,6 +201,12 @@ final class Outbox {
 
   private void moveOn(Sent sent) {
     Claim claim = sent.claim();
+    if (sent.report().hasProvisional()) {
+      requireNonNull(claim.provisional).onAnswer().run();
+      claim.provisional = null;
+      repost(claim);
+      return;
+    }
     if (!sent.report().hasCheckpoint()) {
       onClosed.accept(claim, Outcome.OUTCOME_RELEASED);
       return;

@@ -63,6 +63,16 @@ public interface Runner {
      */
     default void decided(Ending soFar) {}
 
+    /**
+     * A job that was decided has a finally script to run.
+     *
+     * @param ifLost what to record if the machine goes before the script has ended
+     * @param begin starts the script, and is harmless to repeat
+     */
+    default void beforeFinally(Ending ifLost, Runnable begin) {
+      begin.run();
+    }
+
     /** The last event. Nothing of the job is left, so its slots are free. */
     void ended(Ending ending);
   }

@@ -287,6 +287,12 @@ final class FakeCluster implements Witness {
       return switch (report.getKindCase()) {
         case CHECKPOINT -> save(report.getCheckpoint());
         case COMPLETE -> complete(report.getComplete());
+        case PROVISIONAL -> {
+          FakeJob job = job(report.getProvisional().getId());
+          boolean held = job.isHeldWith(report.getProvisional().getEpoch());
+          job.provisional = held ? report.getProvisional() : job.provisional;
+          yield held;
+        }
         default -> {
           FakeJob job = job(report.getRelease().getId());
           boolean held = job.isHeldWith(report.getRelease().getEpoch());

@@ -2,8 +2,10 @@ package squall.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.Checkpoint;
+import squall.api.CompleteRequest;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -26,6 +28,8 @@ final class FakeJob {
   long endedAtMs;
   Checkpoint checkpoint = Checkpoint.getDefaultInstance();
 
+  @Nullable CompleteRequest provisional;
+
   FakeJob(String id, long runMs) {
     this.id = id;
     this.runMs = runMs;
@@ -42,7 +46,8 @@ final class FakeJob {
   Lease grant(String worker, int ttlMs) {
     state = JobState.JOB_STATE_RUNNING;
     holder = worker;
-    return Lease.newBuilder()
+    Lease.Builder lease = Lease.newBuilder();
+    return (provisional == null ? lease : lease.setProvisional(provisional))
         .setJobId(id)
         .setEpoch(++epoch)
         .setTtlMs(ttlMs)

@@ -94,6 +94,7 @@ final class FakeMachine implements Runner {
     final long startedAtMs = cluster.time.nowMs();
     Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
     boolean ended;
+    boolean tidying;
     private boolean interrupted;
     private final Events events;
 
@@ -119,11 +120,20 @@ final class FakeMachine implements Runner {
               }
               if (tidyMs == 0) {
                 events.ended(ending);
+              } else if (interrupted || lease.getSpec().getFinallyScript().isEmpty()) {
+                tidy(ending);
               } else {
-                process.schedule(tidyMs, () -> events.ended(ending));
+                events.beforeFinally(ending, () -> tidy(ending));
               }
             }
           });
+    }
+
+    private void tidy(Ending ending) {
+      if (!tidying) {
+        tidying = true;
+        process.schedule(tidyMs, () -> events.ended(ending));
+      }
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_FAILED;
+import static squall.api.Outcome.OUTCOME_LOST;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
@@ -63,6 +64,54 @@ class VerdictsTest {
         .map(FakeJob::outcomes)
         .containsOnly(List.of(exitCode == 0 ? OUTCOME_SUCCEEDED : OUTCOME_FAILED));
     assertThat(machine.exit).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aVerdictOutlastsAMachineThatVanishesDuringTheFinallyScript(int exitCode) {
+    FakeMachine machine = machine(1);
+    FakeJob job = withFinallyScript(machine, exitCode);
+    time.advance(11_100);
+    machine.worker.vanish();
+    machine(1);
+    time.advance(40_000);
+
+    assertThat(job.outcomes())
+        .containsExactly(OUTCOME_LOST, exitCode == 0 ? OUTCOME_SUCCEEDED : OUTCOME_FAILED);
+    assertThat(job.executions).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 13100", "60000, 16100"})
+  void aFailuresFinallyScriptWaitsForTheServersButNotForLong(long delayMs, long beginsByMs) {
+    FakeMachine machine = machine(1);
+    cluster.reportDelayMs = delayMs;
+    withFinallyScript(machine, 1);
+    time.advance(beginsByMs - 200);
+    assertThat(machine.copies.getFirst().tidying).isFalse();
+    time.advance(200);
+    assertThat(machine.copies.getFirst().tidying).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anExitJustBeforeAShutdownIsNotLeftWithTheServers(int exitCode) {
+    FakeMachine machine = machine(1);
+    FakeJob job = withFinallyScript(machine, exitCode);
+    time.advance(10_900);
+    machine.worker.shutDown();
+    time.advance(20_000);
+
+    assertThat(job.provisional).isNull();
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
+  private FakeJob withFinallyScript(FakeMachine machine, int exitCode) {
+    machine.tidyMs = 300_000;
+    FakeJob job = cluster.submit(10_000);
+    job.spec.setFinallyScript("upload");
+    job.exitCode = exitCode;
+    return job;
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import squall.api.Limits;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
@@ -17,7 +18,10 @@ import squall.cli.output.Text;
     },
     footer = "  squall down")
 final class DownCommand implements Callable<Integer> {
-  private static final Duration WORKERS_GRACE = Duration.ofSeconds(30);
+  /** A worker ends by itself, as soon as its jobs' save times allow. */
+  private static final Duration WORKERS_GRACE =
+      Duration.ofMillis(Limits.SAVE_TIME_MS).plusSeconds(30);
+
   private static final Duration SERVERS_GRACE = Duration.ofSeconds(15);
 
   private final Terminal terminal;

@@ -58,4 +58,27 @@ class LostMachinesTest extends OnACluster {
     assertThat(outcomes(job).subList(0, 10)).containsOnly(OUTCOME_LOST, OUTCOME_RELEASED);
     assertThat(outcomes(job)).hasSize(11);
   }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aFailureStandsThoughItsWorkerIsKilledDuringTheFinallyScript() throws Exception {
+    Process worker = yard.worker("doomed");
+    String id =
+        yard.submit(
+            "[ $SQUALL_ATTEMPT = 1 ] || exit 0; echo broken; echo '{\"n\": 1}' > $SQUALL_RESULT;"
+                + " exit 3",
+            "--finally",
+            "echo $SQUALL_OUTCOME >> $DIR/told; [ $SQUALL_ATTEMPT != 1 ] || sleep 600");
+    eventually(() -> yard.lines("told").contains("failed"));
+    worker.destroyForcibly().waitFor();
+    yard.worker("next");
+
+    Job job = yard.ended(id);
+    assertThat(job.getResult().getExitCode()).isEqualTo(3);
+    assertThat(job.getResult().getEpoch()).isEqualTo(job.getEpoch());
+    assertThat(job.getResult().getOutput())
+        .contains("broken", "doomed", "before the finally script");
+    assertThat(job.getResult().getData().getFieldsMap()).containsKey("n");
+    assertThat(yard.lines("told")).containsExactly("failed");
+  }
 }

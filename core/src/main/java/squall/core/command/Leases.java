@@ -107,7 +107,14 @@ public final class Leases {
     if (job == null) {
       return Ruling.RULING_STALE;
     }
+    if (finish.getProvisional()) {
+      ledger.keepProvisionalResult(job, finish.getVerdict());
+      return Ruling.RULING_ACCEPTED;
+    }
     Verdict verdict = finish.getVerdict();
+    if (!isRelease(verdict) || verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+      ledger.dropProvisionalResult(job);
+    }
     if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
@@ -134,7 +141,7 @@ public final class Leases {
   /** Likewise, but the winner may repeat its result: our first answer may have been lost. */
   public Ruling whyStale(Finish finish) {
     Ruling why = whyStale(finish.getBatch(), finish.getIndex());
-    if (why != Ruling.RULING_STALE || isRelease(finish.getVerdict())) {
+    if (why != Ruling.RULING_STALE || finish.getProvisional() || isRelease(finish.getVerdict())) {
       return why;
     }
     Ended record = records.find(finish.getBatch(), finish.getIndex());
@@ -177,7 +184,11 @@ public final class Leases {
     if (!job.progressed() && (job.confirmed() || !job.isSuspect())) {
       ledger.countLoss(job);
     }
-    ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_LOST), 0);
+    Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_LOST);
+    if (job.hasProvisionalResult()) {
+      attempt.setDetail("The command had ended. The next attempt only records how.");
+    }
+    ledger.requeue(job, attempt, 0);
   }
 
   private static boolean isRelease(Verdict verdict) {

@@ -8,11 +8,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.Columns;
+import squall.api.CompleteRequest;
 import squall.api.Durations;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.Limits;
+import squall.api.Outcome;
 import squall.api.Outputs;
 import squall.api.Result;
 import squall.api.ResultData;
@@ -32,6 +35,7 @@ import squall.core.state.Started;
 /** Describes jobs as users and workers see them. It changes nothing. */
 public final class JobViews {
   private static final int ATTEMPT_BYTES = 1_400;
+  private static final int RESULT_BYTES = Limits.OUTPUT_BYTES + Limits.RESULT_DATA_BYTES + 64;
 
   private final PartitionView state;
 
@@ -50,6 +54,7 @@ public final class JobViews {
     return settings.leaseBytesAtMost()
         + (state.now().format() < 3 ? 0 : settings.columnBytes())
         + job.checkpointSize()
+        + (job.hasProvisionalResult() ? RESULT_BYTES : 0)
         + (long) ATTEMPT_BYTES * job.attemptCount();
   }
 
@@ -73,7 +78,30 @@ public final class JobViews {
     if (job.checkpointSequence() != 0) {
       own.setCheckpoint(state.checkpoint(job));
     }
+    if (job.hasProvisionalResult()) {
+      own.setProvisional(completion(state.provisionalResult(job)));
+    }
     return own.build().toByteString().concat(sharedPart(job, params));
+  }
+
+  /** As its writer had sent it. */
+  private static CompleteRequest.Builder completion(Verdict verdict) {
+    Outcome outcome = verdict.getOutcome();
+    boolean byExitCode =
+        outcome == Outcome.OUTCOME_SUCCEEDED
+            || (outcome == Outcome.OUTCOME_FAILED && verdict.getExitCode() != 0);
+    CompleteRequest.Builder completion =
+        CompleteRequest.newBuilder()
+            .setOutcome(byExitCode ? Outcome.OUTCOME_UNSPECIFIED : outcome)
+            .setExitCode(verdict.getExitCode())
+            .setOutputBytes(output(verdict))
+            .setCpuMs(verdict.getCpuMs())
+            .setPeakMemoryMib(verdict.getPeakMemoryMib());
+    return verdict.hasData() ? completion.setData(data(verdict)) : completion;
+  }
+
+  private static Struct data(Verdict verdict) {
+    return ResultData.readable(Codecs.parse(Struct.parser(), verdict.getData()));
   }
 
   private ByteString sharedPart(Started job, Map<String, String> params) {
@@ -193,9 +221,7 @@ public final class JobViews {
             .setOutcome(verdict.getOutcome())
             .setExitCode(verdict.getExitCode())
             .setOutputBytes(output(verdict));
-    return verdict.hasData()
-        ? result.setData(ResultData.readable(Codecs.parse(Struct.parser(), verdict.getData())))
-        : result;
+    return verdict.hasData() ? result.setData(data(verdict)) : result;
   }
 
   private List<String> command(Batch batch, int index, Map<String, String> params) {

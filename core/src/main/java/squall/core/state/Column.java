@@ -29,7 +29,8 @@ record Column(int word, int shift, int bits) {
   static final Column CHECKPOINT_WALL_MS = new Column(9, 0, 64);
   static final Column CHECKPOINT_ENTRY = new Column(10, 0, 64);
   static final Column CHECKPOINT_OFFSET = new Column(11, 0, 32);
-  static final Column CHECKPOINT_SIZE = new Column(11, 32, 32);
+  static final Column CHECKPOINT_SIZE = new Column(11, 32, 31);
+  static final Column PROVISIONAL_RESULT = new Column(11, 63, 1);
 
   static final int WORDS_IN_ROW = 12;
 

@@ -48,6 +48,10 @@ final class Keys {
     return table('Y', 12).putLong(batch).putInt(index).array();
   }
 
+  static byte[] provisionalResult(long batch, int index) {
+    return table('v', 12).putLong(batch).putInt(index).array();
+  }
+
   /** The start of the keys of a batch's records. */
   static byte[] allEnded(long batch) {
     return numbered('E', batch);

@@ -30,6 +30,7 @@ public final class Ledger {
   private final Journal journal;
   private final Checkpoints checkpoints;
   private final Attempts attempts;
+  private final ProvisionalResults provisionalResults;
   private final Prerequisites prerequisites;
   private final StartOrder order;
 
@@ -50,6 +51,7 @@ public final class Ledger {
       Journal journal,
       Checkpoints checkpoints,
       Attempts attempts,
+      ProvisionalResults provisionalResults,
       Prerequisites prerequisites,
       StartOrder order) {
     this.order = order;
@@ -61,6 +63,7 @@ public final class Ledger {
     this.journal = journal;
     this.checkpoints = checkpoints;
     this.attempts = attempts;
+    this.provisionalResults = provisionalResults;
     this.prerequisites = prerequisites;
   }
 
@@ -181,6 +184,14 @@ public final class Ledger {
     timers.set(job, now.clockMs + now.leaseMs + Now.TICK_MS);
   }
 
+  public void keepProvisionalResult(Started job, Verdict verdict) {
+    provisionalResults.put(job, verdict);
+  }
+
+  public void dropProvisionalResult(Started job) {
+    provisionalResults.drop(job);
+  }
+
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
     if (attempt.getEndedMs() == 0) {
@@ -282,6 +293,7 @@ public final class Ledger {
         Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
     attempts.of(job).forEach(record::addEarlier);
     attempts.drop(job);
+    provisionalResults.drop(job);
     if (verdict != null) {
       record
           .setVerdict(verdict)

@@ -23,6 +23,7 @@ import squall.core.proto.OutboxState;
 import squall.core.proto.PlacedRun;
 import squall.core.proto.Staged;
 import squall.core.proto.SweepsQuery;
+import squall.core.proto.Verdict;
 
 /** All that a query may ask of a partition. Nothing here changes what it would do next. */
 public final class PartitionView {
@@ -70,6 +71,11 @@ public final class PartitionView {
 
   public @Nullable Ended record(long batch, int index) {
     return state.records.find(batch, index);
+  }
+
+  /** The job must have one. */
+  public Verdict provisionalResult(Started job) {
+    return state.provisionalResults.of(job);
   }
 
   public Checkpoint checkpoint(Started job) {

@@ -231,6 +231,14 @@ public final class Started {
     return get(Column.CHECKPOINT_STORED) != 0;
   }
 
+  public boolean hasProvisionalResult() {
+    return get(Column.PROVISIONAL_RESULT) != 0;
+  }
+
+  void setHasProvisionalResult(boolean has) {
+    set(Column.PROVISIONAL_RESULT, has);
+  }
+
   public boolean isRunning() {
     return get(Column.PHASE) == Phase.PHASE_RUNNING_VALUE;
   }
@@ -277,6 +285,7 @@ public final class Started {
     set(Column.STARTED_CLOCK_MS, stored.getStartedClockMs());
     set(Column.CONFIRMED, stored.getConfirmed());
     set(Column.SHIPMENT, stored.getShipment());
+    set(Column.PROVISIONAL_RESULT, stored.getProvisionalResult());
     set(Column.PROGRESSED, stored.getProgressed());
     set(Column.HELD_BEFORE_MS, stored.getHeldBeforeMs());
     set(Column.LOSSES, stored.getLosses());
@@ -309,6 +318,7 @@ public final class Started {
         .setConfirmed(confirmed())
         .setShipment(get(Column.SHIPMENT))
         .setProgressed(progressed())
+        .setProvisionalResult(hasProvisionalResult())
         .addAllEarlier(attempts == null ? List.of() : Attempts.decode(attempts))
         .setStoredAttempts(attempts == null ? attemptCount() : 0)
         .setHeldBeforeMs(heldBeforeMs())

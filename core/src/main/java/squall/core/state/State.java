@@ -44,6 +44,7 @@ public final class State {
   public final FailureLimits failureLimits;
   public final Policies policies;
   final Attempts attempts;
+  final ProvisionalResults provisionalResults;
   public final StartedImage started;
 
   /** The serial number of the last batch at home here. */
@@ -73,6 +74,7 @@ public final class State {
     pruner = new JournalPruner(store, journal, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());
     attempts = new Attempts(store);
+    provisionalResults = new ProvisionalResults(store);
     outbox = new Outbox(store, now, queues, image.getOutbox());
     prerequisites = new Prerequisites(store, now, batches, outbox);
     dependants = new Dependants(store, now, batches, queues, outbox, image.getDueList());
@@ -87,6 +89,7 @@ public final class State {
             journal,
             checkpoints,
             attempts,
+            provisionalResults,
             prerequisites,
             new StartOrder(lengths));
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);

@@ -64,6 +64,16 @@ final class Reports {
   }
 
   Checked complete(CompleteRequest request) {
+    return finish(
+        request.getId(), request.getEpoch(), Finish.newBuilder().setVerdict(verdict(request)));
+  }
+
+  Checked provisional(CompleteRequest request) {
+    Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request)).setProvisional(true);
+    return finish(request.getId(), request.getEpoch(), finish);
+  }
+
+  private static Verdict.Builder verdict(CompleteRequest request) {
     boolean deflated = !request.getDeflatedOutput().isEmpty();
     ByteString output = deflated ? request.getDeflatedOutput() : request.getOutputBytes();
     requireSize("output", output.size(), Limits.OUTPUT_BYTES);
@@ -91,7 +101,7 @@ final class Reports {
       }
       verdict.setData(request.getData().toByteString());
     }
-    return finish(request.getId(), request.getEpoch(), verdict);
+    return verdict;
   }
 
   Checked release(ReleaseRequest request) {
@@ -103,14 +113,13 @@ final class Reports {
               request.getOutcome();
           default -> throw INVALID.because("A release cannot have " + request.getOutcome() + ".");
         };
-    return finish(
-        request.getId(),
-        request.getEpoch(),
+    Verdict.Builder verdict =
         Verdict.newBuilder()
             .setOutcome(outcome)
             .setOutput(request.getDetailBytes())
             .setCpuMs(request.getCpuMs())
-            .setPeakMemoryMib(request.getPeakMemoryMib()));
+            .setPeakMemoryMib(request.getPeakMemoryMib());
+    return finish(request.getId(), request.getEpoch(), Finish.newBuilder().setVerdict(verdict));
   }
 
   /**
@@ -159,15 +168,9 @@ final class Reports {
     };
   }
 
-  private Checked finish(String id, int epoch, Verdict.Builder verdict) {
+  private Checked finish(String id, int epoch, Finish.Builder how) {
     JobId job = job(id);
-    Finish finish =
-        Finish.newBuilder()
-            .setBatch(job.batch())
-            .setIndex(job.index())
-            .setEpoch(epoch)
-            .setVerdict(verdict)
-            .build();
+    Finish finish = how.setBatch(job.batch()).setIndex(job.index()).setEpoch(epoch).build();
     return new Checked(
         job.partition(partitions.count()), reply -> new Command.FinishAttempt(finish, reply));
   }

@@ -136,6 +136,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
           switch (report.getKindCase()) {
             case CHECKPOINT -> reports.checkpoint(report.getCheckpoint());
             case COMPLETE -> reports.complete(report.getComplete());
+            case PROVISIONAL -> reports.provisional(report.getProvisional());
             case RELEASE -> reports.release(report.getRelease());
             case KIND_NOT_SET -> throw Refusal.Kind.INVALID.because("The report is empty.");
           };

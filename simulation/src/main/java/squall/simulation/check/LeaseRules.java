@@ -10,6 +10,7 @@ import java.util.Set;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.core.model.EncodedLeases;
 import squall.core.model.JobId;
 import squall.core.proto.Commands;
@@ -20,6 +21,7 @@ import squall.core.proto.Renewals;
 import squall.core.proto.Replies;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
+import squall.core.proto.Verdict;
 import squall.platform.sim.World;
 
 /**
@@ -49,6 +51,7 @@ final class LeaseRules {
   private final int leaseMs;
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
+  private final Map<JobId, Verdict> provisional = new HashMap<>();
   private long calmMs;
 
   /** The time up to the last entry, without outages. */
@@ -121,8 +124,15 @@ final class LeaseRules {
       Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
+      } else if (end.getProvisional()) {
+        provisional.put(lease.job, end.getVerdict());
+        if (!live.containsKey(lease)) {
+          stale("A provisional result", lease);
+        }
       } else if (live.remove(lease) == null && now(lease).getResult().getEpoch() != lease.epoch) {
         stale("A result or a release", lease);
+      } else if (end.getVerdict().getOutcome() != Outcome.OUTCOME_RELEASED) {
+        provisional.remove(lease.job);
       }
     }
   }
@@ -135,6 +145,13 @@ final class LeaseRules {
             || live.containsKey(new Held(lease.job, before));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
     trace.require(lease.epoch > before, Check.ONE_RESULT, "%s follows epoch %d.", lease, before);
+    Verdict earned = provisional.get(lease.job);
+    boolean carried =
+        granted.hasProvisional()
+            ? earned != null && granted.getProvisional().getExitCode() == earned.getExitCode()
+            : earned == null;
+    trace.require(carried, Check.ONE_RESULT, "%s lacks or invents a provisional result.", lease);
+    trace.count("results passed to the next holder", granted.hasProvisional() ? 1 : 0);
   }
 
   private boolean expired(Held lease, Renewed renewed) {

@@ -120,6 +120,9 @@ public final class Campaign {
             .setSlots(stage.oneIn(10) ? 2 : 1)
             .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
             .setKeepCheckpoint(stage.oneIn(4));
+    if (stage.oneIn(5)) {
+      spec.setFinallyScript(Script.finallyLasting(stage.anyScale(100, 20_000)));
+    }
     if (hasLargeJobs && stage.oneIn(4)) {
       stage.trace().count("large settings", 1);
       spec.putEnv("PADDING", "x".repeat(stage.anyScale(500, LARGE_BYTES / 4)));

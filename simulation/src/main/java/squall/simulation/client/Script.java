@@ -40,6 +40,16 @@ public record Script(int runMs, int saveEveryMs, int failPercent, int checkpoint
                 "" + checkpointBytes));
   }
 
+  static String finallyLasting(int ms) {
+    return Integer.toString(ms);
+  }
+
+  /** 0 if it has no finally script. */
+  static int finallyMs(Lease lease) {
+    String script = lease.getSpec().getFinallyScript();
+    return script.isEmpty() ? 0 : Integer.parseInt(script);
+  }
+
   static Script of(Lease lease) {
     return new Script(
         argument(lease, 3), argument(lease, 4), argument(lease, 5), argument(lease, 6));

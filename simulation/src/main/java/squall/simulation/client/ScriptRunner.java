@@ -52,7 +52,7 @@ final class ScriptRunner implements Runner {
           progress.advance(),
           () -> {
             if (progress.isDone()) {
-              end(Ending.exited(progress.exitCode(), progress.output()));
+              exit(Ending.exited(progress.exitCode(), progress.output()));
             } else if (!ended) {
               events.saved(progress.checkpoint());
               work();
@@ -73,6 +73,16 @@ final class ScriptRunner implements Runner {
     @Override
     public String tail() {
       return "";
+    }
+
+    private void exit(Ending ending) {
+      int finallyMs = Script.finallyMs(progress.lease);
+      if (finallyMs == 0 || ended) {
+        end(ending);
+      } else {
+        events.decided(ending);
+        events.beforeFinally(ending, () -> scheduler.schedule(finallyMs, () -> end(ending)));
+      }
     }
 
     private void end(Ending ending) {

@@ -130,7 +130,8 @@ public final class UnrulyWorker {
       switch (report.getKindCase()) {
         case CHECKPOINT -> front.leases().saveCheckpoint(report.getCheckpoint(), caller);
         case COMPLETE -> front.leases().complete(report.getComplete(), caller);
-        case RELEASE, KIND_NOT_SET -> front.leases().release(report.getRelease(), caller);
+        case RELEASE -> front.leases().release(report.getRelease(), caller);
+        case PROVISIONAL, KIND_NOT_SET -> throw new IllegalArgumentException("It has no call.");
       }
     };
   }

@@ -76,6 +76,14 @@ final class Output {
     return lastText(valid, valid.length);
   }
 
+  /** What the tail would be after a note. */
+  synchronized String tailWithNote(String sentence) {
+    Output copy = withoutSecrets();
+    copy.keep(recent, length);
+    copy.note(secrets.mask(sentence));
+    return copy.tail();
+  }
+
   private static String lastText(byte[] bytes, int end) {
     int start = Math.max(0, end - Limits.OUTPUT_BYTES);
     for (int skipped = 0; start > 0 && skipped < 3 && (bytes[start] & 0xc0) == 0x80; skipped++) {

@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import java.io.IOException;
@@ -41,9 +43,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** Descriptors that no new job may take: for checkpoints, results, /proc and connections. */
   private static final int SPARE_DESCRIPTORS = 16;
 
-  /** A failure's finally script waits until the worker has settled that it is one. */
-  private static final long FAILURE_STANDS_MS = Runner.SHUTDOWN_RACE_MS + 100;
-
   private static final long RETRY_MS = 200;
   private static final long RESULT_PATIENCE_MS = 30_000;
 
@@ -69,7 +68,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** The job came to its end before we interrupted it. */
   private boolean decided;
 
-  /** Starts the finally script early, while that waits for a failure to stand. */
+  /** Starts the finally script while that waits for the worker's leave. */
   private @Nullable Runnable endWait;
 
   /** Why we cut the job short, if we did. */
@@ -233,7 +232,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private boolean checkpointTooLarge;
     private final Health.Before before = machine.health().before();
     private @Nullable Trouble trouble;
-    private long decidedAtMs;
     private long cleaningsBefore;
 
     Launch(JobFolder folder, @Nullable Path setupFolder) {
@@ -304,7 +302,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
       if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
         decided = true;
-        decidedAtMs = machine.loop().nowMs();
         events.decided(ending(soFar, "", Struct.getDefaultInstance()));
       }
     }
@@ -324,11 +321,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         return;
       }
       if (decided) {
-        Struct data = readResult(Output.withoutSecrets());
-        events.decided(ending(verdict, "", data == null ? Struct.getDefaultInstance() : data));
-      }
-      if (decided && verdict.outcome() == Outcome.OUTCOME_UNSPECIFIED && !verdict.succeeded()) {
-        runFinallyOnceFailureStands(verdict);
+        runFinallyWhenAllowed(verdict);
       } else {
         runFinally(verdict, settings.finallyTime().toMillis());
       }
@@ -371,7 +364,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
     }
 
-    private void runFinallyOnceFailureStands(ProcessTree.Result verdict) {
+    private void runFinallyWhenAllowed(ProcessTree.Result verdict) {
+      Struct data =
+          requireNonNullElse(readResult(Output.withoutSecrets()), Struct.getDefaultInstance());
+      events.decided(ending(verdict, "", data));
       Runnable begin =
           () -> {
             if (endWait != null) {
@@ -380,7 +376,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
             }
           };
       endWait = begin;
-      machine.loop().schedule(decidedAtMs + FAILURE_STANDS_MS - machine.loop().nowMs(), begin);
+      String said =
+          output.tailWithNote(
+              "the machine %s was lost before the finally script had ended."
+                  .formatted(settings.worker()));
+      events.beforeFinally(ending(verdict, said, data), () -> machine.loop().execute(begin));
     }
 
     /** While the machine cannot start the script, it is tried again for as long as it may run. */

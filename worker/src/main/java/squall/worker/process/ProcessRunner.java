@@ -93,6 +93,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void beforeFinally(Ending ifLost, Runnable begin) {
+        scheduler.execute(() -> events.beforeFinally(ifLost, begin));
+      }
+
+      @Override
       public void ended(Ending ending) {
         scheduler.execute(() -> events.ended(ending));
       }

@@ -1,0 +1,40 @@
+package squall.core.state;
+
+import java.util.Objects;
+import squall.core.model.Codecs;
+import squall.core.model.Store;
+import squall.core.proto.Verdict;
+
+/**
+ * How commands ended whose finally scripts still run. If the holder is then lost, each later lease
+ * carries that, for its holder to record without running the job.
+ */
+final class ProvisionalResults {
+  private final Store store;
+
+  ProvisionalResults(Store store) {
+    this.store = store;
+  }
+
+  /** The job must have one. */
+  Verdict of(Started job) {
+    byte[] stored = Objects.requireNonNull(store.get(key(job)), "A provisional result is missing");
+    return Codecs.parse(Verdict.parser(), stored);
+  }
+
+  void put(Started job, Verdict verdict) {
+    store.put(key(job), verdict.toByteArray());
+    job.setHasProvisionalResult(true);
+  }
+
+  void drop(Started job) {
+    if (job.hasProvisionalResult()) {
+      store.delete(key(job));
+      job.setHasProvisionalResult(false);
+    }
+  }
+
+  private static byte[] key(Started job) {
+    return Keys.provisionalResult(job.batch.id, job.index);
+  }
+}
