@@ -33,6 +33,7 @@ class JobSpec:
         timeout_column: In a sweep, the column that holds each job's time limit, such as "90s".
         retries: Further attempts after a failure. A lost machine uses none.
         retry_on: Exit codes that are tried again without using `retries`.
+        skip_on: Exit codes that mean skipped. Such a job has succeeded, with `result.skipped`.
         checkpoint_signal: The signal that asks the job to save on a reclaim warning, as "USR1".
         save_time_s: How long the job needs between that signal and its save. 0 means 8.
         slice_s: In a sweep, a job that has run this long saves and goes to the back, while others
@@ -61,6 +62,7 @@ class JobSpec:
     timeout_column: str = ""
     retries: int = 0
     retry_on: Sequence[int] = ()
+    skip_on: Sequence[int] = ()
     checkpoint_signal: str = ""
     save_time_s: float = 0
     slice_s: float = 0
@@ -94,6 +96,7 @@ class JobSpec:
             timeoutColumn=self.timeout_column,
             retries=self.retries,
             retryOn=list(self.retry_on),
+            skipOn=list(self.skip_on),
             checkpointSignal=self.checkpoint_signal,
             saveTimeMs=math.ceil(self.save_time_s * 1000),
             sliceMs=math.ceil(self.slice_s * 1000),
@@ -169,9 +172,10 @@ class Selection:
         id: A job or a sweep.
         indexes: Within a sweep.
         where: Each must hold. A key is "state", "name", a column or a tag.
-        with_reruns: For `status`, `wait` and `results`: folds in a sweep's reruns. Of jobs with
-            the same index and parameters the newest result counts, and one with other parameters
-            counts beside them.
+        where_not: Leaves out the jobs that have this value, or any of these values.
+        with_reruns: For `status`, `wait`, `results` and `waive`: folds in a sweep's reruns. Of jobs
+            with the same index and parameters the newest result counts, and one with other
+            parameters counts beside them.
     """
 
     id: str | None = None
@@ -179,6 +183,7 @@ class Selection:
     queue: str | None = None
     indexes: Indexes | None = None
     where: Mapping[str, str] | None = None
+    where_not: Mapping[str, str | Sequence[str]] | None = None
     with_reruns: bool = False
 
     def __post_init__(self) -> None:
@@ -194,6 +199,11 @@ class Selection:
             queue=self.queue,
             indexes=self.indexes,
             where=dict(self.where or {}),
+            whereNot=[
+                {"key": key, "value": value}
+                for key, values in (self.where_not or {}).items()
+                for value in ([values] if isinstance(values, str) else values)
+            ],
             withReruns=self.with_reruns,
         )
 

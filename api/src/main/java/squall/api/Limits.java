@@ -27,6 +27,9 @@ public final class Limits {
   /** A key, or the name of a queue, job, worker or label, in UTF-8. */
   public static final int NAME_BYTES = 256;
 
+  /** Why a failure is waived. */
+  public static final int REASON_BYTES = 1 << 10;
+
   public static final int FILES_BYTES = 1 << 20;
   public static final int CHECKPOINT_BYTES = 1 << 20;
   public static final int OUTPUT_BYTES = 64 << 10;

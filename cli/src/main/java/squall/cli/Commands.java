@@ -58,6 +58,7 @@ public final class Commands {
               new Entry("delete", "act.DeleteCommand")),
           new Group(
               "Gate and keep",
+              new Entry("waive", "act.WaiveCommand"),
               new Entry("results", "results.ResultsCommand"),
               new Entry("export", "results.ExportCommand")),
           new Group(

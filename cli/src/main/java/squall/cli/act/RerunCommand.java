@@ -83,6 +83,11 @@ final class RerunCommand extends ClientCommand {
           "only failed jobs are rerun, and %s has %s with no result. Gate with 'squall wait %1$s --with-reruns'."
               .formatted(selector.getId(), Text.count(untested, "job")));
     }
+    if (original.getWaived() > 0 && !Selectors.isByState(selector)) {
+      terminal.warn(
+          "waived jobs are rerun too, and no waiver covers a new failure. --where 'state!=waived'"
+              + " leaves them out.");
+    }
     return submission.finish(terminal, client, rerun);
   }
 

@@ -1,5 +1,6 @@
 package squall.cli.output;
 
+import com.google.common.base.Joiner;
 import squall.api.JobSpec;
 
 /** Lines of a label and a value. An empty value has no line. */
@@ -21,7 +22,6 @@ public final class Facts {
 
   /** Whatever a submission set. */
   public Facts add(JobSpec spec) {
-    String retryOn = spec.getRetryOnList().toString().replaceAll("[\\[\\]]", "");
     return add("Name", spec.getName())
         .add("Command", Text.shell(spec.getCommandList()))
         .add("Queue", JobText.queue(spec) + ", priority " + spec.getPriority())
@@ -34,7 +34,8 @@ public final class Facts {
         .addIf(spec.getTimeoutMs() > 0, "Timeout", Text.duration(spec.getTimeoutMs()))
         .add("Timeout from", spec.getTimeoutColumn())
         .addIf(spec.getRetries() > 0, "Retries", Text.count(spec.getRetries()))
-        .add("Retry on", retryOn)
+        .add("Retry on", Joiner.on(", ").join(spec.getRetryOnList()))
+        .add("Skip on", Joiner.on(", ").join(spec.getSkipOnList()))
         .add("Save signal", spec.getCheckpointSignal())
         .addIf(spec.getSaveTimeMs() > 0, "Save time", Text.duration(spec.getSaveTimeMs()))
         .addIf(spec.getSliceMs() > 0, "Slice", Text.duration(spec.getSliceMs()))

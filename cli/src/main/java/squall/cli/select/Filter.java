@@ -4,6 +4,8 @@ import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Selector;
@@ -11,12 +13,15 @@ import squall.cli.CliException;
 
 /** The options that narrow every command that reads or acts. */
 public final class Filter {
+  private static final Pattern UNEQUAL = Pattern.compile("([^=]+)!=(.*)", Pattern.DOTALL);
+
   @Option(
       names = "--where",
       paramLabel = "K=V",
       order = 800,
       description =
-          "Only jobs with this parameter, tag, name or state. Repeat it, and all must hold.")
+          "Only jobs with this parameter, tag, name or state, or with K!=V the others. Repeat it,"
+              + " and all must hold.")
   private List<String> where = new ArrayList<>();
 
   @Option(
@@ -24,7 +29,8 @@ public final class Filter {
       paramLabel = "STATE,STATE",
       order = 801,
       description =
-          "Only jobs that are queued, running, succeeded, failed, cancelled, held or flaky.")
+          "Only jobs that are queued, running, succeeded, failed, cancelled, held, flaky, skipped"
+              + " or waived.")
   private @Nullable String state;
 
   @Option(
@@ -48,7 +54,15 @@ public final class Filter {
       int colon = id.indexOf(':');
       selector.setId(id.substring(0, colon)).setIndexes(id.substring(colon + 1));
     }
-    List<String> conditions = new ArrayList<>(where.stream().map(Filter::lowerKey).toList());
+    List<String> conditions = new ArrayList<>();
+    for (String condition : where.stream().map(Filter::lowerKey).toList()) {
+      Matcher not = UNEQUAL.matcher(condition);
+      if (not.matches()) {
+        selector.addWhereNotBuilder().setKey(not.group(1)).setValue(not.group(2));
+      } else {
+        conditions.add(condition);
+      }
+    }
     if (state != null) {
       conditions.add(Selectors.STATE + "=" + state);
     }

@@ -145,6 +145,14 @@ final class JobOptions {
   private int retryOnLimit;
 
   @Option(
+      names = "--skip-on",
+      paramLabel = "CODE",
+      split = ",",
+      order = 134,
+      description = "Exit codes that mean skipped. Such a job has succeeded, and reports say so.")
+  private List<Integer> skipOn = new ArrayList<>();
+
+  @Option(
       names = "--checkpoint-signal",
       paramLabel = "SIGNAL",
       order = 140,
@@ -200,6 +208,7 @@ final class JobOptions {
             .setRetries(retries)
             .addAllRetryOn(retryOn)
             .setRetryOnLimit(retryOnLimit)
+            .addAllSkipOn(skipOn)
             .setCheckpointSignal(checkpointSignal.toUpperCase(Locale.ROOT).replaceFirst("^SIG", ""))
             .setKeepCheckpoint(keepCheckpoint);
     if (secrets.stream().anyMatch(secret -> secret.contains("="))) {

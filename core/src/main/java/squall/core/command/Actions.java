@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Verb;
+import squall.api.Waiver;
 import squall.core.model.BatchIds;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnBatch;
@@ -12,6 +13,7 @@ import squall.core.proto.Notice;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
+import squall.core.query.Family;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
 import squall.core.state.Batch;
@@ -21,8 +23,8 @@ import squall.core.state.Pool;
 import squall.core.state.State;
 
 /**
- * Cancels, holds, releases, reprioritises and deletes: one job, one batch, a slice of a queue, or
- * all of it.
+ * Cancels, holds, releases, reprioritises, waives and deletes: one job, one batch, a slice of a
+ * queue, or all of it.
  */
 final class Actions {
   private static final int BATCHES_IN_SLICE = 1_000;
@@ -50,11 +52,20 @@ final class Actions {
     if (act.getVerb() == Verb.VERB_DELETE && !batch.hasEnded()) {
       return reply.setRuling(Ruling.RULING_UNFINISHED);
     }
+    boolean leftNothing = order.getAllCancelled() && batch.reruns().isEmpty();
+    if (act.getVerb() == Verb.VERB_DELETE && countsForOriginal(batch) && !leftNothing) {
+      return reply.setRuling(Ruling.RULING_ORIGINAL_KEPT);
+    }
     if (order.hasIndex()) {
       return reply.setChanged(
           apply(act, batch, RoaringBitmap.bitmapOf(order.getIndex()), select(act)));
     }
     return onWhole(batch, act);
+  }
+
+  /** To delete such a rerun would change the verdict on a sweep that stays. */
+  private boolean countsForOriginal(Batch batch) {
+    return state.now.format() >= 3 && state.families.original(batch) != null;
   }
 
   /** Acts on a batch whose home this is, here and in its other partitions. */
@@ -83,8 +94,9 @@ final class Actions {
         return OrderReply.newBuilder().setChanged(changed.getAsLong());
       }
     }
+    boolean openOnly = !deleting && act.getVerb() != Verb.VERB_WAIVE;
     Batches.Slice slice =
-        state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, !deleting);
+        state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, openOnly);
     OrderReply.Builder reply = OrderReply.newBuilder().setNextBatch(slice.next());
     return reply.setChanged(
         state.batches.sum(
@@ -101,7 +113,7 @@ final class Actions {
       return 0;
     }
     if (!BatchIds.isSpread(sweep.id)) {
-      return delete(sweep);
+      return countsForOriginal(sweep) ? 0 : delete(sweep);
     }
     if (state.now.isHomeOf(sweep.id) && sweep.hasEnded()) {
       reply.addBatches(sweep.id);
@@ -115,7 +127,7 @@ final class Actions {
     Act delete = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
     for (long id : sweeps) {
       Batch sweep = state.batches.find(id);
-      if (sweep != null) {
+      if (sweep != null && !countsForOriginal(sweep)) {
         reply.setChanged(reply.getChanged() + sweep.header().getSweep().getTotal());
         reply.setNotice(onWhole(sweep, delete).getNotice());
       }
@@ -147,6 +159,7 @@ final class Actions {
                   batch,
                   selection.pick(batch, among),
                   kind -> new Pool.Kind(act.getPriority(), kind.held(), kind.suspect()));
+          case VERB_WAIVE -> waive(act, batch, among, selection);
           case VERB_DELETE -> delete(batch);
           case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
         };
@@ -158,6 +171,14 @@ final class Actions {
       state.watches.change(batch.id, Watch.Builder::clearMaxFailures);
     }
     return changed;
+  }
+
+  private long waive(Act act, Batch batch, RoaringBitmap among, Selection selection) {
+    Waiver waiver = act.getWaiver().toBuilder().setAtMs(state.now.wallMs()).build();
+    Family family = new Family(state.families.members(batch));
+    return family.failedRuns(among, selection, act.getWithReruns()).entrySet().stream()
+        .mapToLong(runs -> state.batches.waive(runs.getKey(), runs.getValue(), waiver))
+        .sum();
   }
 
   private int delete(Batch batch) {

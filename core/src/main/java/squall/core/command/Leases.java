@@ -111,7 +111,7 @@ public final class Leases {
       ledger.keepProvisionalResult(job, finish.getVerdict());
       return Ruling.RULING_ACCEPTED;
     }
-    Verdict verdict = finish.getVerdict();
+    Verdict verdict = withSkip(job, finish.getVerdict());
     if (!isRelease(verdict) || verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
       ledger.dropProvisionalResult(job);
     }
@@ -127,6 +127,14 @@ public final class Leases {
       }
     }
     return Ruling.RULING_ACCEPTED;
+  }
+
+  /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
+  private static Verdict withSkip(Started job, Verdict verdict) {
+    boolean skipped =
+        verdict.getOutcome() == Outcome.OUTCOME_FAILED
+            && job.batch.spec().getSkipOnList().contains(verdict.getExitCode());
+    return skipped ? verdict.toBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).build() : verdict;
   }
 
   /** Says more of a report that met a stale epoch. It only reads, and may read the disk. */

@@ -15,7 +15,6 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Staged;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
-import squall.core.state.Ancestors;
 import squall.core.state.Batch;
 import squall.core.state.Branches;
 import squall.core.state.Now;
@@ -83,10 +82,6 @@ final class Submissions {
   /** This one entry commits the whole sweep. The other partitions get their parts by notice. */
   private Batch submitSweep(long id, BatchHeader header, OrderReply.Builder reply) {
     SweepDefinition sweep = header.getSweep();
-    Batch original = sweep.getRerunOf() == 0 ? null : state.batches.find(sweep.getRerunOf());
-    if (original != null) {
-      Ancestors.link(state.batches, original, id);
-    }
     if (sweep.getSpread()) {
       reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(id).setInstall(header)));
     }
@@ -108,6 +103,7 @@ final class Submissions {
     Batch batch =
         create(
             id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
+    state.families.add(batch);
     if (!hasRows && now.format() >= 3) {
       // Its notice was held up until they had expired. Without them a job would run wrongly.
       state.ledger.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
@@ -151,7 +147,7 @@ final class Submissions {
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {
       SweepLists.remove(state.store, batch);
-      Ancestors.unlink(state.batches, batch);
     }
+    state.families.remove(batch);
   }
 }

@@ -3,6 +3,8 @@ package squall.core.query;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.state.Batch;
@@ -11,12 +13,13 @@ import squall.core.state.PartitionView;
 /**
  * A batch and its reruns, if any, folded into one. Jobs with the same index and parameters are runs
  * of one test, and one of them stands for it: the newest that has not ended, or else the newest
- * with a result, or else the newest. A job with other parameters is another test. Reruns are laid
- * out like their original, so each partition can fold its own part.
+ * that passed or failed, or else the newest that was skipped, or else the newest. A job with other
+ * parameters is another test. Reruns are laid out like their original, so each partition can fold
+ * its own part.
  *
  * @param members oldest first, so the original is first
  */
-record Family(List<Batch> members) {
+public record Family(List<Batch> members) {
   /**
    * Some of one member's jobs. Callers must not change them.
    *
@@ -60,6 +63,27 @@ record Family(List<Batch> members) {
         .toList();
   }
 
+  /**
+   * By member: every failed run of the tests whose failures a filter selects, either among the
+   * original's jobs or among those that stand.
+   */
+  public Map<Long, RoaringBitmap> failedRuns(
+      RoaringBitmap among, Selection selection, boolean amongStanding) {
+    Family chosenFrom = amongStanding ? this : new Family(List.of(original()));
+    RoaringBitmap anyFailed = new RoaringBitmap();
+    chosenFrom.members.forEach(member -> anyFailed.or(RoaringBitmap.and(among, member.failed())));
+    Map<Long, RoaringBitmap> runs = new TreeMap<>();
+    for (Share share : chosenFrom.pick(anyFailed, selection)) {
+      RoaringBitmap chosen = RoaringBitmap.and(share.jobs, share.batch.failed());
+      for (Batch member : members) {
+        RoaringBitmap failed = RoaringBitmap.and(chosen, member.failed());
+        runs.computeIfAbsent(member.id, _ -> new RoaringBitmap())
+            .or(selection.withSameParameters(share.batch, member, failed));
+      }
+    }
+    return runs;
+  }
+
   static RoaringBitmap indexes(List<Share> shares) {
     return RoaringBitmap.or(shares.stream().map(Share::jobs).iterator());
   }
@@ -90,6 +114,10 @@ record Family(List<Batch> members) {
     private final RoaringBitmap everFailed;
 
     private final RoaringBitmap cancelled;
+
+    /** Those that were cancelled or skipped. */
+    private final RoaringBitmap untested;
+
     private final RoaringBitmap ended;
 
     Runs(Batch batch, RoaringBitmap jobs) {
@@ -98,6 +126,7 @@ record Family(List<Batch> members) {
       RoaringBitmap failed = RoaringBitmap.and(jobs, batch.failed());
       everFailed = RoaringBitmap.or(failed, RoaringBitmap.and(jobs, batch.flaky()));
       cancelled = batch.cancelledAmong(jobs);
+      untested = RoaringBitmap.or(cancelled, RoaringBitmap.and(jobs, batch.skipped()));
       ended = RoaringBitmap.or(cancelled, RoaringBitmap.and(jobs, batch.succeeded()), failed);
     }
 
@@ -105,6 +134,7 @@ record Family(List<Batch> members) {
     void replace(Runs older, RoaringBitmap tests) {
       RoaringBitmap kept = RoaringBitmap.andNot(RoaringBitmap.and(tests, ended), older.ended);
       kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, cancelled), older.cancelled));
+      kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, untested), older.untested));
       RoaringBitmap replaced = RoaringBitmap.andNot(tests, kept);
       jobs.andNot(kept);
       older.jobs.andNot(replaced);

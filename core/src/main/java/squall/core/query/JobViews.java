@@ -19,6 +19,7 @@ import squall.api.Outcome;
 import squall.api.Outputs;
 import squall.api.Result;
 import squall.api.ResultData;
+import squall.api.Waiver;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
@@ -180,7 +181,7 @@ public final class JobViews {
     }
   }
 
-  private static void describe(Job.Builder job, Batch batch, int index, @Nullable Ended record) {
+  private void describe(Job.Builder job, Batch batch, int index, @Nullable Ended record) {
     String cancelReason = batch.cancelReason(index);
     if (cancelReason != null) {
       job.setState(JobState.JOB_STATE_CANCELLED).setCancelReason(cancelReason);
@@ -188,7 +189,13 @@ public final class JobViews {
       boolean succeeded = batch.succeeded().contains(index);
       job.setState(succeeded ? JobState.JOB_STATE_SUCCEEDED : JobState.JOB_STATE_FAILED)
           .setFlaky(batch.flaky().contains(index))
-          .setResult(result(Objects.requireNonNull(record, "A result is missing")));
+          .setResult(
+              result(Objects.requireNonNull(record, "A result is missing"))
+                  .setSkipped(batch.skipped().contains(index)));
+      Waiver waiver = state.waiver(batch, index);
+      if (waiver != null) {
+        job.setWaiver(waiver);
+      }
     }
     if (record == null) {
       return;

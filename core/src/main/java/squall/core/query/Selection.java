@@ -3,7 +3,7 @@ package squall.core.query;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,17 +24,34 @@ import squall.core.state.Started;
 public final class Selection {
   /** The words that `state` may be. Any other picks nothing. */
   public static final List<String> STATES =
-      List.of("queued", "running", "succeeded", "failed", "cancelled", "held", "flaky");
+      List.of(
+          "queued",
+          "running",
+          "succeeded",
+          "failed",
+          "cancelled",
+          "held",
+          "flaky",
+          "skipped",
+          "waived");
+
+  /** Before a key, it names a column, even one that is called "state". */
+  public static final String PARAM = "param.";
 
   private final PartitionView partition;
   private final RowFilters rows;
-  private final Map<String, String> where;
+  private final List<Clause> clauses = new ArrayList<>();
   private final @Nullable RoaringBitmap indexes;
+
+  private record Clause(String key, String value, boolean negated) {}
 
   Selection(PartitionView partition, RowFilters rows, Filter filter) {
     this.partition = partition;
     this.rows = rows;
-    where = filter.getWhereMap();
+    filter.getWhereMap().forEach((key, value) -> clauses.add(new Clause(key, value, false)));
+    filter
+        .getWhereNotList()
+        .forEach(not -> clauses.add(new Clause(not.getKey(), not.getValue(), true)));
     indexes = filter.getIndexes().isEmpty() ? null : IndexRanges.parse(filter.getIndexes());
   }
 
@@ -49,20 +66,28 @@ public final class Selection {
 
   /** Those of some of a batch's jobs that pass. Rows are read last, and only for the rest. */
   RoaringBitmap pick(Family.Share share) {
-    Batch batch = share.batch();
     RoaringBitmap picked = narrow(share.jobs());
-    Map<String, String> columns = new HashMap<>();
-    for (var condition : where.entrySet()) {
-      String key = condition.getKey();
-      if (key.equalsIgnoreCase("state")) {
-        picked = inStates(share, picked, condition.getValue());
-      } else if (isColumn(batch.header().getSweep(), key)) {
-        columns.put(key, condition.getValue());
-      } else if (!condition.getValue().equals(label(batch, key))) {
-        return new RoaringBitmap();
+    for (boolean ofColumns : new boolean[] {false, true}) {
+      for (Clause clause : clauses) {
+        String column = column(share.batch(), clause.key);
+        if ((column != null) == ofColumns && !picked.isEmpty()) {
+          RoaringBitmap equal = equal(share, picked, clause, column);
+          picked = clause.negated ? RoaringBitmap.andNot(picked, equal) : equal;
+        }
       }
     }
-    return withValues(batch, picked, columns);
+    return picked;
+  }
+
+  private RoaringBitmap equal(
+      Family.Share share, RoaringBitmap among, Clause clause, @Nullable String column) {
+    if (column != null) {
+      return withValues(share.batch(), among, Map.of(column, clause.value));
+    }
+    if (clause.key.equalsIgnoreCase("state")) {
+      return inStates(share, among, clause.value);
+    }
+    return clause.value.equals(label(share.batch(), clause.key)) ? among : new RoaringBitmap();
   }
 
   /** Those of some indexes that it names, whatever else it asks of their jobs. */
@@ -87,6 +112,8 @@ public final class Selection {
         .setCancelled(inState(share, picked, "cancelled").getCardinality())
         .setHeld(inState(share, picked, "held").getCardinality())
         .setFlaky(inState(share, picked, "flaky").getCardinality())
+        .setSkipped(inState(share, picked, "skipped").getCardinality())
+        .setWaived(inState(share, picked, "waived").getCardinality())
         .build();
   }
 
@@ -104,7 +131,7 @@ public final class Selection {
 
   /** Whether picking from this batch looks at each job's parameters. */
   boolean asksForColumns(Batch batch) {
-    return where.keySet().stream().anyMatch(key -> isColumn(batch.header().getSweep(), key));
+    return clauses.stream().anyMatch(clause -> column(batch, clause.key) != null);
   }
 
   private RoaringBitmap inStates(Family.Share share, RoaringBitmap among, String states) {
@@ -122,6 +149,8 @@ public final class Selection {
       case "succeeded" -> RoaringBitmap.and(among, batch.succeeded());
       case "failed" -> RoaringBitmap.and(among, batch.failed());
       case "flaky" -> RoaringBitmap.and(among, share.flaky());
+      case "skipped" -> RoaringBitmap.and(among, batch.skipped());
+      case "waived" -> RoaringBitmap.and(among, batch.waived());
       case "cancelled" -> batch.cancelledAmong(among);
       case "running" -> started(batch, among, Started::isRunning);
       case "queued" -> queued(batch, among, false);
@@ -158,6 +187,16 @@ public final class Selection {
               (place, some) -> rows.pick(batch, place, value, some));
     }
     return found;
+  }
+
+  /** The column that a key names, if any. */
+  private static @Nullable String column(Batch batch, String key) {
+    SweepDefinition sweep = batch.header().getSweep();
+    if (!key.equalsIgnoreCase("state") && isColumn(sweep, key)) {
+      return key;
+    }
+    String rest = key.substring(Math.min(key.length(), PARAM.length()));
+    return key.startsWith(PARAM) && isColumn(sweep, rest) ? rest : null;
   }
 
   private static boolean isColumn(SweepDefinition sweep, String key) {

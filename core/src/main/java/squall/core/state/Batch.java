@@ -47,7 +47,7 @@ public final class Batch {
   private static final Counts ONE_QUEUED = Counts.newBuilder().setTotal(1).setQueued(1).build();
 
   /** The few settings that are needed too often to be looked up. */
-  private record Traits(String queue, int slots, int cap, boolean estimates) {}
+  private record Traits(String queue, int slots, int cap, boolean estimates, boolean rerun) {}
 
   public final long id;
 
@@ -57,11 +57,13 @@ public final class Batch {
   public final int total;
   public final long journalStart;
 
-  // Only this class changes these five.
+  // Only this class changes these.
   List<Pool> pools;
   RoaringBitmap succeeded;
   RoaringBitmap failed;
   RoaringBitmap flaky;
+  private RoaringBitmap skipped;
+  @Nullable Waivers waivers;
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
 
   final List<Long> reruns;
@@ -123,7 +125,13 @@ public final class Batch {
     int cap = header.getSweep().getOptions().getMaxRunning();
     boolean estimates = Lengths.areGiven(header.getSweep().getOptions());
     traits =
-        TRAITS.intern(new Traits(spec.getQueue(), Math.max(1, spec.getSlots()), cap, estimates));
+        TRAITS.intern(
+            new Traits(
+                spec.getQueue(),
+                Math.max(1, spec.getSlots()),
+                cap,
+                estimates,
+                header.getSweep().getRerunOf() != 0));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
@@ -137,6 +145,8 @@ public final class Batch {
     succeeded = indexes(progress.getSucceeded());
     failed = indexes(progress.getFailed());
     flaky = indexes(progress.getFlaky());
+    skipped = indexes(progress.getSkipped());
+    waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
@@ -156,8 +166,12 @@ public final class Batch {
             .setSucceeded(Codecs.encode(succeeded))
             .setFailed(Codecs.encode(failed))
             .setFlaky(Codecs.encode(flaky))
+            .setSkipped(Codecs.encode(skipped))
             .setAsOf(asOf)
             .addAllReruns(reruns);
+    if (waivers != null) {
+      progress.addAllWaived(waivers.encode());
+    }
     if (unlisted != null) {
       progress.setUnlisted(Codecs.encode(unlisted)).setUnlistedSince(unlistedSince);
     }
@@ -270,13 +284,19 @@ public final class Batch {
     pools = List.of();
   }
 
-  void addSucceeded(int index, boolean wasFlaky) {
+  void addSucceeded(int index, boolean wasFlaky, boolean wasSkipped) {
+    skipped = wasSkipped ? with(skipped, index) : skipped;
     succeeded = with(succeeded, index);
     flaky = wasFlaky ? with(flaky, index) : flaky;
   }
 
   void addFailed(int index) {
     failed = with(failed, index);
+  }
+
+  Waivers changeWaivers() {
+    waivers = waivers == null ? new Waivers(List.of()) : waivers;
+    return waivers;
   }
 
   void addAwaited(int partition, RoaringBitmap events) {
@@ -305,7 +325,8 @@ public final class Batch {
 
   /** About the heap that it takes, without its settings and its started jobs. */
   int footprint() {
-    long sets = footprint(succeeded) + footprint(failed) + footprint(flaky);
+    long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
+    sets += waivers == null ? 0 : waivers.footprint();
     for (Pool pool : pools) {
       sets += footprint(pool.jobs());
     }
@@ -388,6 +409,8 @@ public final class Batch {
         .setCancelled(cancelledCount())
         .setHeld(queueHeld ? queued : heldCount(queued))
         .setFlaky(flaky.getCardinality())
+        .setSkipped(skipped.getCardinality())
+        .setWaived(waived().getCardinality())
         .build();
   }
 
@@ -453,6 +476,20 @@ public final class Batch {
 
   public RoaringBitmap failed() {
     return failed;
+  }
+
+  /** Part of those that succeeded. */
+  public RoaringBitmap skipped() {
+    return skipped;
+  }
+
+  /** Part of those that failed. */
+  public RoaringBitmap waived() {
+    return waivers == null ? NO_JOBS : waivers.jobs;
+  }
+
+  boolean isRerun() {
+    return traits.rerun;
   }
 
   public RoaringBitmap flaky() {

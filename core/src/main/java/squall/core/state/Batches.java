@@ -17,8 +17,10 @@ import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
 import squall.api.Limits;
+import squall.api.Waiver;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
@@ -152,6 +154,19 @@ public final class Batches {
     pinnedSinceSaveBytes += more;
   }
 
+  /** Waives those of some jobs that have failed and have no waiver, and returns how many. */
+  public int waive(long id, RoaringBitmap chosen, Waiver waiver) {
+    Batch batch = Objects.requireNonNull(find(id));
+    RoaringBitmap jobs = RoaringBitmap.and(chosen, batch.failed);
+    jobs.andNot(batch.waived());
+    if (!jobs.isEmpty()) {
+      changed(batch);
+      batch.changeWaivers().add(store, id, jobs, waiver);
+      recount(batch);
+    }
+    return jobs.getCardinality();
+  }
+
   void allEnded(Batch batch) {
     store.put(inQueue(batch), ENDED);
     SweepLists.ended(store, batch);
@@ -175,6 +190,9 @@ public final class Batches {
     }
     deletedSinceSaveBytes += (long) DELETED_JOB_BYTES * batch.total;
     deleteAll(Keys.allEnded(batch.id));
+    if (batch.waivers != null) {
+      batch.waivers.delete(store, batch.id);
+    }
     if (batch.spec().getKeepCheckpoint()) {
       deleteAll(Keys.allCheckpoints(batch.id));
     }

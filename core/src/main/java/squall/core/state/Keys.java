@@ -110,6 +110,10 @@ final class Keys {
     return numbered('G', batch);
   }
 
+  static byte[] waiver(long batch, int number) {
+    return table('w', 12).putLong(batch).putInt(number).array();
+  }
+
   static byte[] failureCounts(long sweep) {
     return numbered('M', sweep);
   }

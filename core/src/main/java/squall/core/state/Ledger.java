@@ -216,12 +216,12 @@ public final class Ledger {
     addToPool(job.batch, job.poolKind(), RoaringBitmap.bitmapOf(job.index), true);
   }
 
-  /** Records a running job's one result. */
+  /** Records a running job's one result. A success with an exit code is a skip. */
   public void finish(Started job, Verdict verdict) {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      batch.addSucceeded(job.index, job.failures() > 0);
+      batch.addSucceeded(job.index, job.failures() > 0, verdict.getExitCode() != 0);
     } else {
       batch.addFailed(job.index);
     }

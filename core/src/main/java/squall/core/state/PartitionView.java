@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.Checkpoint;
 import squall.api.Counts;
+import squall.api.Waiver;
 import squall.core.proto.Ended;
 import squall.core.proto.Hints;
 import squall.core.proto.JobRef;
@@ -76,6 +77,12 @@ public final class PartitionView {
   /** The job must have one. */
   public Verdict provisionalResult(Started job) {
     return state.provisionalResults.of(job);
+  }
+
+  public @Nullable Waiver waiver(Batch batch, int index) {
+    return batch.waivers != null && batch.waived().contains(index)
+        ? batch.waivers.of(state.store, batch.id, index)
+        : null;
   }
 
   public Checkpoint checkpoint(Started job) {

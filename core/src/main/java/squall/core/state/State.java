@@ -14,7 +14,9 @@ import squall.core.proto.Image;
  * is written whole at each save, as an image: its size follows the started jobs and active queues.
  */
 public final class State {
-  /** Data of the earlier formats is valid in this one too, but for the lists of sweeps. */
+  /**
+   * Data of the earlier formats is valid in this one too, but for the lists of sweeps and reruns.
+   */
   private static final int FORMAT = 4;
 
   /** A save is due when this much is unsaved, or if more, twice what the last image took. */
@@ -25,6 +27,7 @@ public final class State {
   final Tallies tallies;
   public final Decrees decrees;
   public final Batches batches;
+  public final Families families;
   public final Queues queues;
   public final Timers timers;
   public final Records records;
@@ -67,6 +70,7 @@ public final class State {
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
     decrees = new Decrees(now, image.getDecreesList());
     batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
+    families = new Families(batches);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
     records = new Records(store);
@@ -104,6 +108,7 @@ public final class State {
     started.restore(ledger);
     if (image.getFormat() > 0 && image.getFormat() < 4) {
       SweepLists.complete(store, batches);
+      families.complete(store);
     }
   }
 

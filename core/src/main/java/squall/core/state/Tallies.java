@@ -139,6 +139,8 @@ final class Tallies {
         .setFailed(sum.getFailed() - before.getFailed() + now.getFailed())
         .setCancelled(sum.getCancelled() - before.getCancelled() + now.getCancelled())
         .setHeld(sum.getHeld() - before.getHeld() + now.getHeld())
-        .setFlaky(sum.getFlaky() - before.getFlaky() + now.getFlaky());
+        .setFlaky(sum.getFlaky() - before.getFlaky() + now.getFlaky())
+        .setSkipped(sum.getSkipped() - before.getSkipped() + now.getSkipped())
+        .setWaived(sum.getWaived() - before.getWaived() + now.getWaived());
   }
 }

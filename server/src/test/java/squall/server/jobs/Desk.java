@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.assertj.core.api.AbstractStringAssert;
 import squall.api.ActRequest;
@@ -24,6 +25,7 @@ import squall.api.Lease;
 import squall.api.LeaseRequest;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
+import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
@@ -174,20 +176,40 @@ final class Desk {
 
   /** Ends jobs: each with the output given, and as failed unless that is empty. */
   void end(List<Lease> leases, Function<Lease, String> failure) {
+    complete(leases, lease -> result(lease, failure.apply(lease)));
+  }
+
+  /** Runs all that can start, and gives each job's ID. Its index decides its exit code. */
+  List<String> run(IntUnaryOperator exitCode) {
+    List<Lease> leases = lease(5_000);
+    complete(leases, lease -> result(lease, "").setExitCode(exitCode.applyAsInt(lease.getIndex())));
+    return leases.stream().map(Lease::getJobId).toList();
+  }
+
+  private void complete(List<Lease> leases, Function<Lease, CompleteRequest.Builder> result) {
     cluster.await(
         Calls.all(
             leases.stream()
-                .map(lease -> result(lease, failure.apply(lease)))
-                .map(result -> cluster.start(cluster.front(0).leases()::complete, result))
+                .map(lease -> result.apply(lease).build())
+                .map(request -> cluster.start(cluster.front(0).leases()::complete, request))
                 .toList()));
   }
 
-  private static CompleteRequest result(Lease lease, String failure) {
+  String rerun(Selector.Builder selector) {
+    return call(JobsService::rerun, RerunRequest.newBuilder().setSelector(selector).build())
+        .getId();
+  }
+
+  long waive(Selector.Builder selector, String reason) {
+    return act(
+        ActRequest.newBuilder().setVerb(Verb.VERB_WAIVE).setSelector(selector).setReason(reason));
+  }
+
+  private static CompleteRequest.Builder result(Lease lease, String failure) {
     return CompleteRequest.newBuilder()
         .setId(lease.getJobId())
         .setEpoch(lease.getEpoch())
         .setExitCode(failure.isEmpty() ? 0 : 1)
-        .setOutput(failure)
-        .build();
+        .setOutput(failure);
   }
 }

@@ -6,6 +6,7 @@ import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.product;
+import static squall.server.jobs.Desk.queue;
 
 import java.util.List;
 import java.util.Map;
@@ -139,19 +140,59 @@ class GateTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"1-3", "1-1500"})
-  void deletingARerunHidesNeitherTheOriginalNorLaterReruns(String indexes) {
+  void noDeleteChangesTheVerdictOnASweepThatStays(String indexes) {
     String sweep = desk.submit(array(indexes));
     run(index -> index == 1);
     String second = rerun(id(sweep).putWhere("state", ENDED).setIndexes("1-2"));
     run(_ -> false);
     String third = rerun(id(second).putWhere("state", ENDED).setIndexes("2"));
     run(_ -> true);
-    Selector.Builder failed = folded(sweep).putWhere("state", "failed");
+    Counts before = counts(folded(sweep));
 
-    desk.act(Verb.VERB_DELETE, id(second));
-    assertThat(ids(failed)).containsExactly(sweep + ":1", third + ":2");
-    desk.act(Verb.VERB_DELETE, id(third));
-    assertThat(ids(failed)).containsExactly(sweep + ":1");
+    for (String rerun : List.of(second, third)) {
+      assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(rerun))).contains("original first");
+    }
+    assertThat(counts(folded(sweep))).isEqualTo(before);
+    assertThat(ids(folded(sweep).putWhere("state", "failed"))).containsExactly(third + ":2");
+
+    desk.act(Verb.VERB_DELETE, id(sweep));
+    assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(third)));
+    assertThat(ids(folded(second).putWhere("state", "failed"))).containsExactly(third + ":2");
+    assertThat(desk.act(Verb.VERB_DELETE, id(second))).isEqualTo(2);
+    assertThat(desk.act(Verb.VERB_DELETE, id(third))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_500})
+  void aQueuesDeleteTakesARerunOnlyWithItsOriginal(int size) {
+    String sweep = desk.submit(array("1-" + size));
+    desk.act(Verb.VERB_HOLD, id(sweep).setIndexes("3"));
+    run(_ -> false);
+    String failed = rerun(id(sweep).putWhere("state", ENDED).setIndexes("1"));
+    run(_ -> true);
+
+    assertThat(desk.act(Verb.VERB_DELETE, queue("default"))).isZero();
+    assertThat(ids(folded(sweep).putWhere("state", "failed"))).containsExactly(failed + ":1");
+    desk.act(Verb.VERB_CANCEL, id(sweep));
+    assertThat(desk.act(Verb.VERB_DELETE, queue("default"))).isEqualTo(size + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_500})
+  void aRerunThatGaveNoResultCanBeWithdrawn(int seeds) {
+    String sweep = desk.submit(product(seeds, 1));
+    run(_ -> false);
+    String slip = rerun(id(sweep).putWhere("state", ENDED), Map.of("firmware", "typo"));
+    desk.act(Verb.VERB_CANCEL, id(slip));
+    String later = rerun(id(slip).putWhere("state", ENDED).setIndexes("2"));
+    desk.act(Verb.VERB_CANCEL, id(later));
+
+    assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(slip)));
+    desk.act(Verb.VERB_DELETE, id(later));
+    desk.act(Verb.VERB_DELETE, id(slip));
+    assertThat(counts(folded(sweep)))
+        .extracting(Counts::getTotal, Counts::getSucceeded)
+        .containsExactly((long) seeds, (long) seeds);
   }
 
   @ParameterizedTest

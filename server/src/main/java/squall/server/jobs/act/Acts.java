@@ -31,7 +31,9 @@ import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Keys;
 import squall.server.jobs.input.Rights;
 
-/** Cancels, holds, releases, reprioritises and deletes jobs, and leaves a record of who did. */
+/**
+ * Cancels, holds, releases, reprioritises, waives and deletes jobs, and leaves a record of who did.
+ */
 public record Acts(FrontParts parts, Finder finder, Courier courier) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
@@ -57,7 +59,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                 job -> {
                   Rights.checkQueue(token, job.getSpec().getQueue());
                   return !JobCounts.hasEnded(job)
-                      ? send(keyed(deed), job.getSpec())
+                      ? send(keyed(deed), job.getSpec(), false)
                           .thenCompose(_ -> Calls.afterSaving(finder.job(id, false)))
                       : completedFuture(job);
                 });
@@ -83,9 +85,9 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                   if (deed.act().getVerb() == Verb.VERB_PRIORITIZE) {
                     parts.memory().checkRoomForLane();
                   }
-                  return checkEnded(deed)
-                      .thenCompose(_ -> checkNamed(deed))
-                      .thenCompose(_ -> send(keyed(deed), spec));
+                  return checkNamed(deed)
+                      .thenCompose(_ -> checkEnded(deed))
+                      .thenCompose(allCancelled -> send(keyed(deed), spec, allCancelled));
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
         .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
@@ -93,19 +95,21 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
 
   /**
    * A spread sweep's home sees only its own part. Ended jobs stay so, which makes a read enough.
+   * Gives whether a sweep that is to be deleted has only cancelled jobs.
    */
-  private CompletableFuture<?> checkEnded(Deed deed) {
+  private CompletableFuture<Boolean> checkEnded(Deed deed) {
     Target target = deed.target();
-    if (deed.act().getVerb() != Verb.VERB_DELETE || !BatchIds.isSpread(target.batch())) {
-      return completedFuture(true);
+    if (deed.act().getVerb() != Verb.VERB_DELETE || !target.isSweep()) {
+      return completedFuture(false);
     }
     return Standings.COUNTS
         .read(finder, target.batch())
-        .thenAccept(
+        .thenApply(
             sweep -> {
               if (sweep.unfinished() > 0) {
                 throw unfinished(target);
               }
+              return sweep.counts().getCancelled() == sweep.counts().getTotal();
             });
   }
 
@@ -126,11 +130,12 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             });
   }
 
-  private CompletableFuture<OrderReply> send(Deed deed, JobSpec spec) {
+  private CompletableFuture<OrderReply> send(Deed deed, JobSpec spec, boolean allCancelled) {
     ActOnBatch.Builder act =
         ActOnBatch.newBuilder()
             .setBatch(deed.target().batch())
             .setAct(deed.act())
+            .setAllCancelled(allCancelled)
             .setQueuePrefix(deed.token().getQueuePrefix());
     JobId job = deed.target().job();
     if (job != null) {
@@ -155,6 +160,12 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
       case RULING_ACCEPTED -> reply;
       case RULING_KEY_CONFLICT -> throw Keys.conflict();
       case RULING_UNFINISHED -> throw unfinished(target);
+      case RULING_ORIGINAL_KEPT ->
+          throw CONFLICT.because(
+              ("%s is a rerun, and counts in the verdict on its original, so nothing was deleted."
+                      + " Delete the original first: `squall status %1$s` names it. To let a"
+                      + " failure pass a gate, waive it.")
+                  .formatted(target.id()));
       case RULING_NO_SUCH_JOB -> throw Refusal.noSuchJob(target.id());
       case RULING_FORBIDDEN,
           RULING_STALE,

@@ -12,6 +12,7 @@ import squall.api.Action;
 import squall.api.Limits;
 import squall.api.Token;
 import squall.api.Verb;
+import squall.api.Waiver;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
@@ -33,12 +34,16 @@ record Deed(Target target, int named, Act act, Action audit, Order stamp, Token 
   static Deed of(ActRequest request, Token token, int partitions) {
     Checks.atMost(
         "Bytes in a selector", request.getSelector().getSerializedSize(), Limits.JOB_BYTES);
-    Target target = Target.of(request.getSelector(), partitions);
+    Verb verb = request.getVerb();
+    Target target =
+        verb == Verb.VERB_WAIVE
+            ? Target.foldable(request.getSelector(), partitions)
+            : Target.of(request.getSelector(), partitions);
+    checkReason(request);
     String queue = target.scope().getQueue();
     if (target.batch() == 0 && queue.isEmpty()) {
       throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
     }
-    Verb verb = request.getVerb();
     Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
     Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
     switch (verb) {
@@ -48,11 +53,16 @@ record Deed(Target target, int named, Act act, Action audit, Order stamp, Token 
         act.setPriority(request.getPriority());
         audit.setDetail("priority " + request.getPriority());
       }
+      case VERB_WAIVE -> {
+        act.setWaiver(Waiver.newBuilder().setBy(token.getName()).setReason(request.getReason()));
+        act.setWithReruns(target.withReruns());
+        audit.setDetail(request.getReason());
+      }
       case VERB_DELETE -> checkDeletable(target);
       case VERB_HOLD, VERB_RELEASE -> {}
       case VERB_UNSPECIFIED, UNRECOGNIZED ->
           throw INVALID.because(
-              "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE or"
+              "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE or"
                   + " VERB_DELETE.");
     }
     audit.setWhat(verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT));
@@ -94,6 +104,16 @@ record Deed(Target target, int named, Act act, Action audit, Order stamp, Token 
       }
     }
     return indexes.nextClearBit(0);
+  }
+
+  private static void checkReason(ActRequest request) {
+    if (request.getVerb() != Verb.VERB_WAIVE && !request.getReason().isEmpty()) {
+      throw INVALID.because("`reason` is only for VERB_WAIVE.");
+    }
+    if (request.getVerb() == Verb.VERB_WAIVE && request.getReason().isBlank()) {
+      throw INVALID.because("A waiver needs a `reason`, which reports show beside the failure.");
+    }
+    Checks.atMost("Bytes in a reason", request.getReasonBytes().size(), Limits.REASON_BYTES);
   }
 
   private static void checkDeletable(Target target) {

@@ -57,7 +57,11 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
   private CompletableFuture<ExplainReply> job(JobId id, Job job) {
     return switch (job.getState()) {
       case JOB_STATE_RUNNING -> completedFuture(running(job.getAttemptsList().getLast()));
-      case JOB_STATE_SUCCEEDED -> completedFuture(because("succeeded", "It has succeeded."));
+      case JOB_STATE_SUCCEEDED ->
+          completedFuture(
+              because(
+                  "succeeded",
+                  job.getResult().getSkipped() ? "It skipped itself." : "It has succeeded."));
       case JOB_STATE_FAILED ->
           completedFuture(
               because(

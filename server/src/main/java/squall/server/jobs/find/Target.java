@@ -1,5 +1,6 @@
 package squall.server.jobs.find;
 
+import static squall.core.query.Selection.PARAM;
 import static squall.core.query.Selection.STATES;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
@@ -11,7 +12,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.Condition;
 import squall.api.Selector;
 import squall.core.model.BatchIds;
 import squall.core.model.IndexRanges;
@@ -39,7 +42,7 @@ public record Target(
   /** Any thread may call this. It reads nothing, so what it names may not exist. */
   public static Target of(Selector selector, int partitionCount) {
     if (selector.getWithReruns()) {
-      throw INVALID.because("`with_reruns` is only for counting, listing and failures.");
+      throw INVALID.because("`with_reruns` is only for counting, listing, failures and waivers.");
     }
     return foldable(selector, partitionCount);
   }
@@ -98,13 +101,18 @@ public record Target(
   /** Whether it takes all the jobs of what it names. */
   public boolean isWhole() {
     Filter filter = scope.getFilter();
-    return filter.getWhereCount() == 0 && (job != null || filter.getIndexes().isEmpty());
+    return keys().findAny().isEmpty() && (job != null || filter.getIndexes().isEmpty());
   }
 
   /** The states that it asks for; none if it takes any. */
   public List<String> states() {
     String states = scope.getFilter().getWhereOrDefault(STATE, "");
     return Splitter.on(',').omitEmptyStrings().splitToList(states);
+  }
+
+  /** Whether it takes or leaves out jobs by their state. */
+  public boolean isByState() {
+    return keys().anyMatch(STATE::equals);
   }
 
   /** The same, but in these states instead. */
@@ -136,17 +144,25 @@ public record Target(
 
   /** Whether it asks about a column or a tag. */
   boolean hasOwnKeys() {
-    return scope.getFilter().getWhereMap().keySet().stream()
-        .anyMatch(key -> !key.equals(STATE) && !key.equals(NAME));
+    return keys().anyMatch(key -> !key.equals(STATE) && !key.equals(NAME));
+  }
+
+  private Stream<String> keys() {
+    Filter filter = scope.getFilter();
+    return Stream.concat(
+        filter.getWhereMap().keySet().stream(),
+        filter.getWhereNotList().stream().map(Condition::getKey));
   }
 
   /** A slip in a key would otherwise select nothing, and look like good news. */
   void checkKeys(BatchHeader sweep) {
     List<String> known = new ArrayList<>(List.of(STATE, NAME));
-    known.addAll(sweep.getSweep().getColumnsList());
+    List<String> columns = sweep.getSweep().getColumnsList();
+    columns.forEach(name -> known.add(lower(name).equals(STATE) ? PARAM + name : name));
     known.addAll(new TreeMap<>(sweep.getSpec().getTagsMap()).keySet());
-    for (String key : scope.getFilter().getWhereMap().keySet()) {
-      if (known.stream().noneMatch(choice -> lower(choice).equals(key))) {
+    for (String key : keys().toList()) {
+      if (Stream.concat(known.stream(), columns.stream().map(name -> PARAM + name))
+          .noneMatch(choice -> lower(choice).equals(key))) {
         throw INVALID.because(
             Checks.abridge(
                 "This sweep has no column or tag %s. Choose from: %s."
@@ -166,17 +182,34 @@ public record Target(
       }
       var _ = Checks.parsed(() -> IndexRanges.parse(selector.getIndexes()));
     }
-    Checks.atMost("Conditions in `where`", selector.getWhereCount(), MAX_CONDITIONS);
+    Checks.atMost(
+        "Conditions in `where`",
+        selector.getWhereCount() + selector.getWhereNotCount(),
+        MAX_CONDITIONS);
     Map<String, String> where = new TreeMap<>();
     selector
         .getWhereMap()
         .forEach(
             (key, value) -> {
-              if (where.put(lower(key), lower(key).equals(STATE) ? states(value) : value) != null) {
+              if (where.put(lower(key), checked(key, value)) != null) {
                 throw INVALID.because("`where` has the key " + quote(lower(key)) + " twice.");
               }
             });
-    return Filter.newBuilder().setIndexes(selector.getIndexes()).putAllWhere(where);
+    Filter.Builder filter = Filter.newBuilder().setIndexes(selector.getIndexes());
+    for (Condition not : selector.getWhereNotList()) {
+      if (not.getKey().isEmpty()) {
+        throw INVALID.because("A condition in `where_not` has no `key`.");
+      }
+      filter
+          .addWhereNotBuilder()
+          .setKey(lower(not.getKey()))
+          .setValue(checked(not.getKey(), not.getValue()));
+    }
+    return filter.putAllWhere(where);
+  }
+
+  private static String checked(String key, String value) {
+    return lower(key).equals(STATE) ? states(value) : value;
   }
 
   private static String states(String text) {

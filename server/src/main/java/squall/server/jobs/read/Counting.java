@@ -39,7 +39,7 @@ public final class Counting {
   }
 
   private CompletableFuture<Counts> read(Target target) {
-    Counts.Builder sum = Counts.newBuilder().setFilteredByState(!target.states().isEmpty());
+    Counts.Builder sum = Counts.newBuilder().setFilteredByState(target.isByState());
     Scan scan =
         new Scan(
             page -> Query.newBuilder().setCount(page),

@@ -20,7 +20,6 @@ import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
-import squall.core.state.Ancestors;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Target;
@@ -112,9 +111,7 @@ record Reruns(Finder finder, Intake intake) {
             .clearIndexes()
             .setIndexBitmap(Codecs.encode(indexes))
             .setTotal(indexes.getCardinality())
-            .setRerunOf(target.batch())
-            .clearAncestors()
-            .addAllAncestors(Ancestors.of(header.getSweep()));
+            .setRerunOf(target.batch());
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header.toBuilder().setSweep(sweep)))
         .build();

@@ -1,0 +1,65 @@
+package squall.core.state;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.BatchIds;
+import squall.core.model.Store;
+
+/** Which sweeps are reruns of which. Every partition that holds a part of them knows it. */
+public final class Families {
+  private final Batches batches;
+
+  Families(Batches batches) {
+    this.batches = batches;
+  }
+
+  /** The sweep that this one reruns, if it is a rerun and that is still kept. */
+  public @Nullable Batch original(Batch batch) {
+    return batch.isRerun() ? batches.find(batch.header().getSweep().getRerunOf()) : null;
+  }
+
+  /** A batch, its reruns and theirs, oldest first. They are only to be read. */
+  public List<Batch> members(Batch first) {
+    List<Batch> members = new ArrayList<>(List.of(first));
+    for (int next = 0; next < members.size(); next++) {
+      members.get(next).reruns.stream()
+          .map(batches::find)
+          .filter(Objects::nonNull)
+          .forEach(members::add);
+    }
+    members.sort(Comparator.comparingLong(member -> member.id));
+    return members;
+  }
+
+  public void add(Batch sweep) {
+    Batch original = original(sweep);
+    if (original != null && !original.reruns.contains(sweep.id)) {
+      original.reruns.add(sweep.id);
+      batches.changed(original);
+    }
+  }
+
+  public void remove(Batch deleted) {
+    Batch original = original(deleted);
+    if (original != null && original.reruns.remove(deleted.id)) {
+      batches.changed(original);
+    }
+  }
+
+  /** In formats before 4, only a spread sweep's home listed its reruns. */
+  void complete(Store store) {
+    LongList spread = new LongArrayList();
+    store.scan(
+        Keys.BATCHES,
+        Keys.after(Keys.BATCHES),
+        (key, _) -> !BatchIds.isSpread(Keys.lastNumber(key)) || spread.add(Keys.lastNumber(key)));
+    for (long id : spread.toLongArray()) {
+      add(Objects.requireNonNull(batches.find(id)));
+    }
+  }
+}

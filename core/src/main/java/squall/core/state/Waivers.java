@@ -1,0 +1,59 @@
+package squall.core.state;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Waiver;
+import squall.core.model.Codecs;
+import squall.core.model.Footprints;
+import squall.core.model.Store;
+
+/**
+ * The waivers of one batch's failures. A job keeps its first. Who gave each and why is in the
+ * store, so that a batch's progress stays small.
+ */
+final class Waivers {
+  final RoaringBitmap jobs = new RoaringBitmap();
+  private final List<RoaringBitmap> byNumber = new ArrayList<>();
+
+  Waivers(List<ByteString> stored) {
+    stored.stream().map(Codecs::bitmap).forEach(this::list);
+  }
+
+  List<ByteString> encode() {
+    return byNumber.stream().map(Codecs::encode).toList();
+  }
+
+  /** None of these jobs may have one yet. */
+  void add(Store store, long batch, RoaringBitmap waived, Waiver waiver) {
+    store.put(Keys.waiver(batch, byNumber.size()), waiver.toByteArray());
+    list(waived);
+  }
+
+  /** The job must have one. */
+  Waiver of(Store store, long batch, int index) {
+    int number = 0;
+    while (!byNumber.get(number).contains(index)) {
+      number++;
+    }
+    byte[] stored = store.get(Keys.waiver(batch, number));
+    return Codecs.parse(Waiver.parser(), Objects.requireNonNull(stored, "A waiver is missing"));
+  }
+
+  void delete(Store store, long batch) {
+    for (int number = 0; number < byNumber.size(); number++) {
+      store.delete(Keys.waiver(batch, number));
+    }
+  }
+
+  long footprint() {
+    return (byNumber.size() + 1L) * Footprints.INDEX_SET + 2 * jobs.getLongSizeInBytes();
+  }
+
+  private void list(RoaringBitmap waived) {
+    byNumber.add(waived);
+    jobs.or(waived);
+  }
+}
