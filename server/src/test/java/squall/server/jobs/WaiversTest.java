@@ -18,6 +18,8 @@ import squall.api.Axis;
 import squall.api.CompleteRequest;
 import squall.api.Condition;
 import squall.api.Counts;
+import squall.api.FailuresReply;
+import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Lease;
@@ -108,6 +110,11 @@ class WaiversTest {
         .allMatch(job -> job.getWaiver().getAtMs() >= job.getSubmittedMs())
         .map(job -> job.getWaiver().getReason())
         .containsExactly("first", "second");
+    FailuresReply failures =
+        desk.call(
+            JobsService::failures, FailuresRequest.newBuilder().setSelector(id(sweep)).build());
+    assertThat(failures.getWaived()).isEqualTo(size / 100);
+    assertThat(failures.getGroups(0).getWaived()).isEqualTo(size / 100);
     var record = ListActionsRequest.newBuilder().setSelector(id(sweep)).build();
     assertThat(desk.call(JobsService::listActions, record).getActionsList())
         .map(Action::getDetail)
