@@ -45,6 +45,23 @@ class CampaignTest(unittest.TestCase):
         cls.cluster = stack.enter_context(local_cluster("--workers=1", "--slots=8"))
         cls.client = stack.enter_context(cls.cluster.client())
 
+    def test_a_backup_is_private_and_makes_a_cluster_with_the_same_jobs(self) -> None:
+        sweep = self.client.sweep(WAITS, array=range(1, 2001))
+        self.client.cancel(sweep)
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "backup")
+            worker = Client(self.cluster.urls, self.cluster.worker_token)
+            with worker, self.assertRaises(squall.DeniedError):
+                worker.back_up(file)
+            self.assertEqual(list(Path(folder).iterdir()), [])
+
+            self.assertEqual(self.client.back_up(file), file.stat().st_size)
+
+            self.assertEqual(file.stat().st_mode & 0o777, 0o600)
+            options = ["--server-count=1", "--workers=0", f"--restore={file}"]
+            with local_cluster(*options) as restored, restored.client() as client:
+                self.assertEqual(client.status(sweep), self.client.status(sweep))
+
     def run_job(self, spec: JobSpec, *files: File) -> Job:
         job_id = self.client.submit(spec, files=files)
         self.client.wait(job_id, timeout_s=60)

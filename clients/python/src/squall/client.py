@@ -11,7 +11,7 @@ from concurrent.futures import Future
 from pathlib import Path
 from urllib.parse import quote
 
-from . import _past_runs, _rows, _settings
+from . import _backup, _past_runs, _rows, _settings
 from ._batcher import Batcher
 from ._calls import Cluster
 from ._json import Json, encode, encode_with, present
@@ -200,6 +200,18 @@ class Client:
     def prioritize(self, target: Target, priority: int) -> int:
         """Gives jobs another priority, and returns how many this changed."""
         return self._act("VERB_PRIORITIZE", target, priority)
+
+    def back_up(self, file: str | os.PathLike[str]) -> int:
+        """Saves the whole cluster, as of one instant, and returns the file's size.
+
+        It needs an admin's token. The file is written whole or not at all, for its owner alone.
+        """
+
+        def page_at(cursor: str) -> Json:
+            patience_s = _BULK_S if cursor else _SCAN_S
+            return self._post("/v1/cluster/backup", {"cursor": cursor}, patience_s)
+
+        return _backup.save(page_at, file)
 
     def call(self, path: str, body: Json | None = None) -> Json:
         """Makes any call of the HTTP API that is safe to repeat: a POST, or with no body a GET."""

@@ -2,6 +2,7 @@ package squall.client;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import squall.api.BackupRequest;
 import squall.api.FollowRequest;
 import squall.api.LeaseRequest;
 import squall.api.ListJobsRequest;
@@ -30,6 +31,9 @@ record Pace(Duration patience, Duration limit) {
     }
     if (request instanceof LeaseRequest lease) {
       return SINGLE.after(Duration.ofMillis(lease.getWaitMs()));
+    }
+    if (request instanceof BackupRequest backup) {
+      return backup.getCursor().isEmpty() ? SCAN : BULK;
     }
     if (request instanceof ListJobsRequest) {
       return BULK;

@@ -3,11 +3,13 @@ package squall.client;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
@@ -173,6 +175,19 @@ public final class SquallClient implements AutoCloseable {
   /** Carries on from a {@link Follower#cursor}. */
   public Follower follow(Selector selector, String cursor) {
     return new Follower(this, selector, cursor);
+  }
+
+  /**
+   * Saves the whole cluster, as of one instant, and gives the file's size. It needs an admin's
+   * token. The file is written whole or not at all, for its owner alone.
+   */
+  public long backUp(Path file) throws IOException {
+    return backUp(file, written -> {});
+  }
+
+  /** The same, telling {@code progress} how many bytes are written: 0 again if it begins again. */
+  public long backUp(Path file, LongConsumer progress) throws IOException {
+    return new BackupDownload(this, progress).saveAs(file);
   }
 
   private static JobRequest jobRequest(String id) {

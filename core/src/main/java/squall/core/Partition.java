@@ -113,6 +113,18 @@ public final class Partition {
     return replies;
   }
 
+  /**
+   * Queues every running job, as of the last entry and this time. It is for a state from a backup,
+   * before any replica runs on it.
+   */
+  public void endLeases(long wallMs) {
+    Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
+    state.beginEntry(state.now.index(), ByteString.EMPTY, new Entry(Entry.FORMAT, nothing, 0));
+    leases.endAll();
+    state.policies.sendPermits();
+    state.endEntry();
+  }
+
   private void renew(Renewals renewals, boolean answering, Replies.Builder replies) {
     int count = renewals.getBatchesCount();
     IntConsumer prefetch =

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 import squall.platform.Disk;
 import squall.platform.Loop;
 import squall.platform.Platform;
+import squall.replication.backup.Backups;
+import squall.replication.backup.Shares;
 import squall.replication.directory.Directories;
 import squall.replication.directory.DirectoryClient;
 import squall.replication.directory.DirectoryMachine;
@@ -49,6 +52,7 @@ public final class Node implements Cluster {
   private final Site site;
   private final Groups groups;
   private final Services services;
+  private final Backups backups;
   private final Retention retention;
   private final DirectoryClient directory;
   private final Trust trust;
@@ -69,7 +73,10 @@ public final class Node implements Cluster {
     Loop reader = platform.newBackgroundLoop("snapshots");
     site = new Site(config.tuning(), roster, storage, marks, reader, withDirectory(machines));
     groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
-    services = new Services(platform.newLoop("services"), platform.network(), roster);
+    Loop calls = platform.newLoop("services");
+    services = new Services(calls, platform.network(), roster);
+    Shares.serve(services, calls, groups.replicas().subList(0, partitions()), config.tuning());
+    backups = new Backups(this, config.clusterId(), services, calls);
     retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
     directory = new DirectoryClient(control, roster, gossip, groups);
     trust = new Trust(control, roster, services, groups);
@@ -167,6 +174,20 @@ public final class Node implements Cluster {
   /** Vouches that a running server's disk is no old copy, so that it waits for no absent member. */
   public void trustServer(String name, Executor on, Consumer<Answer> callback) {
     trust.grant(name, via(on, callback));
+  }
+
+  /**
+   * Gives the next page of a backup. An empty cursor begins one, of all partitions at one instant,
+   * and of all settings but those named.
+   */
+  public void backUp(
+      ByteString cursor, Set<String> omitted, Executor on, Consumer<BackupAnswer> callback) {
+    backups
+        .loop()
+        .execute(
+            cursor.isEmpty()
+                ? () -> backups.begin(omitted, via(on, callback))
+                : () -> backups.next(cursor, via(on, callback)));
   }
 
   /** Passes all leadership to other servers, for good. Calls still work until the process ends. */

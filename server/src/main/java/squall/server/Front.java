@@ -1,12 +1,17 @@
 package squall.server;
 
 import io.grpc.BindableService;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import squall.platform.KeyValueStore;
 import squall.platform.Loop;
 import squall.replication.Cluster;
 import squall.replication.Machine;
+import squall.replication.NodeConfig;
+import squall.replication.backup.BackupReader;
+import squall.replication.backup.Restore;
 import squall.server.chores.Courier;
 import squall.server.chores.PermitBroker;
 import squall.server.fleet.FleetsService;
@@ -59,6 +64,18 @@ public final class Front {
   public static Machine.Factory machines(
       int partitions, BooleanSupplier diskShort, Comparisons comparisons) {
     return PartitionMachine.factory(partitions, diskShort, comparisons);
+  }
+
+  /** Fills a founder's empty store from a backup. No lease outlives that. */
+  public static void restore(KeyValueStore store, NodeConfig founder, BackupReader backup)
+      throws IOException {
+    long takenMs = backup.header().getTakenMs();
+    Restore.fill(
+        store,
+        founder,
+        backup,
+        (state, number) ->
+            PartitionMachine.endLeases(number, founder.partitions(), state, takenMs));
   }
 
   public List<BindableService> services() {

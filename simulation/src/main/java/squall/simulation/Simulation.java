@@ -18,6 +18,7 @@ import squall.simulation.check.ServerLogs;
 import squall.simulation.check.Trace;
 import squall.simulation.check.Truth;
 import squall.simulation.client.Submitter;
+import squall.simulation.cluster.Backup;
 import squall.simulation.cluster.Reply;
 import squall.simulation.cluster.ServerProcess;
 import squall.simulation.cluster.Servers;
@@ -43,11 +44,23 @@ public final class Simulation {
   private final Submitter submitter;
 
   public Simulation(long seed, Setup setup, @Nullable PrintStream story) {
-    stage = Stage.of(seed, setup, story);
+    this(Stage.of(seed, setup, story), null);
+  }
+
+  private Simulation(Stage stage, @Nullable Backup backup) {
+    this.stage = stage;
     trace = stage.trace();
-    servers = new Servers(stage);
+    servers = new Servers(stage, backup);
     wire = new Wire(stage, servers);
     submitter = new Submitter(stage, wire);
+  }
+
+  /** A new cluster in a world of its own, made from a backup of this one. */
+  public Simulation restored(Backup backup, Setup setup, @Nullable PrintStream story) {
+    Stage next = Stage.of(stage.random().nextLong(), setup, story);
+    next.audit().expectRestore(stage.audit(), backup.cut(), backup.takenMs());
+    next.history().stopJudging();
+    return new Simulation(next, backup);
   }
 
   public Stage stage() {
@@ -171,7 +184,7 @@ public final class Simulation {
   }
 
   /** Replicas are compared as they apply an entry, so each partition is sent empty ones. */
-  private void compareReplicas() {
+  public void compareReplicas() {
     trace.throwIfBreached();
     stage.audit().compareAll();
     await(

@@ -8,6 +8,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Tuning;
+import squall.simulation.check.Check;
+import squall.simulation.client.Archivist;
 import squall.simulation.client.Campaign;
 import squall.simulation.client.Flooder;
 import squall.simulation.client.Follower;
@@ -16,6 +18,8 @@ import squall.simulation.client.SimWorker;
 import squall.simulation.client.Steerer;
 import squall.simulation.client.Tidier;
 import squall.simulation.client.UnrulyWorker;
+import squall.simulation.cluster.Backup;
+import squall.simulation.cluster.Setup;
 import squall.simulation.cluster.Stage;
 import squall.simulation.cluster.Wire;
 import squall.simulation.fault.Fault;
@@ -38,6 +42,8 @@ final class Trial {
   private final Wire wire;
   private final Campaign campaign;
   private final Steerer steerer;
+  private final Archivist archivist;
+  private final @Nullable PrintStream story;
   private final List<SimWorker> workers = new ArrayList<>();
   private final List<UnrulyWorker> unruly = new ArrayList<>();
 
@@ -48,6 +54,8 @@ final class Trial {
     wire = simulation.wire();
     campaign = new Campaign(stage, wire, simulation.submitter());
     steerer = new Steerer(stage, wire, simulation.submitter());
+    archivist = new Archivist(stage, simulation.servers());
+    this.story = story;
   }
 
   static Verdict run(long seed, @Nullable PrintStream story) {
@@ -94,6 +102,12 @@ final class Trial {
     if (follower != null) {
       simulation.await("the cursor", () -> follower.seen() == simulation.truth().submitted());
     }
+    simulation.await("the backup", archivist::isIdle);
+    if (!archivist.backups().isEmpty()) {
+      Backup backup = stage.any(archivist.backups());
+      restore(backup);
+      restore(backup);
+    }
     if (stage.oneIn(10)) {
       deleteAllUnderFaults(nemesis);
     }
@@ -101,6 +115,21 @@ final class Trial {
     if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
       deleteWhileOthersRun(nemesis);
     }
+  }
+
+  /** Whatever was on its way at the cut must still arrive, or some job would never end. */
+  private void restore(Backup backup) {
+    Setup setup = plan.setup().withServers(plan.setup().replicas() + stage.between(0, 2));
+    Simulation next = simulation.restored(backup, setup, story);
+    stage.trace().count("unfinished jobs restored", next.truth().unfinished());
+    next.awaitHealthy();
+    next.compareReplicas();
+    stage.trace().require(next.truth().running() == 0, Check.BACKUP, "A lease was restored.");
+    stage.trace().throwIfBreached();
+    new Steerer(next.stage(), next.wire(), next.submitter()).releaseAll();
+    var _ = new SimWorker(next.stage(), next.servers(), RESCUE_SLOTS);
+    next.awaitEnd();
+    next.compareReplicas();
   }
 
   private void deleteWhileOthersRun(Nemesis nemesis) {
@@ -175,6 +204,9 @@ final class Trial {
     if (plan.floods()) {
       Flooder flooder = new Flooder(stage, simulation.servers(), simulation.submitter());
       stage.repeat(plan.stormMs() / 3, storming, flooder::flood);
+    }
+    if (stage.oneIn(4)) {
+      stage.repeat(plan.stormMs() / 8, storming, archivist::backUp);
     }
     if (plan.caps()) {
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);

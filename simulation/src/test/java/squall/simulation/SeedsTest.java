@@ -25,6 +25,8 @@ final class SeedsTest {
     assertThat(search.tallies())
         .containsKeys(
             "acts at once",
+            "backups begun again",
+            "unfinished jobs restored",
             "changes of servers",
             "disks lost",
             "floods",

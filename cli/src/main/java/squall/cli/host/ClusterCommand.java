@@ -3,10 +3,11 @@ package squall.cli.host;
 import picocli.CommandLine.Command;
 
 @Command(
-    description = "Make a cluster, see how it is, and add or remove servers.",
+    description = "Make a cluster, see how it is, back it up, and add or remove servers.",
     subcommands = {
       ClusterInitCommand.class,
       ClusterStatusCommand.class,
+      ClusterBackupCommand.class,
       ClusterAddCommand.class,
       ClusterTrustCommand.class,
       ClusterRemoveCommand.class

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
@@ -20,6 +22,7 @@ import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
+import squall.server.host.config.Backup;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ClusterFolder;
 
@@ -82,8 +85,11 @@ final class ClusterInitCommand implements Callable<Integer> {
       description = "Trust your own authority, and bring your own server certificates.")
   private @Nullable Path caFile;
 
+  @Mixin private final RestoreOption restore;
+
   ClusterInitCommand(Terminal terminal) {
     this.terminal = terminal;
+    restore = new RestoreOption(terminal);
   }
 
   @Override
@@ -93,11 +99,13 @@ final class ClusterInitCommand implements Callable<Integer> {
     }
     boolean remote = !parse(false).stream().allMatch(Addresses::isLocal);
     List<Server> all = parse(requireNonNullElse(tls, remote || caFile != null));
-    int count = requireNonNullElse(partitions, ClusterConfig.defaultPartitions(all.size()));
+    ClusterFolder folder = new ClusterFolder(dir);
+    Optional<Backup> backup = restore.checkedFor(folder);
+    int usual = backup.map(Backup::partitions).orElse(ClusterConfig.defaultPartitions(all.size()));
+    int count = requireNonNullElse(partitions, usual);
     ClusterConfig config =
         ClusterConfig.fresh(all, count, replicas).withLimits(lease, backlogLimit);
-    ClusterFolder folder = new ClusterFolder(dir);
-    folder.found(config, caFile);
+    folder.found(config, caFile, backup);
     announce(folder, config);
     return ExitCode.OK;
   }

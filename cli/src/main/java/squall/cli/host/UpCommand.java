@@ -22,6 +22,7 @@ import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
+import squall.server.host.config.Backup;
 import squall.server.host.config.ClusterConfig;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.config.PrivateFiles;
@@ -69,9 +70,12 @@ final class UpCommand implements Callable<Integer> {
       description = "Refuse submissions beyond this many unfinished jobs. Default: no limit.")
   private @Nullable Long backlogLimit;
 
+  @Mixin private final RestoreOption restore;
+
   UpCommand(Terminal terminal) {
     this.terminal = terminal;
     this.folder = new LocalFolder(terminal);
+    this.restore = new RestoreOption(terminal);
   }
 
   @Override
@@ -80,17 +84,18 @@ final class UpCommand implements Callable<Integer> {
     checkRange("--workers", workers, 0, MAX_WORKERS);
     checkRange("--slots", slots, 1, Limits.SLOTS);
     checkRange("--port", port, 1, 65_536 - 2 * requireNonNullElse(serverCount, 3));
-    ClusterConfig fresh = withLimits(freshConfig());
+    Optional<Backup> backup = restore.checkedFor(new ClusterFolder(folder.path()));
+    ClusterConfig fresh = withLimits(freshConfig(backup));
     Path dir = PrivateFiles.createFolder(folder.path()).toRealPath();
     try (var _ = folder.lock()) {
       ClusterFolder files = new ClusterFolder(dir);
       Optional<LocalCluster> before = LocalCluster.read(dir);
-      if (files.exists()) {
+      if (files.exists() && backup.isEmpty()) {
         reopen(files, before);
       } else {
         LocalStart.checkPortsFree(fresh.servers());
         warnIfInUse(dir);
-        files.found(fresh, null);
+        files.found(fresh, null, backup);
       }
       announce(start(files, before), dir);
     }
@@ -142,14 +147,15 @@ final class UpCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterConfig freshConfig() {
+  private ClusterConfig freshConfig(Optional<Backup> backup) {
     int first = requireNonNullElse(port, DEFAULT_PORT);
     List<Server> servers =
         IntStream.range(0, requireNonNullElse(serverCount, 3))
             .mapToObj(i -> "server-" + (i + 1) + "=127.0.0.1:" + (first + 2 * i))
             .map(text -> Addresses.server(text, null, false))
             .toList();
-    return ClusterConfig.fresh(servers, ClusterConfig.defaultPartitions(servers.size()), 3);
+    int usual = ClusterConfig.defaultPartitions(servers.size());
+    return ClusterConfig.fresh(servers, backup.map(Backup::partitions).orElse(usual), 3);
   }
 
   private ClusterConfig withLimits(ClusterConfig config) {

@@ -3,11 +3,8 @@ package squall.cli.results;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +18,7 @@ import squall.cli.Terminal;
 import squall.cli.output.Text;
 import squall.cli.select.Selection;
 import squall.cli.select.Selectors;
+import squall.client.Drafts;
 import squall.client.SquallClient;
 
 @Command(
@@ -73,9 +71,7 @@ final class ExportCommand extends ClientCommand {
       try (OutputStream out = open(draft, file.toString().endsWith(".gz"))) {
         jobs = new Export(client, out).write(selector);
       }
-      sync(draft);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      sync(file.toAbsolutePath().resolveSibling("."));
+      Drafts.publish(draft, file);
       return jobs;
     } finally {
       Files.deleteIfExists(draft);
@@ -85,12 +81,6 @@ final class ExportCommand extends ClientCommand {
   private static OutputStream open(Path file, boolean compressed) throws IOException {
     OutputStream out = Files.newOutputStream(file);
     return new BufferedOutputStream(compressed ? new QuickGzip(out) : out, BUFFER_BYTES);
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 
   private static final class QuickGzip extends GZIPOutputStream {

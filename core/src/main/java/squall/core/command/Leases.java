@@ -162,11 +162,21 @@ public final class Leases {
     if (shipment != 0) {
       batches.started().forEachShippedIn(shipment, astray::add);
     }
-    astray.removeIf(job -> !job.isRunning());
-    astray.sort(Started.BY_ID);
-    for (Started job : astray) {
-      Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_RELEASED);
-      ledger.requeue(job, attempt.setDetail("The lease never reached its worker."), 0);
+    takeBack(astray, "The lease never reached its worker.");
+  }
+
+  /** The same for every running job, in a cluster that is made from a backup. */
+  public void endAll() {
+    List<Started> all = new ArrayList<>();
+    batches.started().forEachWithDeadline(all::add);
+    takeBack(all, "The cluster was restored from a backup.");
+  }
+
+  private void takeBack(List<Started> jobs, String why) {
+    jobs.removeIf(job -> !job.isRunning());
+    jobs.sort(Started.BY_ID);
+    for (Started job : jobs) {
+      ledger.requeue(job, job.attempt().setOutcome(Outcome.OUTCOME_RELEASED).setDetail(why), 0);
     }
   }
 

@@ -193,6 +193,11 @@ public final class StartedJobs {
     return (int) HashCommon.murmurHash3(HashCommon.mix(batch) + index);
   }
 
+  /** Visits at least those that are running or backing off. */
+  public void forEachWithDeadline(Consumer<Started> visitor) {
+    forEachDueBy(Long.MAX_VALUE, visitor);
+  }
+
   /** Visits those whose holder has not been heard from since this shipment granted them. */
   public void forEachShippedIn(long shipment, Consumer<Started> visitor) {
     forEachWithin(Column.SHIPMENT, shipment, shipment, visitor);

@@ -29,6 +29,8 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
 
+  private static final String STORE = "store";
+
   private final Path storeFolder;
   private final Path discardedFolder;
   private final FileDisk disk;
@@ -47,7 +49,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   public RealPlatform(Path folder, PeerSettings peers) throws IOException {
     // Unpacking the library takes a good part of the start-up, so it overlaps with the rest.
     Thread.ofPlatform().name("store-loader").daemon().start(RocksSettings::loadLibrary);
-    storeFolder = folder.resolve("store");
+    storeFolder = folder.resolve(STORE);
     discardedFolder = folder.resolve("store.discarded");
     disk = new FileDisk(folder);
     lock = lock(folder);
@@ -61,6 +63,11 @@ public final class RealPlatform implements Platform, AutoCloseable {
       throw e;
     }
     restarter = newLoop("restart");
+  }
+
+  /** Opens the store of a data folder that no server is using. */
+  public static KeyValueStore openStoreIn(Path folder) {
+    return RocksStore.open(folder.resolve(STORE));
   }
 
   @Override

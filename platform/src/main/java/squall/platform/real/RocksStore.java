@@ -229,7 +229,8 @@ public final class RocksStore implements KeyValueStore {
     // Without the bound, a scan of an empty range would walk its neighbours' tombstones.
     try (Slice bound = new Slice(to);
         ReadOptions bounded = new ReadOptions().setSnapshot(moment).setIterateUpperBound(bound);
-        RocksIterator keys = db.newIterator(bounded)) {
+        // A snapshot is read through once, and must not push out what the replicas use.
+        RocksIterator keys = db.newIterator(bounded.setFillCache(moment == null))) {
       keys.seek(from);
       while (keys.isValid() && visitor.test(keys.key(), keys.value())) {
         keys.next();

@@ -44,6 +44,7 @@ final class Applier implements Machine.CommandLog {
   private long applied;
   private boolean due;
   private boolean closed;
+  private int pauses;
 
   Applier(Seat seat, Saved saved) {
     this.seat = seat;
@@ -74,6 +75,16 @@ final class Applier implements Machine.CommandLog {
   /** No save is begun or written after this, so that none can undo a snapshot. */
   void close() {
     closed = true;
+  }
+
+  /** Nothing is applied until each pause has had its {@link #resume}. */
+  void pause() {
+    pauses++;
+  }
+
+  void resume() {
+    pauses--;
+    wake();
   }
 
   void wake() {
@@ -126,7 +137,7 @@ final class Applier implements Machine.CommandLog {
   /** Takes its turn, and returns about how many bytes of it that used. */
   long applyUpTo(long limitBytes) {
     due = false;
-    if (closed) {
+    if (closed || pauses > 0) {
       return 0;
     }
     long usedBytes = 0;

@@ -68,6 +68,24 @@ final class Leader implements Applier.Audience {
     return ready;
   }
 
+  boolean closed() {
+    return closed;
+  }
+
+  Cut pause(long limitMs) {
+    return new Cut(seat, this, applier, limitMs);
+  }
+
+  /** Says whether a majority still follows this term. */
+  void confirm(Consumer<Boolean> done) {
+    if (closed) {
+      done.accept(false);
+    } else {
+      reads.confirm(done);
+      wake();
+    }
+  }
+
   long pinnedSegment() {
     return feeds.pinnedSegment();
   }

@@ -2,6 +2,7 @@ package squall.replication.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import squall.replication.Answer;
 import squall.replication.Machine;
 
@@ -13,11 +14,13 @@ import squall.replication.Machine;
 final class Reads {
   private static final int MAX_WAITING = 100_000;
 
+  private record Read(Runnable confirmed, Runnable deposed) {}
+
   private final Seat seat;
   private final Feeds feeds;
   private final Machine machine;
-  private List<Request> waiting = new ArrayList<>();
-  private List<Request> checking = List.of();
+  private List<Read> waiting = new ArrayList<>();
+  private List<Read> checking = List.of();
   private long round;
 
   Reads(Seat seat, Feeds feeds, Machine machine) {
@@ -28,11 +31,16 @@ final class Reads {
 
   void add(Request query) {
     if (waiting.size() < MAX_WAITING) {
-      waiting.add(query);
+      waiting.add(new Read(() -> run(query), query.redirect()));
     } else {
       query.answer(
           new Answer.Refused("Partition " + seat.group + " has too many queries waiting."));
     }
+  }
+
+  /** The check alone, with no query. */
+  void confirm(Consumer<Boolean> done) {
+    waiting.add(new Read(() -> done.accept(true), () -> done.accept(false)));
   }
 
   void advance() {
@@ -53,8 +61,8 @@ final class Reads {
   }
 
   void close() {
-    checking.forEach(query -> query.redirect().run());
-    waiting.forEach(query -> query.redirect().run());
+    checking.forEach(read -> read.deposed().run());
+    waiting.forEach(read -> read.deposed().run());
   }
 
   private void askForConfirmation() {
@@ -63,13 +71,15 @@ final class Reads {
 
   private void runIfConfirmed() {
     if (!checking.isEmpty() && feeds.majority(round, Feed::round) >= round) {
-      List<Request> confirmed = checking;
+      List<Read> confirmed = checking;
       checking = List.of();
-      for (Request query : confirmed) {
-        if (query.deadlineMs() > seat.loop.nowMs()) {
-          machine.query(query.body(), bytes -> query.answer(new Answer.Value(bytes)));
-        }
-      }
+      confirmed.forEach(read -> read.confirmed().run());
+    }
+  }
+
+  private void run(Request query) {
+    if (query.deadlineMs() > seat.loop.nowMs()) {
+      machine.query(query.body(), bytes -> query.answer(new Answer.Value(bytes)));
     }
   }
 }

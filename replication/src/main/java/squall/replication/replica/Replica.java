@@ -377,7 +377,7 @@ public final class Replica {
         });
   }
 
-  private @Nullable Leader leader() {
+  @Nullable Leader leader() {
     return participant == null ? null : participant.leader();
   }
 

@@ -2,6 +2,7 @@ package squall.replication.replica;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Disk;
@@ -26,7 +27,7 @@ public final class Retention {
   /** The log shrinks to leave this much of the disk free, or a quarter of a small one. */
   private static final long SPARE_BYTES = 2L << 30;
 
-  /** How many times its cap the log may grow to, while a follower needs it after a snapshot. */
+  /** How many times its cap the log may grow to, while a follower or a backup needs it. */
   private static final int PINNED_CAPS = 4;
 
   private final Site site;
@@ -74,7 +75,7 @@ public final class Retention {
     long affordable = room - Math.min(SPARE_BYTES, disk.totalBytes() / 4);
     // The last third is for the store, which a round gives whatever is still needed of the log.
     long cap = Math.min(Math.min(tuning.logCapBytes(), room / 3 * 2), affordable);
-    long pinned = replicas.stream().mapToLong(Replica::pinnedSegment).min().orElseThrow();
+    long pinned = pinnedSegment();
     long last = 0;
     for (Segment segment : segments.subList(0, Math.max(0, segments.size() - 1))) {
       boolean old = loop.nowMs() - segment.writtenAtMs() > shareOfAge * tuning.logKeepMs();
@@ -89,6 +90,14 @@ public final class Retention {
       weight -= segment.weight();
     }
     return last;
+  }
+
+  private long pinnedSegment() {
+    return LongStream.concat(
+            replicas.stream().mapToLong(Replica::pinnedSegment),
+            site.snapshotsOfBackups.stream().mapToLong(Snapshot::firstSegment))
+        .min()
+        .orElseThrow();
   }
 
   private void release(int next, long through) {

@@ -1,5 +1,7 @@
 package squall.replication.replica;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,6 +26,7 @@ public final class Site {
 
   final AtomicInteger groupsLed = new AtomicInteger();
   final AtomicInteger snapshotsBeingSent = new AtomicInteger();
+  final Set<Snapshot> snapshotsOfBackups = ConcurrentHashMap.newKeySet();
   final String self;
   final Tuning tuning;
   final Throttle snapshotTraffic;

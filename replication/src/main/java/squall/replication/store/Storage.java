@@ -20,8 +20,6 @@ import squall.replication.log.Remains;
 import squall.replication.log.SharedLog;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Identity;
-import squall.replication.wire.Membership;
-import squall.replication.wire.Saved;
 
 /** All that a server keeps on disk, opened and checked. */
 public final class Storage {
@@ -200,16 +198,13 @@ public final class Storage {
     }
   }
 
-  /** Every founder's replica starts from the same empty state, as if at entry 1 of term 1. */
+  /** Every founder's replica starts from the same state, which is empty unless it was restored. */
   private void found(KeyValueStore opened, Directory directory) throws IOException {
     List<Change> changes = new ArrayList<>();
     for (int group = 0; group < directory.getPlacementsCount(); group++) {
       List<String> voters = directory.getPlacements(group).getServersList();
       if (voters.contains(config.self()) && StoreKeys.readSaved(opened, group).getSlot() == 0) {
-        Saved.Builder first = Saved.newBuilder().setLineage(1).setSlot(1);
-        first.setIndex(1).setTerm(1).setReleased(1).setReleasedTerm(1);
-        first.setMembership(Membership.newBuilder().setIndex(1).setTerm(1).addAllVoters(voters));
-        changes.add(StoreKeys.writeSaved(group, first.build()));
+        changes.add(StoreKeys.writeFounded(group, 1, voters));
       }
     }
     opened.write(changes);

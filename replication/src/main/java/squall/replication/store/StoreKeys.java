@@ -11,6 +11,7 @@ import squall.platform.KeyValueStore.DeleteRange;
 import squall.platform.KeyValueStore.Put;
 import squall.platform.OrderedReads;
 import squall.replication.log.DamageException;
+import squall.replication.wire.Membership;
 import squall.replication.wire.Saved;
 
 /**
@@ -20,6 +21,7 @@ import squall.replication.wire.Saved;
  */
 public record StoreKeys(int group, int slot) {
   public static final int FORMAT = 1;
+  public static final int FIRST_SLOT = 1;
 
   private static final int PREFIX_BYTES = 3;
   private static final int LAST_SLOT = 254;
@@ -47,6 +49,14 @@ public record StoreKeys(int group, int slot) {
   public static Change writeSaved(int group, Saved saved) {
     byte[] value = saved.toBuilder().setFormat(FORMAT).build().toByteArray();
     return new Put(new StoreKeys(group, 0).first(), value);
+  }
+
+  /** Has a founder's replica start from what the first slot holds, as of an entry of term 1. */
+  public static Change writeFounded(int group, long index, List<String> voters) {
+    Saved.Builder first = Saved.newBuilder().setLineage(1).setSlot(FIRST_SLOT);
+    first.setIndex(index).setTerm(1).setReleased(index).setReleasedTerm(1);
+    first.setMembership(Membership.newBuilder().setIndex(index).setTerm(1).addAllVoters(voters));
+    return writeSaved(group, first.build());
   }
 
   public StoreKeys next() {

@@ -1,6 +1,8 @@
 package squall.server.host;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -8,6 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.AddServerRequest;
 import squall.api.AdminGrpc;
+import squall.api.BackupPage;
+import squall.api.BackupRequest;
 import squall.api.ClusterStatus;
 import squall.api.ClusterStatusRequest;
 import squall.api.Done;
@@ -19,6 +23,7 @@ import squall.api.Token;
 import squall.api.TrustServerRequest;
 import squall.platform.Loop;
 import squall.replication.Answer;
+import squall.replication.BackupAnswer;
 import squall.replication.Node;
 import squall.replication.Server;
 import squall.server.call.Caller;
@@ -28,7 +33,7 @@ import squall.server.host.config.Addresses;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
 
-/** Servers and tokens. Every change is logged with the name of the token that made it. */
+/** Servers, backups and tokens. Every change is logged with the name of the token that made it. */
 final class AdminService extends AdminGrpc.AdminImplBase {
   private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
 
@@ -97,6 +102,26 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   }
 
   @Override
+  public void backup(BackupRequest request, StreamObserver<BackupPage> caller) {
+    String by = callerName();
+    ByteString cursor = request.getCursor();
+    Set<String> secrets = Set.of(TokenTable.SETTING);
+    Calls.answerOnLoop(
+        loop,
+        caller,
+        () ->
+            Calls.<BackupAnswer>ask(done -> node.backUp(cursor, secrets, loop, done))
+                .thenApply(AdminService::page)
+                .thenApply(
+                    page -> {
+                      if (cursor.isEmpty()) {
+                        logged(by, "began a backup");
+                      }
+                      return page;
+                    }));
+  }
+
+  @Override
   public void createToken(Token request, StreamObserver<Token> caller) {
     String by = callerName();
     Token token =
@@ -158,6 +183,19 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                   case Answer.Refused(String reason) -> throw Kind.CONFLICT.because(reason);
                   case Answer.Unknown(String reason) -> throw Kind.UNAVAILABLE.because(reason);
                 });
+  }
+
+  private static BackupPage page(BackupAnswer answer) {
+    return switch (answer) {
+      case BackupAnswer.Page(var data, var cursor) ->
+          BackupPage.newBuilder().setData(data).setCursor(cursor).build();
+      case BackupAnswer.NotNow(String reason) -> throw Kind.UNAVAILABLE.because(reason);
+      case BackupAnswer.Lost(String reason) ->
+          throw Kind.CONFLICT.because(reason + " Begin a new backup.");
+      case BackupAnswer.BadCursor _ ->
+          throw Kind.INVALID.because(
+              "That is not the `cursor` of a backup's page. Give none to begin a backup.");
+    };
   }
 
   private static String callerName() {

@@ -21,6 +21,7 @@ import squall.core.proto.Replies;
 import squall.core.state.StateHashes;
 import squall.platform.Loop;
 import squall.platform.StoreException;
+import squall.replication.Keyspace;
 import squall.replication.Machine;
 
 /** Runs a partition's rules as one replica's state machine. The replica's loop owns it. */
@@ -57,6 +58,17 @@ public final class PartitionMachine implements Machine {
             slices.computeIfAbsent(loop, ReadSlices::new),
             diskShort,
             comparisons);
+  }
+
+  /** Queues the running jobs of a state from a backup, which refers to no log, and saves it. */
+  public static void endLeases(int number, int partitions, Keyspace state, long wallMs) {
+    CommandLog none =
+        (index, _, _, _) -> {
+          throw new IllegalStateException("The backup lacks the data of entry " + index + ".");
+        };
+    Partition partition = Partition.open(number, partitions, new ReplicaStore(state, none));
+    partition.endLeases(wallMs);
+    partition.save(0);
   }
 
   private PartitionMachine(

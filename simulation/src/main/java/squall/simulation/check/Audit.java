@@ -20,6 +20,7 @@ public final class Audit {
   private final Trace trace;
   private final Truth truth;
   private final StartRules starts;
+  private final CutRules cuts;
   private final List<LeaseRules> leases;
   private boolean watching = true;
 
@@ -30,6 +31,7 @@ public final class Audit {
     this.trace = trace;
     truth = new Truth(partitions);
     starts = new StartRules(trace, truth);
+    cuts = new CutRules(world, trace, partitions);
     leases =
         IntStream.range(0, partitions)
             .mapToObj(_ -> new LeaseRules(world, trace, truth, leaseMs))
@@ -42,6 +44,22 @@ public final class Audit {
 
   public StartRules starts() {
     return starts;
+  }
+
+  public CutRules cuts() {
+    return cuts;
+  }
+
+  /**
+   * Before any server starts: expects what another cluster held at these entries, without its
+   * leases. That comes from its log, so a backup that lacks anything is found out.
+   */
+  public void expectRestore(Audit original, List<Long> cut, long takenMs) {
+    cuts.restoredFrom(original.cuts);
+    for (int partition = 0; partition < cut.size(); partition++) {
+      Reference source = original.truth.partition(partition);
+      truth.partition(partition).restore(source, cut.get(partition), takenMs);
+    }
   }
 
   /**
@@ -123,6 +141,10 @@ public final class Audit {
     if (trace.isTold()) {
       trace.note("entry %d.%d: %s", partition, index, Entries.describe(commands, replies));
     }
+    cuts.committed(partition, index);
+    replies
+        .getGrantsList()
+        .forEach(grant -> EncodedLeases.decode(grant.getLeasesList()).forEach(cuts::granted));
     leases.get(partition).applied(commands, replies, reference.justChanged());
     replies
         .getGrantsList()

@@ -26,6 +26,8 @@ public enum Check {
   ONE_LOG,
   /** A replica that saved, restarted or took a snapshot holds what one that never did holds. */
   REPLICAS_EQUAL,
+  /** A backup is of one instant, and no cluster that is made from it repeats another's lease. */
+  BACKUP,
   /** What waits in a server for its partitions stays within that server's memory for it. */
   BOUNDED,
   /** No server halts, logs an error or gives an answer that its interface does not list. */

@@ -39,6 +39,7 @@ public final class History {
   private final List<Consumer<String>> listeners = new ArrayList<>();
   private int machines;
   private boolean deletionsBegun;
+  private boolean judging = true;
 
   public History(World world, Trace trace, Truth truth, int leaseMs) {
     this.world = world;
@@ -118,6 +119,11 @@ public final class History {
     return job.getState() == JobState.JOB_STATE_UNSPECIFIED;
   }
 
+  /** For a restored cluster, whose jobs and checkpoints no client here has been told of. */
+  public void stopJudging() {
+    judging = false;
+  }
+
   /** Makes the checks that need the whole history. */
   public void finish() {
     report(checker.finish());
@@ -141,8 +147,10 @@ public final class History {
 
   private void record(Event.Builder event) {
     trace.mix(event.getJob().hashCode());
-    checker.accept(event.build());
-    report(checker.violations());
+    if (judging) {
+      checker.accept(event.build());
+      report(checker.violations());
+    }
   }
 
   private void report(List<Violation> violations) {

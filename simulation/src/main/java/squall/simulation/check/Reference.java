@@ -48,6 +48,14 @@ final class Reference {
     return entry;
   }
 
+  /** Replays another's log up to an entry, and ends the leases that were live then. */
+  void restore(Reference source, long through, long wallMs) {
+    new TreeMap<>(source.log)
+        .headMap(through, true)
+        .forEach((index, entry) -> apply(index, entry.command()));
+    partition.endLeases(wallMs);
+  }
+
   /** Whether the last entry moved any job. */
   boolean justChanged() {
     return partition.hintsChangedAfter(last - 1);

@@ -47,6 +47,9 @@ final class WatchedMachine implements Machine {
     if (index > reference.last() && applied == reference.last()) {
       audit.committed(partition, index, command);
     }
+    if (wantsAnswer) {
+      audit.cuts().answered(partition, index);
+    }
     Reference.Committed entry = reference.at(index);
     if (entry == null || entry.previous() != applied || !entry.command().equals(command)) {
       fail(

@@ -80,6 +80,14 @@ public final class Steerer {
     }
   }
 
+  /** For a restored cluster, which has the keys of another steerer's actions. */
+  public void releaseAll() {
+    keys = Integer.MAX_VALUE / 2;
+    for (String queue : Campaign.QUEUES) {
+      act(Verb.VERB_RELEASE, Selector.newBuilder().setQueue(queue).build(), () -> {});
+    }
+  }
+
   /** Every job must have ended. */
   public void deleteAll() {
     stage.history().beginDeletions();

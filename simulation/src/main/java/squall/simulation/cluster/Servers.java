@@ -26,11 +26,12 @@ public final class Servers {
   private final List<SimServer> everyone = new ArrayList<>();
   private @Nullable ClusterView lastView;
 
-  public Servers(Stage stage) {
+  /** Founds a cluster, from a backup if one is given. */
+  public Servers(Stage stage, @Nullable Backup backup) {
     this.stage = stage;
     List<Server> founders =
         IntStream.range(0, stage.setup().servers()).mapToObj(n -> listing(nameOf(n))).toList();
-    founders.forEach(founder -> create(founder.name(), founders).found());
+    founders.forEach(founder -> create(founder.name(), founders).found(backup));
     stage.world().onHalt(halt -> named(halt.host().address()).halted(halt));
     stage.repeat(SUPERVISE_MS, () -> true, () -> members.forEach(SimServer::supervise));
   }

@@ -4,17 +4,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import squall.platform.KeyValueStore;
+import squall.platform.Platform;
 import squall.platform.sim.Host;
 import squall.platform.sim.SimDisk;
 import squall.platform.sim.World;
 import squall.replication.Counters;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
+import squall.server.Front;
 import squall.simulation.check.Check;
 
 /** One server's machine, and a supervisor that starts its process whenever that is down. */
 public final class SimServer {
   private static final long HANDOVER_MS = 5_000;
+  private static final long RESTORED_AFTER_MS = 7 * 24 * 3_600_000L;
 
   private final Stage stage;
   private final Host host;
@@ -90,9 +94,16 @@ public final class SimServer {
     mayBeDamaged = may;
   }
 
-  void found() {
+  void found(@Nullable Backup backup) {
+    Platform platform = host.start();
     try {
-      Node.found(host.start().disk(), config, Map.of());
+      if (backup != null) {
+        host.jumpWallClock(RESTORED_AFTER_MS);
+        try (KeyValueStore store = platform.openStore()) {
+          Front.restore(store, config, Backup.reader(backup.file()));
+        }
+      }
+      Node.found(platform.disk(), config, Map.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import squall.api.FileTrees;
 import squall.api.Role;
@@ -67,16 +69,26 @@ public record ClusterFolder(Path root) {
     return ClusterConfig.read(Settings.read(root.resolve(CLUSTER)));
   }
 
+  public void checkHoldsNoCluster() {
+    checkArgument(!exists(), "%s holds a cluster already. Choose another folder.", root);
+  }
+
   /**
-   * Makes a cluster, once.
+   * Makes a cluster, once: an empty one, or one that holds what a backup does.
    *
    * @param outsideAuthority the operator's CA certificate, or null to make an authority if needed
    */
-  public void found(ClusterConfig config, @Nullable Path outsideAuthority) throws IOException {
-    checkArgument(!exists(), "%s holds a cluster already. Choose another folder.", root);
+  public void found(ClusterConfig config, @Nullable Path outsideAuthority, Optional<Backup> backup)
+      throws IOException {
+    checkHoldsNoCluster();
     config.servers().forEach(server -> checkFree(server.name()));
     String trusted =
         outsideAuthority == null ? null : Pem.write(Pem.certificates(outsideAuthority));
+    Map<String, ByteString> settings = new TreeMap<>();
+    if (backup.isPresent()) {
+      restore(backup.get(), config);
+      settings.putAll(backup.get().settings());
+    }
     PrivateFiles.createFolder(root);
     String pin = "";
     if (trusted != null) {
@@ -84,7 +96,7 @@ public record ClusterFolder(Path root) {
     } else if (config.tls()) {
       pin = "." + createAuthority(config.id()).pin();
     }
-    Map<String, ByteString> settings = createTokens(pin);
+    settings.put(TokenTable.SETTING, createTokens(pin));
     for (Server server : config.servers()) {
       writeServer(config, server);
       Node.found(new FileDisk(data(server.name())), config.node(server.name()), settings);
@@ -130,6 +142,22 @@ public record ClusterFolder(Path root) {
         .toList();
   }
 
+  private void restore(Backup backup, ClusterConfig config) throws IOException {
+    backup.checkFits(config);
+    PrivateFiles.createFolder(root);
+    try {
+      for (Server server : config.servers()) {
+        PrivateFiles.createFolder(root.resolve(server.name()));
+      }
+      backup.fillStores(config, this::data);
+    } catch (IOException e) {
+      for (Server server : config.servers()) {
+        withdraw(server);
+      }
+      throw e;
+    }
+  }
+
   private void checkFree(String name) {
     checkArgument(
         !Files.exists(root.resolve(name)) && !OWN_FILES.contains(name),
@@ -144,7 +172,7 @@ public record ClusterFolder(Path root) {
     return authority;
   }
 
-  private Map<String, ByteString> createTokens(String pin) throws IOException {
+  private ByteString createTokens(String pin) throws IOException {
     String admin = TokenTable.newSecret();
     String worker = TokenTable.newSecret();
     PrivateFiles.write(adminToken(), admin + pin + "\n");
@@ -154,7 +182,7 @@ public record ClusterFolder(Path root) {
         TokenTable.EMPTY
             .with(token.setName("admin").setRole(Role.ROLE_ADMIN).setSecret(admin).build())
             .with(token.setName("worker").setRole(Role.ROLE_WORKER).setSecret(worker).build());
-    return Map.of(TokenTable.SETTING, table.stored());
+    return table.stored();
   }
 
   private void writeServer(ClusterConfig config, Server server) throws IOException {

@@ -33,6 +33,9 @@ public final class Endpoint {
   /** An operator needs it most during a storm of reads. */
   private static final String OPERATORS_READ = "GetCluster";
 
+  /** It reads what no user may, and must hold up no submission. */
+  private static final String ADMINS_PAGES = "Backup";
+
   private static final Duration[] BUCKETS =
       LongStream.of(1, 5, 10, 25, 50, 100, 250, 1_000, 5_000, 30_000)
           .mapToObj(Duration::ofMillis)
@@ -58,7 +61,7 @@ public final class Endpoint {
     } else if (Methods.isRead(method()) && !access.action().equals(OPERATORS_READ)) {
       callClass = PAGED.contains(access.action()) ? CallClass.PAGE : CallClass.READ;
     } else {
-      callClass = CallClass.CHANGE;
+      callClass = access.action().equals(ADMINS_PAGES) ? CallClass.PAGE : CallClass.CHANGE;
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -192,7 +193,7 @@ class ConfigTest {
     ClusterFolder folder = new ClusterFolder(parent.resolve(name));
     List<Server> parsed =
         Stream.of(servers).map(text -> Addresses.server(text, null, tls)).toList();
-    folder.found(ClusterConfig.fresh(parsed, 4, 3), null);
+    folder.found(ClusterConfig.fresh(parsed, 4, 3), null, Optional.empty());
     return folder;
   }
 

@@ -1,0 +1,67 @@
+package squall.client;
+
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.LongConsumer;
+import squall.api.AdminGrpc;
+import squall.api.BackupPage;
+import squall.api.BackupRequest;
+
+/** Writes a backup to a file, and begins again if a server dies with its share. */
+record BackupDownload(SquallClient client, LongConsumer progress) {
+  private static final int ATTEMPTS = 10;
+
+  long saveAs(Path given) throws IOException {
+    Path file = Files.exists(given) ? given.toRealPath() : given.toAbsolutePath();
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException(given + " is not a plain file. Give the backup a file's name.");
+    }
+    Path folder = file.resolveSibling(".").toRealPath();
+    // Only its owner can read a temporary file.
+    Path draft = Files.createTempFile(folder, "squall-backup-", ".partial");
+    draft.toFile().deleteOnExit();
+    try {
+      long bytes = insist(draft);
+      Drafts.publish(draft, file);
+      return bytes;
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private long insist(Path draft) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try (OutputStream out = Files.newOutputStream(draft, TRUNCATE_EXISTING)) {
+        return download(out);
+      } catch (SquallException e) {
+        if (e.code() != Status.Code.FAILED_PRECONDITION) {
+          throw e;
+        }
+        if (attempt == ATTEMPTS) {
+          String message = "All " + ATTEMPTS + " attempts at a backup were cut short. The last: ";
+          throw new SquallException(Status.Code.ABORTED, message + e.getMessage(), null, e);
+        }
+      }
+    }
+  }
+
+  private long download(OutputStream out) throws IOException {
+    long bytes = 0;
+    ByteString cursor = ByteString.EMPTY;
+    do {
+      progress.accept(bytes);
+      BackupRequest request = BackupRequest.newBuilder().setCursor(cursor).build();
+      BackupPage page = client.call(AdminGrpc.getBackupMethod(), request);
+      page.getData().writeTo(out);
+      bytes += page.getData().size();
+      cursor = page.getCursor();
+    } while (!cursor.isEmpty());
+    return bytes;
+  }
+}
