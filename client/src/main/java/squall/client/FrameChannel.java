@@ -175,6 +175,11 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
 
     /** Frames that are written in one turn of the loop share a TLS record and a packet. */
     void write(ByteBuf frame) {
+      if (!socket.isOpen()) {
+        // With no descriptor to spare there is no socket at all. The calls are about to be told.
+        frame.release();
+        return;
+      }
       var unused = socket.write(frame, socket.voidPromise());
       if (!flushDue && connected.isSuccess()) {
         flushDue = true;
@@ -236,7 +241,9 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
         }
         // A close through TLS would wait for a server that may be gone.
         ChannelHandlerContext bySocket = socket.pipeline().firstContext();
-        var unused = bySocket == null ? socket.close() : bySocket.close();
+        if (socket.isOpen()) {
+          var unused = bySocket == null ? socket.close() : bySocket.close();
+        }
         List.copyOf(calls.values()).forEach(call -> call.end(status, new Metadata()));
       }
     }
