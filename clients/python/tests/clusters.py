@@ -76,6 +76,21 @@ def tls_server() -> Iterator[Cluster]:
                 server.kill()
 
 
+@contextlib.contextmanager
+def added_server(cluster: Cluster, host: str) -> Iterator[str]:
+    """A second server, which is listed under that host. Yields its real URL, on loopback."""
+    port = free_ports()
+    names = (f"--server=b={host}:{port}", f"--peer=127.0.0.1:{port + 1}")
+    _squall("cluster", "add", f"--dir={cluster.folder}", *names)
+    config = f"--config={cluster.folder}/b/server.toml"
+    command = [str(LAUNCHER), "server", config, f"--listen=127.0.0.1:{port}"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
+        try:
+            yield f"https://127.0.0.1:{port}"
+        finally:
+            server.kill()
+
+
 def free_ports() -> int:
     """The first of 19 in a row. Holding the 20th keeps other tests away, as Ports.java explains."""
     for first in range(30_000, 32_760, 20):

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from typing import ClassVar
 
 import squall
-from clusters import Cluster, tls_server
+from clusters import Cluster, added_server, tls_server
 from squall import Client, JobSpec
 
 JOB = JobSpec(["true"])
@@ -24,6 +24,14 @@ class TlsTest(unittest.TestCase):
 
     def test_a_pinned_token_needs_nothing_else(self) -> None:
         with self.cluster.client() as client:
+            self.assertEqual(client.status(client.submit(JOB)).queued, 1)
+
+    def test_a_pin_holds_for_a_server_that_was_added_under_a_new_name(self) -> None:
+        with (
+            tls_server() as cluster,
+            added_server(cluster, "node2.invalid") as url,
+            Client([url], cluster.token) as client,
+        ):
             self.assertEqual(client.status(client.submit(JOB)).queued, 1)
 
     def test_a_token_of_another_cluster_is_never_sent(self) -> None:

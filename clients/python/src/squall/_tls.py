@@ -28,12 +28,36 @@ def pinned(pin: str, address: tuple[str, int], timeout_s: float) -> ssl.SSLConte
     for certificate in chain:
         digest = hashlib.sha256(certificate).digest()
         if base64.urlsafe_b64encode(digest).decode().rstrip("=") == pin:
+            # The CA gets a new certificate, for the same key, when it must permit more hosts.
+            newest = next(each for each in chain if _key(each) == _key(certificate))
             context = _without_host_names()
-            context.load_verify_locations(cadata=certificate)
+            context.load_verify_locations(cadata=newest)
             return context
     raise ssl.SSLCertVerificationError(
         ssl.SSL_ERROR_SSL, "it belongs to another cluster than the token does"
     )
+
+
+def _key(certificate: bytes) -> bytes:
+    """A certificate's public key, which in X.509 version 3 is the seventh of its signed fields."""
+    fields = _split(_split(certificate)[0])[0]
+    if fields[:1] != b"\xa0":
+        return b""
+    for _ in range(6):
+        fields = _split(fields)[1]
+    return _split(fields)[0]
+
+
+def _split(der: bytes) -> tuple[bytes, bytes]:
+    """The content of the first DER element, and what follows that element."""
+    if len(der) < 2 or der[0] & 0x1F == 0x1F or der[1] == 0x80:
+        # Long tags and open lengths could make us see other fields than OpenSSL does.
+        raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, "its certificate is malformed")
+    start, length = 2, der[1]
+    if length > 0x7F:
+        start += length & 0x7F
+        length = int.from_bytes(der[2:start], "big")
+    return der[start : start + length], der[start + length :]
 
 
 def _without_host_names() -> ssl.SSLContext:

@@ -89,7 +89,14 @@ final class ClusterAddCommand extends ClientCommand {
       servers.add(server);
     }
     ClusterConfig grown = config.withServers(servers);
+    String trusted = config.tls() ? Files.readString(folder.authority()) : "";
     folder.issue(grown, server);
+    if (config.tls() && !trusted.equals(Files.readString(folder.authority()))) {
+      terminal.note(
+          folder.authority()
+              + " now permits this host too. Give the new file to tools such as curl and"
+              + " Prometheus. Tokens, workers and the other servers need no change.");
+    }
     if (!listed) {
       admit(client, folder, server);
     }

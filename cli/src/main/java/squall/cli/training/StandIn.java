@@ -73,7 +73,7 @@ final class StandIn {
 
   /** Prints a plain URL, one with TLS and a token, and serves until its input is closed. */
   static void main(String[] args) throws IOException {
-    Authority authority = Authority.create("training");
+    Authority authority = Authority.create("training", List.of());
     Authority.Issued issued = authority.issue("server", List.of("127.0.0.1"));
     IO.println(serve(null).url());
     IO.println(serve(new TlsFiles(issued.chain(), issued.key(), Instant.MAX)).url());

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,12 @@ public record ClusterFolder(Path root) {
   private static final String CLUSTER = "cluster.toml";
   private static final String CA = "ca.pem";
   private static final String CA_KEY = "ca.key";
+
+  /** The authority's first certificate, which tokens pin, once {@link #CA} is a later one. */
+  private static final String CA_PINNED = "ca-pinned.pem";
+
   private static final Set<String> OWN_FILES =
-      Set.of(CLUSTER, CA, CA_KEY, "admin.token", "worker.token", "cluster.json");
+      Set.of(CLUSTER, CA, CA_KEY, CA_PINNED, "admin.token", "worker.token", "cluster.json");
 
   public ClusterFolder {
     root = root.toAbsolutePath().normalize();
@@ -94,7 +99,7 @@ public record ClusterFolder(Path root) {
     if (trusted != null) {
       PrivateFiles.write(authority(), trusted);
     } else if (config.tls()) {
-      pin = "." + createAuthority(config.id()).pin();
+      pin = "." + createAuthority(config).pin();
     }
     settings.put(TokenTable.SETTING, createTokens(pin));
     for (Server server : config.servers()) {
@@ -165,8 +170,9 @@ public record ClusterFolder(Path root) {
         root.resolve(name));
   }
 
-  private Authority createAuthority(String clusterId) throws IOException {
-    Authority authority = Authority.create(clusterId);
+  private Authority createAuthority(ClusterConfig config) throws IOException {
+    List<String> hosts = config.servers().stream().flatMap(it -> hosts(it).stream()).toList();
+    Authority authority = Authority.create(config.id(), hosts);
     PrivateFiles.write(root.resolve(CA_KEY), Pem.write(authority.key()));
     PrivateFiles.write(authority(), Pem.write(List.of(authority.certificate())));
     return authority;
@@ -204,17 +210,31 @@ public record ClusterFolder(Path root) {
   }
 
   private void writeCertificates(Path folder, Server server) throws IOException {
-    PrivateFiles.write(folder.resolve(CA), Files.readString(authority()));
     if (!hasOutsideAuthority()) {
-      Authority.Issued issued =
-          new Authority(Pem.certificates(authority()).getFirst(), Pem.key(root.resolve(CA_KEY)))
-              .issue(
-                  server.name(),
-                  List.of(
-                      Addresses.ofUrl(server).getHost(),
-                      Addresses.hostAndPort(server.peerAddress()).getHost()));
+      Authority.Issued issued = authorityFor(hosts(server)).issue(server.name(), hosts(server));
       PrivateFiles.write(folder.resolve("server.pem"), Pem.write(issued.chain()));
       PrivateFiles.write(folder.resolve("server.key"), Pem.write(issued.key()));
     }
+    PrivateFiles.write(folder.resolve(CA), Files.readString(authority()));
+  }
+
+  /** Replaces the authority's certificate if that does not permit these hosts. */
+  private Authority authorityFor(List<String> hosts) throws IOException {
+    List<X509Certificate> certificates = new ArrayList<>(Pem.certificates(authority()));
+    if (Files.exists(root.resolve(CA_PINNED))) {
+      certificates.addAll(Pem.certificates(root.resolve(CA_PINNED)));
+    }
+    Authority before = new Authority(certificates, Pem.key(root.resolve(CA_KEY)));
+    Authority after = before.permitting(hosts);
+    if (!after.equals(before)) {
+      PrivateFiles.write(root.resolve(CA_PINNED), Pem.write(List.of(certificates.getLast())));
+      PrivateFiles.write(authority(), Pem.write(List.of(after.certificate())));
+    }
+    return after;
+  }
+
+  private static List<String> hosts(Server server) {
+    return List.of(
+        Addresses.ofUrl(server).getHost(), Addresses.hostAndPort(server.peerAddress()).getHost());
   }
 }

@@ -14,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
@@ -24,6 +25,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -31,8 +33,14 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A cluster's own certificate authority. It signs that cluster's servers and nothing else. */
-public record Authority(X509Certificate certificate, PrivateKey key) {
+/**
+ * A cluster's own certificate authority. Its certificate permits only the hosts of that cluster's
+ * servers, so whoever trusts it trusts it for no other site.
+ *
+ * @param certificates the current one, then the one that tokens pin if that is an older one. Both
+ *     have the same name and key.
+ */
+public record Authority(List<X509Certificate> certificates, PrivateKey key) {
   /** Long, as nothing renews them, and an expiry would stop a cluster that was left alone. */
   private static final Duration LIFE = Duration.ofDays(20 * 365);
 
@@ -41,17 +49,36 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
   /** A server's key, and its certificate followed by the authority's. */
   public record Issued(List<X509Certificate> chain, PrivateKey key) {}
 
-  public static Authority create(String clusterId) throws IOException {
+  public static Authority create(String clusterId, List<String> hosts) throws IOException {
     X500Principal name = new X500Principal("CN=Squall cluster " + clusterId);
     try {
       KeyPair keys = newKeys();
-      X509v3CertificateBuilder draft =
-          draft(name, name, keys)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
+      return new Authority(
+          List.of(selfSigned(name, keys, PermittedHosts.of(hosts))), keys.getPrivate());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("A certificate authority could not be made: " + e.getMessage(), e);
+    }
+  }
+
+  public X509Certificate certificate() {
+    return certificates.getFirst();
+  }
+
+  /** This authority, with a new certificate if the current one does not permit these hosts. */
+  public Authority permitting(List<String> hosts) throws IOException {
+    X509Certificate current = certificate();
+    if (PermittedHosts.allIn(current, hosts)) {
+      return this;
+    }
+    try {
+      X509Certificate wider =
+          selfSigned(
+              current.getSubjectX500Principal(),
+              new KeyPair(current.getPublicKey(), key),
+              PermittedHosts.widened(current, hosts));
+      return new Authority(List.of(wider, certificates.getLast()), key);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("The authority could not permit " + hosts + ": " + e.getMessage(), e);
     }
   }
 
@@ -59,21 +86,23 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
   public Issued issue(String server, List<String> hosts) throws IOException {
     GeneralName[] names =
         hosts.stream().distinct().map(Authority::name).toArray(GeneralName[]::new);
-    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    // With spaces in it, nobody takes this for a host that the constraints must permit.
+    X500Principal subject = new X500Principal("CN=Squall server " + server);
     try {
       KeyPair keys = newKeys();
       X509v3CertificateBuilder draft =
-          draft(certificate.getSubjectX500Principal(), new X500Principal("CN=" + server), keys)
+          draft(certificate().getSubjectX500Principal(), subject, keys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils()
-                      .createAuthorityKeyIdentifier(certificate.getPublicKey()));
-      return new Issued(List.of(sign(draft, key), certificate), keys.getPrivate());
+                      .createAuthorityKeyIdentifier(certificate().getPublicKey()));
+      List<X509Certificate> chain = new ArrayList<>(certificates);
+      chain.addFirst(sign(draft, key));
+      return new Issued(chain, keys.getPrivate());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("A certificate could not be made: " + e.getMessage(), e);
     }
@@ -82,11 +111,21 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
   /** What a token carries so that its holder can recognise this authority. */
   public String pin() throws IOException {
     try {
-      byte[] digest = Hashing.sha256().hashBytes(certificate.getEncoded()).asBytes();
+      byte[] digest = Hashing.sha256().hashBytes(certificates.getLast().getEncoded()).asBytes();
       return BaseEncoding.base64Url().omitPadding().encode(digest);
     } catch (GeneralSecurityException e) {
       throw new IOException(e);
     }
+  }
+
+  private static X509Certificate selfSigned(X500Principal name, KeyPair keys, NameConstraints hosts)
+      throws GeneralSecurityException, OperatorCreationException, IOException {
+    X509v3CertificateBuilder draft =
+        draft(name, name, keys)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+            .addExtension(Extension.nameConstraints, true, hosts);
+    return sign(draft, keys.getPrivate());
   }
 
   private static GeneralName name(String host) {
@@ -104,6 +143,7 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
       X500Principal issuer, X500Principal subject, KeyPair keys)
       throws GeneralSecurityException, IOException {
     Instant now = Instant.now();
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()).add(BigInteger.ONE),
@@ -111,6 +151,7 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
             Date.from(now.plus(LIFE)),
             subject,
             keys.getPublic())
+        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
         .addExtension(
             Extension.subjectKeyIdentifier,
             false,

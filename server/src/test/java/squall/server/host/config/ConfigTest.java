@@ -9,6 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertPath;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.PKIXReason;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -32,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.real.PeerSettings;
 import squall.replication.Server;
+import squall.server.host.security.Authority;
 import squall.server.host.security.Pem;
 import squall.server.host.security.TlsFiles;
 
@@ -154,6 +163,56 @@ class ConfigTest {
 
     assertThatThrownBy(() -> load(one, two, one)).hasMessageContaining("is not the EC or RSA key");
     assertThatThrownBy(() -> load(one, one, two)).hasMessageContaining("chain to");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.example.com, true", "10.200.0.9, true", "203.0.113.7, true", "localhost, true",
+    "example.com, false", "bank.example, false", "203.0.113.8, false", "192.168.0.1, false",
+    "2001:db8::1, false"
+  })
+  void theAuthorityCanSignOnlyForTheClustersHosts(String host, boolean permitted) throws Exception {
+    ClusterFolder folder =
+        found("one", true, "a=a.example.com:7400", "b=10.0.1.5:7400", "c=203.0.113.7:7400");
+    Authority authority =
+        new Authority(
+            Pem.certificates(folder.authority()), Pem.key(folder.root().resolve("ca.key")));
+    assertThat(isPermitted(authority.issue("x", List.of(host)).chain().getFirst(), folder))
+        .isEqualTo(permitted);
+  }
+
+  @Test
+  void serversCanBeAddedAtAnyHostAndTokensStillPinTheAuthority() throws Exception {
+    ClusterFolder folder = found("one", true, "a=a.example.com:7400");
+    Path root = folder.root();
+    X509Certificate pinned = Pem.certificates(folder.authority()).getFirst();
+    for (String added : List.of("b=node2:7400", "c=[2001:db8::1]:7400")) {
+      folder.issue(folder.config(), Addresses.server(added, null, true));
+    }
+
+    for (String name : List.of("a", "b", "c")) {
+      TlsFiles seenByOldest = load(root.resolve(name), root.resolve(name), root.resolve("a"));
+      assertThat(seenByOldest.chain()).endsWith(pinned);
+      assertThat(isPermitted(seenByOldest.chain().getFirst(), folder)).isTrue();
+    }
+    assertThat(load(root.resolve("a"), root.resolve("a"), root.resolve("c")).chain()).hasSize(2);
+  }
+
+  /** The JDK applies the constraints of an authority only if that is part of the path. */
+  private static boolean isPermitted(X509Certificate server, ClusterFolder folder)
+      throws Exception {
+    X509Certificate authority = Pem.certificates(folder.authority()).getFirst();
+    PKIXParameters trust = new PKIXParameters(Set.of(new TrustAnchor(authority, null)));
+    trust.setRevocationEnabled(false);
+    CertPath path =
+        CertificateFactory.getInstance("X.509").generateCertPath(List.of(server, authority));
+    try {
+      CertPathValidator.getInstance("PKIX").validate(path, trust);
+      return true;
+    } catch (CertPathValidatorException e) {
+      assertThat(e.getReason()).isEqualTo(PKIXReason.INVALID_NAME);
+      return false;
+    }
   }
 
   @Test
