@@ -105,22 +105,38 @@ make_worker_cache() {
   coproc "$jdk/bin/java" -cp "${2:-$1}/lib/squall.jar" squall.cli.training.StandIn 2>/dev/null
   choose_flags "$1" worker
   { read -r _ && read -r url && read -r token; } <&"${COPROC[0]}" &&
-    "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/worker.aot" -cp "$classpath" \
-      squall.cli.Main worker --servers "$url" --token "$token" --idle-exit 2s \
+    SQUALL_TOKEN=$token "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/worker.aot" -cp "$classpath" \
+      squall.cli.Main worker --servers "$url" --idle-exit 2s \
       </dev/null >"$1/worker-training.log" 2>&1 ||
     echo "squall: workers will start slowly; see $1/worker-training.log." >&2
 }
 
+# Sets `arguments` to its own, but with the value of --token moved to a variable, from which Main
+# puts it back. Every process on the machine, jobs included, can read a command line.
+hide_token() {
+  local i
+  arguments=("$@")
+  unset SQUALL_TOKEN_ARGUMENT
+  for ((i = 0; i < $#; i++)); do
+    if [[ ${arguments[i]} == --token=* ]] || { ((i > 0)) && [[ ${arguments[i - 1]} == --token ]]; }; then
+      export SQUALL_TOKEN_ARGUMENT=$i:${arguments[i]}
+      arguments[i]='***'
+      return
+    fi
+  done
+}
+
 # Replaces this shell with Squall: $1 is the launcher's path, $2 the build, the rest its arguments.
 launch() {
-  local launcher=$1 build=$2 extra
+  local launcher=$1 build=$2 extra arguments
   shift 2
   choose_flags "$build" "${1:-}"
   [[ -t 1 ]] && flags+=(-Dsquall.stdout.terminal=true)
   [[ -t 2 ]] && flags+=(-Dsquall.stderr.terminal=true)
   # Under any other locale Java would garble accents in arguments, variables and file names.
   [[ $OSTYPE == darwin* ]] || export LC_ALL=C.UTF-8
+  hide_token "$@"
   read -ra extra <<<"${SQUALL_JAVA_OPTS:-}"
   exec "$jdk/bin/java" "${flags[@]}" ${extra[@]+"${extra[@]}"} "-Dsquall.launcher=$launcher" \
-    -cp "$classpath" squall.cli.Main "$@"
+    -cp "$classpath" squall.cli.Main ${arguments[@]+"${arguments[@]}"}
 }

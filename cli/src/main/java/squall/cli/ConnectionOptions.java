@@ -33,7 +33,8 @@ public final class ConnectionOptions {
       names = "--token",
       paramLabel = "TOKEN",
       order = LAST + 1,
-      description = "Default: SQUALL_TOKEN. Other users of this machine can see this option.")
+      description =
+          "Default: SQUALL_TOKEN. Other users of this machine can see this option for a moment.")
   private @Nullable String token;
 
   @Option(

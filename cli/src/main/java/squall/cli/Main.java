@@ -9,13 +9,26 @@ import squall.api.Release;
 
 /** The squall command. */
 public final class Main {
+  /** Where the launcher moves the value of --token, after its position and a colon. */
+  public static final String TOKEN_ARGUMENT = "SQUALL_TOKEN_ARGUMENT";
+
   private Main() {}
 
   public static void main(String[] args) {
     if (args.length > 0 && !args[0].equals("server")) {
       Libraries.prepare();
     }
+    restoreToken(args);
     System.exit(run(Terminal.system(), args));
+  }
+
+  private static void restoreToken(String[] args) {
+    String[] moved = System.getenv().getOrDefault(TOKEN_ARGUMENT, "").split(":", 2);
+    for (int i = 0; i < args.length && moved.length == 2; i++) {
+      if (args[i].equals("***") && moved[0].equals(Integer.toString(i))) {
+        args[i] = moved[1];
+      }
+    }
   }
 
   /** Runs one command line, and returns its exit code. */

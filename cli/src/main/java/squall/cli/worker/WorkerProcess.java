@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 import squall.cli.ExitCode;
+import squall.cli.Main;
 import squall.cli.Terminal;
 import squall.client.Channels;
 import squall.client.ConnectionSettings;
@@ -58,7 +59,7 @@ final class WorkerProcess implements Observer {
     ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
     try {
       Self.blot(WorkerCommand.TOKEN_VARIABLE);
-      Self.blotOption("--token");
+      Self.blot(Main.TOKEN_ARGUMENT);
       settings.secrets().forEach(Self::blot);
       Worker worker =
           rehearsal == null
