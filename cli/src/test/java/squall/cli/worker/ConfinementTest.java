@@ -7,6 +7,7 @@ import static squall.cli.testing.TestCluster.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,48 @@ class ConfinementTest extends OnACluster {
     assertThat(Files.readString(Path.of("/proc/" + worker.pid(), "cmdline")))
         .contains("--token\0***")
         .doesNotContain(cluster.file().workerToken());
+  }
+
+  @Test
+  void aTokenOnAnyOtherCommandLineIsBlankedToo() throws Exception {
+    String token = cluster.file().token();
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Launcher.script().toString(),
+            "wait",
+            yard.submit("true"),
+            "--token=" + token,
+            "--servers",
+            cluster.file().urls());
+    builder.environment().putAll(Launcher.environment(Map.of()));
+    Process waiting = builder.start();
+    try {
+      Path line = Path.of("/proc/" + waiting.pid(), "cmdline");
+      eventually(() -> Files.readString(line).contains("squall.cli.Main"));
+      assertThat(Files.readString(line)).doesNotContain(token);
+      start(Who.ORDINARY_USER);
+      assertThat(waiting.waitFor()).isZero();
+    } finally {
+      waiting.destroy();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTokenFileThatIsReplacedIsHiddenFromRunningJobsToo(Who who) throws Exception {
+    Path token = yard.dir.resolve("token");
+    start(who, "--token-file", token.toString());
+    String id =
+        yard.submit(
+            "echo > $DIR/ready; until [ -e $DIR/go ] && [ -c $DIR/token ]; do sleep 0.05; done;"
+                + " cat $DIR/token");
+    eventually(() -> !yard.lines("ready").isEmpty());
+    Path next = Files.writeString(yard.dir.resolve("next"), "rotated");
+    Files.move(next, token, StandardCopyOption.ATOMIC_MOVE);
+    Files.createFile(yard.dir.resolve("go"));
+
+    assertThat(yard.ended(id).getResult().getOutput()).isEmpty();
+    assertThat(token).hasContent("rotated");
   }
 
   @Test

@@ -39,7 +39,8 @@ public final class FolderEvents implements AutoCloseable {
 
   private static final int ALL = Arrays.stream(Event.values()).mapToInt(event -> event.mask).sum();
 
-  private record Watch(String name, Consumer<Event> listener) {}
+  /** The names that it is about start with {@code prefix}. Each ends with a NUL. */
+  private record Watch(String prefix, Consumer<Event> listener) {}
 
   private final Descriptor inotify;
   private final Map<Integer, Watch> watches = new HashMap<>();
@@ -58,9 +59,22 @@ public final class FolderEvents implements AutoCloseable {
 
   /** Watches one file in a folder of its own. Running the result ends the watch. */
   public Runnable watch(Path file, Consumer<Event> listener) throws IOException {
+    return watch(file.resolveSibling(""), ALL, new Watch(file.getFileName() + "\0", listener));
+  }
+
+  /** Tells, for good, whenever a file is created in a folder or moved there. */
+  public void watchNewNames(Path folder, Runnable listener) throws IOException {
+    var _ =
+        watch(
+            folder,
+            Event.CREATED.mask | Event.RENAMED_ONTO.mask,
+            new Watch("", _ -> listener.run()));
+  }
+
+  private Runnable watch(Path folder, int mask, Watch watch) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long folder = arena.allocateFrom(String.valueOf(file.getParent())).address();
-      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), folder, ALL);
+      long path = arena.allocateFrom(folder.toString()).address();
+      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), path, mask);
       if (id < 0) {
         int errno = Libc.errno();
         throw new IOException(
@@ -68,7 +82,7 @@ public final class FolderEvents implements AutoCloseable {
                 ? "no inotify watch is left. Raise the sysctl fs.inotify.max_user_watches"
                 : "inotify_add_watch: " + Libc.describe(errno));
       }
-      watches.put(id, new Watch(String.valueOf(file.getFileName()), listener));
+      watches.put(id, watch);
       return () -> {
         watches.remove(id);
         Libc.INOTIFY_RM_WATCH.call(inotify.number(), id);
@@ -94,7 +108,7 @@ public final class FolderEvents implements AutoCloseable {
     events.get(paddedName);
     if ((mask & IN_Q_OVERFLOW) != 0) {
       watches.values().forEach(each -> each.listener().accept(Event.CLOSED));
-    } else if (watch != null && new String(paddedName, UTF_8).startsWith(watch.name() + '\0')) {
+    } else if (watch != null && new String(paddedName, UTF_8).startsWith(watch.prefix())) {
       for (Event event : Event.values()) {
         if ((mask & event.mask) != 0) {
           watch.listener().accept(event);

@@ -55,6 +55,7 @@ enum Libc {
   static final boolean IS_ARM = "aarch64".equals(System.getProperty("os.arch"));
   static final int EINTR = 4;
   static final int EAGAIN = 11;
+  static final int EBADF = 9;
   static final int EINVAL = 22;
   static final int O_NONBLOCK = 0x800;
   static final int O_CLOEXEC = 0x80000;

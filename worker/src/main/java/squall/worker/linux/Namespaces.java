@@ -75,9 +75,7 @@ public final class Namespaces extends Restriction {
     steps.add(SystemCall.UNSHARE, CLONE_NEWNS);
     mountAll(steps);
     if (extras.contains(Extra.USER_NAMESPACE)) {
-      steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(userNamespaceWithAllIds(steps)));
-      steps.add(SystemCall.SETNS, FIRST_FREE, CLONE_NEWUSER);
-      steps.add(SystemCall.CLOSE, FIRST_FREE);
+      join(steps, userNamespaceWithAllIds(steps), CLONE_NEWUSER);
       if (staysRoot) {
         // Freeing a namespace is slow. Held open, this one is freed at exec, when we no longer
         // wait.
@@ -98,8 +96,7 @@ public final class Namespaces extends Restriction {
       if (Files.isDirectory(path)) {
         hideFolder(steps, path);
       } else {
-        steps.add(
-            SystemCall.MOUNT, steps.text("/dev/null"), steps.text(path.toString()), 0, MS_BIND);
+        hideFile(steps, path);
       }
     }
     for (int i = 0; i < own.size(); i++) {
@@ -110,6 +107,33 @@ public final class Namespaces extends Restriction {
     if (extras.contains(Extra.OWN_PROCESS_LIST)) {
       mountNew(steps, "proc", steps.text("/proc"), "hidepid=ptraceable");
     }
+  }
+
+  /** Hides one more file from a confined process, and from all that share its view. */
+  public static void hideFileFrom(int pid, Path file) throws IOException {
+    Path its = Files.readSymbolicLink(Path.of("/proc/" + pid + "/ns/mnt"));
+    if (its.equals(Files.readSymbolicLink(Path.of("/proc/self/ns/mnt")))) {
+      return; // It is not confined, and the mount would be the machine's.
+    }
+    try (ChildSteps steps = new ChildSteps()) {
+      steps.addTolerating(Libc.EBADF, SystemCall.CLOSE, FIRST_FREE);
+      if (Self.userId() != 0) {
+        join(steps, "/proc/" + pid + "/ns/user", CLONE_NEWUSER);
+      }
+      join(steps, "/proc/" + pid + "/ns/mnt", CLONE_NEWNS);
+      hideFile(steps, file);
+      Libc.WAIT4.call(steps.run());
+    }
+  }
+
+  private static void join(ChildSteps steps, String namespace, int kind) throws IOException {
+    steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(namespace));
+    steps.add(SystemCall.SETNS, FIRST_FREE, kind);
+    steps.add(SystemCall.CLOSE, FIRST_FREE);
+  }
+
+  private static void hideFile(ChildSteps steps, Path file) throws IOException {
+    steps.add(SystemCall.MOUNT, steps.text("/dev/null"), steps.text(file.toString()), 0, MS_BIND);
   }
 
   /** Covers it with an empty one, which is read-only so that nothing written there is lost. */

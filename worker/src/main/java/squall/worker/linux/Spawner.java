@@ -26,7 +26,6 @@ public final class Spawner {
   private static final int SIGNALS = 64;
   private static final int SIG_SETMASK = 2;
   private static final int ENOEXEC = 8;
-  private static final int EBADF = 9;
 
   /** From Linux 5.9, unless a container forbids it. The range asked for here is empty. */
   private static final boolean CLOSES_RANGES =
@@ -102,7 +101,7 @@ public final class Spawner {
       return;
     }
     for (long number = Processes.ownDescriptorRoom(); number >= ChildSteps.FIRST_FREE; number--) {
-      steps.addTolerating(EBADF, SystemCall.CLOSE, number);
+      steps.addTolerating(Libc.EBADF, SystemCall.CLOSE, number);
     }
   }
 

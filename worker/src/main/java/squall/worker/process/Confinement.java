@@ -92,6 +92,10 @@ final class Confinement {
     return user.impersonate(command.with(new Namespaces(extras, paths, own, user.isRoot())));
   }
 
+  boolean isInForce() {
+    return extras != null;
+  }
+
   /** What the operator should know. */
   String describe() {
     String exposed = user instanceof JobUser.Same ? "tokens and other jobs'" : "other jobs'";

@@ -42,13 +42,17 @@ public final class ProcessRunner implements Runner {
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
     Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
     Health health = new Health(settings, loop);
+    FolderEvents events = new FolderEvents(loop);
+    if (confinement.isInForce()) {
+      TokenFiles.keepHidden(settings.hidden(), supervisor, events);
+    }
     machine =
         new Machine(
             settings,
             workspace,
             confinement,
             supervisor,
-            new FolderEvents(loop),
+            events,
             health,
             new ShippedFiles(loop, files),
             new SetupCache(settings, supervisor, workspace, confinement, health));

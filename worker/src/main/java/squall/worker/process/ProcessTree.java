@@ -165,7 +165,7 @@ final class ProcessTree {
     return root.exit().isOpen();
   }
 
-  private List<Integer> members() {
+  List<Integer> members() {
     return members(0);
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -115,6 +116,10 @@ final class Supervisor {
     if (tree != null) {
       tree.charge(remains);
     }
+  }
+
+  List<ProcessTree> trees() {
+    return List.copyOf(trees.values());
   }
 
   int treeCount() {
