@@ -73,6 +73,20 @@ A bare `rename` from `/tmp`, such as Python's `os.replace`, still fails, and Bus
 
 ## The certificate authority
 
-The manual told people to give `ca.pem` to their browser, and it can sign for any site. Name constraints would not mend
-existing clusters, whose tokens pin the authority's hash, and would stop `cluster add` at any address outside them. So the
-advice went instead: a browser accepts one server's certificate, and other tools name the file for one connection.
+The manual told people to give `ca.pem` to their browser, and it could sign for any site. We first only removed the advice, in the belief
+that name constraints would stop `cluster add` at any address outside them: tokens pin the hash of the authority's certificate, so it seemed that
+it could never change. But a second certificate for the same name and key verifies the same servers.
+
+| For a server at a host that is not permitted | |
+|---|---|
+| Give it a certificate for a made-up name | Our clients check no names, but curl and Prometheus could never reach it |
+| Pin a certificate without constraints, and give users one with | No client changes, but every server then shows a root that can sign for anything |
+| **A new, wider certificate, with the pinned one after it in the chain** | Chosen |
+
+The JDK ignores the constraints of a trusted authority, so Java clients and peers needed nothing. OpenSSL applies them, so the Python client
+trusts the first certificate in the chain that has the pinned one's key. Clusters that 0.1.0 made keep their authority as it is.
+
+## A token's file that is replaced
+
+The kernel drops the mount on a file that is renamed over. Hiding the token's whole folder would be safe, but that is often a home or `/tmp`.
+So the worker watches the folder, and mounts again in each running job's namespace. A job that polls in a tight loop can still win that race.

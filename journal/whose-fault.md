@@ -48,8 +48,22 @@ It used to be earned when the folder was gone. Now it is earned when the command
 finally script, while daemons are dying, or in the grace period of a timeout erases nothing. A leaving worker also used
 to hand back four or more held failures unexamined. It now judges them as at any other time.
 
-A result is sent once, after the finally script. So a machine that vanishes without warning during that script still takes the
-verdict with it: the attempt is recorded as lost, and the job runs again.
+## A machine that vanishes during the finally script
+
+A result was sent once, after the script. So a failed test whose worker was killed in those minutes ran again, and could pass as if it had never failed.
+
+| Option | |
+|---|---|
+| Send the result first | The script could no longer write `SQUALL_RESULT`, and `wait` would return before the uploads |
+| Carry the verdict in a checkpoint | A retry and `--keep-checkpoint` need the real one, and other languages' workers would hand ours to the job |
+| The servers record it when the lease runs out | Servers never write a result |
+| **A provisional result, which later leases carry** | Chosen. It costs one bit in a running job's row, and a key in the store while the script runs |
+
+A pass stands too, though running the job again would get its upload done. A failed script never changed a verdict, and one rule is easier to
+rely on. But a pass's script does not wait for the second's hold. That would cost every such job a second of its slot, to save a rare second run.
+Sending the pass before the hold is over was ruled out: a shutdown that also cut the network would leave a false pass with the servers.
+
+A worker in another language that ignores `provisional` in a lease runs the job again, as before.
 
 ## Shortages
 

@@ -1,0 +1,27 @@
+# Using the whole reclaim warning
+
+## The problem
+
+A worker had one timetable of 20 s for all its jobs, with 8 s to save. Given 120 s, a job that needed 12 s ran on for 88, lost its save, and
+left 23 s unused. A warning of 30 s was acted on at once, by a whole zone in the same instant.
+
+## The timetable
+
+Each job is now signalled when its own save time and a margin of 4 s are left. The margin covers a second of lateness, the checkpoint and the release.
+
+| Choice | Why |
+|---|---|
+| One random head start for each worker, not for each job | A worker's saves then share a message, and a server pays by the message |
+| A head start of up to a sixth of the warning, and 8 s at most | With 8 s, a warning of 30 s would leave a default job as little as 10 |
+| One second beyond the save time before TERM | `sleep 12; save` with `--save-time 12s` would otherwise always lose |
+| A warning under 5 s counts as TERM | It more likely comes of a wrong clock, and giving up early gains nothing |
+| Google's flag means 29 s, if the call before found it clear | It names no time. A shutdown that begins at once sends TERM, which overrides it |
+
+## Asking a job that may refuse
+
+Slices ask a job to save, and leave it running if it does not. Our first plan was to let its exit code count again after the save time.
+But the manual's own `trap 'save; exit' USR1`, with a slow save, would then pass a job that is half done. So a request never
+lapses: the first save after it, however late, hands the job back.
+
+A job with a handler that exits unsaved within the save time is handed back too. It may have finished, but `upload && save; exit 0` looks the same
+when the upload fails. A job with no handler is not signalled at all, since the signal would kill it.
