@@ -70,7 +70,7 @@ class Demand:
         if self._kinds:
             return next(filter(None, (_room(kind, jobs) for kind in self._kinds)), 0)
         each: int = self._slots // jobs["slots"]
-        has_needs = any(jobs.get(name) for name in ("memoryMib", "require", "secrets"))
+        has_needs = any(jobs.get(name) for name in ("memoryMib", "require", "secrets", "use"))
         return None if each and has_needs else each
 
 
@@ -82,4 +82,6 @@ def _room(kind: Json, jobs: Json) -> int:
     room: int = kind["slots"] // jobs["slots"]
     if kind.get("memoryMib") and jobs.get("memoryMib"):
         room = min(room, kind["memoryMib"] // jobs["memoryMib"])
+    for resource, count in jobs.get("use", {}).items():
+        room = min(room, kind.get("resources", {}).get(resource, 0) // count)
     return room

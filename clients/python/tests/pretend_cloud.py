@@ -15,7 +15,12 @@ from autoscaler.scaler import Scaler, Settings
 from squall import DeniedError, UnavailableError
 
 SLOTS = 16
-KIND: Json = {"slots": SLOTS, "memoryMib": 32_000, "labels": {"group": "spot", "os": "linux"}}
+KIND: Json = {
+    "slots": SLOTS,
+    "memoryMib": 32_000,
+    "labels": {"group": "spot", "os": "linux"},
+    "resources": {"gpu": 2},
+}
 SETUP_RETRY_S = 45
 EXIT_S = 5
 
@@ -32,7 +37,9 @@ class Sweep:
     def room(self) -> int:
         if self.stuck or not self.needs.get("require", {}).items() <= KIND["labels"].items():
             return 0
-        return int(min(SLOTS, KIND["memoryMib"] // self.needs.get("memoryMib", 1)))
+        use = self.needs.get("use", {})
+        by_resources = [KIND["resources"].get(name, 0) // count for name, count in use.items()]
+        return int(min(SLOTS, KIND["memoryMib"] // self.needs.get("memoryMib", 1), *by_resources))
 
 
 @dataclass

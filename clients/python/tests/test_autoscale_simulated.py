@@ -76,6 +76,12 @@ class SimulatedTest(unittest.TestCase):
         world.run(world.scaler(), 10 * 60)
         self.assertEqual((world.sweeps[0].jobs, world.rented), (0, 100))
 
+    def test_it_grows_by_the_resources_that_its_machines_have_and_for_no_others(self) -> None:
+        sweeps = [Sweep(200, {"use": {"gpu": 1}}), Sweep(3_000_000, {"use": {"fpga": 1}})]
+        world = World(sweeps=sweeps)
+        world.run(world.scaler(), 10 * 60)
+        self.assertEqual((world.sweeps[0].jobs, world.rented), (0, 100))
+
     def test_machines_that_come_for_nothing_stop_the_growth(self) -> None:
         for world in (
             World(sweeps=[Sweep(3_000_000)], broken_share=1),

@@ -76,6 +76,22 @@ class CampaignTest(unittest.TestCase):
         self.assertEqual(job.result, squall.Result(3, "größe ✓\n", {"rpm": 7}, "failed", 1))
         self.assertEqual(self.client.logs(job.id), "größe ✓\n")
 
+    def test_rows_give_settings_a_pool_admits_them_and_a_rerun_changes_them(self) -> None:
+        options = SweepOptions(slots_column="cores", memory_column="ram", priority_column="cores")
+        job = JobSpec(["sh", "-c", "echo $SQUALL_SLOTS; exit 1"], pool="seats")
+        sweep = self.client.sweep(job, product={"cores": [2, 3], "ram": ["64M"]}, options=options)
+        self.assertEqual(self.client.call(f"/v1/jobs/{sweep}/explain")["reason"], "pool")
+        self.client.set_pool("seats", 1)
+        self.client.wait(sweep, timeout_s=60)
+        self.assertEqual([output(job) for job in self.client.results(sweep)], ["2\n", "3\n"])
+
+        rerun = self.client.rerun(sweep, timeout_s=90, memory_mib=128)
+        spec = self.client.job(f"{rerun}:2").raw["spec"]
+        self.assertEqual(
+            (spec["slots"], spec["memoryMib"], int(spec["timeoutMs"])), (3, 128, 90_000)
+        )
+        self.client.cancel(rerun)
+
     def test_a_retried_job_loads_the_checkpoint_that_it_saved(self) -> None:
         program = (
             "import squall, sys\n"

@@ -1,6 +1,7 @@
 """The connection to a cluster."""
 
 import itertools
+import math
 import os
 import re
 import secrets
@@ -105,7 +106,7 @@ class Client:
         request |= {"job": job.to_json(), "options": options.to_json()}
         if product is not None:
             request["product"] = [_axis(name, values) for name, values in product.items()]
-            if options.estimate_column or options.like:
+            if options.needs_rows():
                 rows = _rows.of_product(request.pop("product"))
         if array is not None:
             request["indexes"] = indexes_text(array)
@@ -114,13 +115,24 @@ class Client:
         return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
 
     def rerun(
-        self, sweep: Target, *, params: Mapping[str, str] | None = None, key: str | None = None
+        self,
+        sweep: Target,
+        *,
+        params: Mapping[str, str] | None = None,
+        timeout_s: float | None = None,
+        memory_mib: int | None = None,
+        key: str | None = None,
     ) -> str:
         """Makes a new sweep of a sweep's failed jobs.
 
         A job that `params` changes is another test, and clears no failure of the original.
+        `timeout_s` and `memory_mib` replace the original's, and 0 means none.
         """
         request = _submission(key, ()) | {"selector": _selector(sweep), "set": dict(params or {})}
+        if timeout_s is not None:
+            request["timeoutMs"] = math.ceil(timeout_s * 1000)
+        if memory_mib is not None:
+            request["memoryMib"] = memory_mib
         return str(self._post("/v1/reruns", request, _SCAN_S)["id"])
 
     def job(self, job_id: str) -> Job:
@@ -200,6 +212,10 @@ class Client:
     def prioritize(self, target: Target, priority: int) -> int:
         """Gives jobs another priority, and returns how many this changed."""
         return self._act("VERB_PRIORITIZE", target, priority)
+
+    def set_pool(self, name: str, size: int) -> None:
+        """Makes or resizes a pool, whose size binds once this returns. 0 removes it."""
+        self._post("/v1/pools", {"name": name, "size": size}, _BULK_S)
 
     def back_up(self, file: str | os.PathLike[str]) -> int:
         """Saves the whole cluster, as of one instant, and returns the file's size.

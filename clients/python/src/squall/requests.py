@@ -27,6 +27,8 @@ class JobSpec:
         slots: Cores on one machine.
         memory_mib: Memory set aside for the job, and the most that it may use.
         require: Labels that the worker must have.
+        use: Counted things that it takes on its machine, such as {"gpu": 1}.
+        pool: It takes one of this pool's things, such as a licence, while it runs.
         secrets: Variables that the worker must hold and pass on.
         tags: Free labels, for `Selection.where`.
         timeout_s: The time limit of each attempt.
@@ -55,6 +57,8 @@ class JobSpec:
     slots: int = 1
     memory_mib: int = 0
     require: Mapping[str, str] | None = None
+    use: Mapping[str, int] | None = None
+    pool: str = ""
     env: Mapping[str, str] | None = None
     secrets: Sequence[str] = ()
     tags: Mapping[str, str] | None = None
@@ -89,6 +93,8 @@ class JobSpec:
             slots=self.slots,
             memoryMib=self.memory_mib,
             require=dict(self.require or {}),
+            use=dict(self.use or {}),
+            pool=self.pool,
             env=dict(self.env or {}),
             secrets=list(self.secrets),
             tags=dict(self.tags or {}),
@@ -141,6 +147,9 @@ class SweepOptions:
             start first, and rows with a blank value before all others.
         like: The same, from the run times of an earlier sweep: its ID, or the path of its export.
         match: For `like`, the columns in which rows must agree. By default all that both have.
+        slots_column: The column with each row's slots. A blank value leaves the job's own.
+        memory_column: The same for its memory, such as "2G".
+        priority_column: The same for its priority.
     """
 
     max_failures: int = 0
@@ -149,10 +158,23 @@ class SweepOptions:
     estimate_column: str = ""
     like: str | os.PathLike[str] = ""
     match: Sequence[str] = ()
+    slots_column: str = ""
+    memory_column: str = ""
+    priority_column: str = ""
 
     def __post_init__(self) -> None:
         if self.match and not self.like:
             raise ValueError("match needs like.")
+
+    def needs_rows(self) -> bool:
+        """Whether servers take these options only with a row for each job."""
+        columns = (
+            self.estimate_column,
+            self.slots_column,
+            self.memory_column,
+            self.priority_column,
+        )
+        return bool(self.like) or any(columns)
 
     def to_json(self) -> Json:
         return present(
@@ -161,6 +183,9 @@ class SweepOptions:
             deadlineMs=self.deadline and round(self.deadline.timestamp() * 1000),
             estimateColumn=self.estimate_column,
             rowEstimates=bool(self.like),
+            slotsColumn=self.slots_column,
+            memoryColumn=self.memory_column,
+            priorityColumn=self.priority_column,
         )
 
 

@@ -1,7 +1,9 @@
 package squall.api;
 
+import com.google.common.base.Joiner;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -50,6 +52,11 @@ public final class CountedThings {
       throw new IllegalArgumentException(
           "'%s' cannot name a pool. Use 1 to 64 characters, with no braces.".formatted(name));
     }
+  }
+
+  /** Such as "gpu=2 and usb=1". */
+  public static String describe(Map<String, Integer> counts) {
+    return Joiner.on(" and ").withKeyValueSeparator('=').join(new TreeMap<>(counts));
   }
 
   /** The variable that names a job's own: "usb-hub" is SQUALL_RESOURCE_USB_HUB. */

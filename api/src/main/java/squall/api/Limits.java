@@ -21,6 +21,12 @@ public final class Limits {
 
   public static final int ROW_BYTES = 64 << 10;
 
+  /** Different combinations of slots, memory and priority in the rows of one sweep. */
+  public static final int ROW_COMBINATIONS = 10_000;
+
+  /** The same, if the sweep has estimates or `max_running`. */
+  public static final int ROW_COMBINATIONS_WITH_ORDER_OR_CAP = 1_024;
+
   /** Rows are staged in multiples of this. */
   public static final int ROWS_IN_PAGE = 64;
 

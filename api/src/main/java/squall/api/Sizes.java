@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /** Sizes as users write them: 512M, 1.5GiB. Units are binary, as in Slurm. */
 public final class Sizes {
   private static final Pattern SIZE =
-      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,20})?) ?([KMGT])(?:I?B?)");
+      Pattern.compile("(\\d{1,10}(?:\\.\\d{1,20})?) ?([KMGT])(?:I?B?)");
 
   private Sizes() {}
 

@@ -65,6 +65,7 @@ public final class Commands {
               "Operate",
               new Entry("fleet", "fleet.FleetCommand"),
               new Entry("queue", "fleet.QueueCommand"),
+              new Entry("pool", "fleet.PoolCommand"),
               new Entry("worker", "worker.WorkerCommand"),
               new Entry("server", "host.ServerCommand"),
               new Entry("cluster", "host.ClusterCommand"),

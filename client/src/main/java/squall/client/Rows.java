@@ -52,7 +52,7 @@ public final class Rows implements Closeable {
 
   /**
    * A row for each combination, with the indexes that a product gives them. Only rows can have
-   * estimates. {@code check} sees each row first, and may throw.
+   * estimates, or settings of their own. {@code check} sees each row first, and may throw.
    */
   public static Rows ofProduct(List<Axis> axes, Consumer<List<String>> check) throws IOException {
     Rows rows = new Rows(axes.stream().map(Axis::getName).toList());

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import squall.api.FleetsGrpc;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
@@ -18,7 +19,9 @@ import squall.api.JobRequest;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.ListJobsRequest;
+import squall.api.Pool;
 import squall.api.Selector;
+import squall.api.SetPoolRequest;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
@@ -143,6 +146,13 @@ public final class SquallClient implements AutoCloseable {
 
   public Job cancel(String id) {
     return await(cancelAsync(id));
+  }
+
+  /** Makes or resizes a pool, whose size binds once this returns. 0 removes it. */
+  public Pool setPool(String name, int size) {
+    return call(
+        FleetsGrpc.getSetPoolMethod(),
+        SetPoolRequest.newBuilder().setName(name).setSize(size).build());
   }
 
   /** Waits until a job has ended, through any outage. */

@@ -146,6 +146,21 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
         .setBusySlots(busySlots())
         .setMovable(true)
         .setEmptied(quiet && running.isEmpty());
+    hello
+        .getResourcesMap()
+        .forEach(
+            (name, count) -> {
+              int busy =
+                  running.stream()
+                      .mapToInt(lease -> lease.getSpec().getUseOrDefault(name, 0))
+                      .sum();
+              int taken =
+                  granted.stream()
+                      .mapToInt(lease -> lease.getSpec().getUseOrDefault(name, 0))
+                      .sum();
+              message.getOfferBuilder().putResources(name, (long) taken + count - busy);
+              message.getStatusBuilder().putBusyResources(name, busy);
+            });
     if (!gone) {
       server.onNext(message.build());
     }

@@ -126,7 +126,12 @@ final class Trial {
     next.compareReplicas();
     stage.trace().require(next.truth().running() == 0, Check.BACKUP, "A lease was restored.");
     stage.trace().throwIfBreached();
-    new Steerer(next.stage(), next.wire(), next.submitter()).releaseAll();
+    Steerer successor = new Steerer(next.stage(), next.wire(), next.submitter());
+    successor.releaseAll();
+    // The other pools must go on with the permits that they had.
+    Campaign.POOLS.stream()
+        .filter(pool -> next.truth().poolSize(pool, 0) == 0)
+        .forEach(successor::sizePool);
     var _ = new SimWorker(next.stage(), next.servers(), RESCUE_SLOTS);
     next.awaitEnd();
     next.compareReplicas();
@@ -210,6 +215,11 @@ final class Trial {
     }
     if (plan.caps()) {
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);
+      campaign.usePools();
+      for (String pool : Campaign.POOLS) {
+        stage.after(stage.anyScale(1, plan.stormMs() - 1), () -> steerer.sizePool(pool));
+        stage.repeat(8 * plan.submitGapMs(), storming, () -> steerer.sizePool(pool));
+      }
     }
   }
 }

@@ -31,6 +31,8 @@ final class SeedsTest {
             "disks lost",
             "floods",
             "grants under a cap",
+            "grants from a pool",
+            "sweeps with settings by row",
             "large settings",
             "leases that ran out",
             "refusals for the memory of running jobs",

@@ -1,6 +1,7 @@
 package squall.cli.act;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import squall.api.Ids;
 import squall.api.JobsGrpc;
 import squall.api.RerunRequest;
 import squall.api.Selector;
+import squall.api.Sizes;
 import squall.api.SubmitSweepReply;
 import squall.api.Sweep;
 import squall.cli.CliException;
@@ -32,6 +34,7 @@ import squall.client.SquallClient;
     },
     footer = {
       "  squall rerun $sweep --wait",
+      "  squall rerun $sweep --timeout 2h --memory 8G",
       "  squall rerun $sweep --where firmware=4.2 --state succeeded,failed --set firmware=4.3"
     })
 final class RerunCommand extends ClientCommand {
@@ -48,6 +51,18 @@ final class RerunCommand extends ClientCommand {
 
   @Option(names = "--priority", paramLabel = "N", description = "Default: the original's.")
   private @Nullable Integer priority;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "The limit of each attempt. Default: the original's.")
+  private @Nullable Duration timeout;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Memory set aside for each job. Default: the original's.")
+  private @Nullable String memory;
 
   @Mixin private Submission submission = new Submission();
   @Mixin private Filter filter = new Filter();
@@ -66,6 +81,12 @@ final class RerunCommand extends ClientCommand {
     request.putAllSet(Pairs.parse("--set", set));
     if (priority != null) {
       request.setPriority(priority);
+    }
+    if (timeout != null) {
+      request.setTimeoutMs(timeout.toMillis());
+    }
+    if (memory != null) {
+      request.setMemoryMib(Sizes.mebibytes(memory));
     }
     Sweep original = client.sweep(selector.getId());
     List<String> earlier = original.getRerunsList();

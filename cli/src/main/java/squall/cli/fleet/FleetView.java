@@ -21,6 +21,9 @@ final class FleetView {
     if (fleet.getTotal().getMachines() > 0) {
       parts.add(byLabel(fleet).toString());
     }
+    if (fleet.getTotal().getResourcesCount() > 0) {
+      parts.add(resources(fleet.getTotal()).toString());
+    }
     if (fleet.getMachinesCount() > 0) {
       parts.add(machines(fleet) + unlisted(fleet));
     }
@@ -83,6 +86,13 @@ final class FleetView {
         counts.getQuarantined());
   }
 
+  private static Table resources(FleetCounts total) {
+    Table table = new Table("RESOURCE", "COUNT", "BUSY");
+    new TreeMap<>(total.getResourcesMap())
+        .forEach((name, count) -> table.row(name, count, total.getBusyResourcesOrDefault(name, 0)));
+    return table;
+  }
+
   private static Table machines(Fleet fleet) {
     Table table =
         new Table("MACHINE", "SLOTS", "BUSY", "MEMORY", "SERVER", "VERSION", "LABELS", "STATE");
@@ -122,6 +132,20 @@ final class FleetView {
       return status.getLeaving() ? "leaving" : "draining";
     }
     String failedSetups = status.getFailedSetupsCount() == 0 ? "" : ", a setup script failed";
-    return (status.getBusySlots() == 0 ? "idle" : "working") + failedSetups;
+    return (status.getBusySlots() == 0 ? "idle" : "working")
+        + busyResources(machine)
+        + failedSetups;
+  }
+
+  private static String busyResources(Machine machine) {
+    StringBuilder text = new StringBuilder();
+    new TreeMap<>(machine.getHello().getResourcesMap())
+        .forEach(
+            (name, count) ->
+                text.append(
+                    ", %s %d/%d"
+                        .formatted(
+                            name, machine.getStatus().getBusyResourcesOrDefault(name, 0), count)));
+    return text.toString();
   }
 }

@@ -1,7 +1,9 @@
 package squall.cli.output;
 
 import com.google.common.base.Joiner;
+import squall.api.CountedThings;
 import squall.api.JobSpec;
+import squall.api.SweepOptions;
 
 /** Lines of a label and a value. An empty value has no line. */
 public final class Facts {
@@ -28,6 +30,8 @@ public final class Facts {
         .addIf(spec.getSlots() > 1, "Slots", Text.count(spec.getSlots()))
         .addIf(spec.getMemoryMib() > 0, "Memory", Text.bytes((long) spec.getMemoryMib() << 20))
         .add("Requires", JobText.pairs(spec.getRequireMap()))
+        .add("Uses", CountedThings.describe(spec.getUseMap()))
+        .add("Pool", spec.getPool())
         .add("Environment", JobText.pairs(spec.getEnvMap()))
         .add("Secrets", String.join(" ", spec.getSecretsList()))
         .add("Tags", JobText.pairs(spec.getTagsMap()))
@@ -44,6 +48,13 @@ public final class Facts {
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())
         .add(spec.getAfterAny() ? "After the end of" : "After", spec.getAfter());
+  }
+
+  /** The columns from which a sweep's jobs take settings. */
+  public Facts add(SweepOptions options) {
+    return add("Slots from", options.getSlotsColumn())
+        .add("Memory from", options.getMemoryColumn())
+        .add("Priority from", options.getPriorityColumn());
   }
 
   @Override

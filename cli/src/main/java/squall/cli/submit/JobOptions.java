@@ -1,5 +1,6 @@
 package squall.cli.submit;
 
+import com.google.common.primitives.Ints;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,10 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import squall.api.CountedThings;
 import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Limits;
-import squall.api.Sizes;
+import squall.api.RowSetting;
+import squall.api.SweepOptions;
 import squall.cli.CliException;
 import squall.cli.Converters;
 import squall.cli.Terminal;
@@ -36,8 +39,8 @@ final class JobOptions {
       names = "--priority",
       paramLabel = "N",
       order = 103,
-      description = "Higher starts first. Default: 0.")
-  private int priority;
+      description = "Higher starts first, or {column} to take it from the row. Default: 0.")
+  private @Nullable String priority;
 
   @Option(
       names = "--after",
@@ -57,15 +60,15 @@ final class JobOptions {
       names = "--slots",
       paramLabel = "N",
       order = 110,
-      converter = Converters.Positive.class,
-      description = "Cores for each job, on one machine. Default: 1.")
-  private int slots;
+      description = "Cores for each job, on one machine, or {column}. Default: 1.")
+  private @Nullable String slots;
 
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
       order = 111,
-      description = "Memory set aside for each job, such as 2G. A job that uses more is killed.")
+      description =
+          "Memory set aside for each job, such as 2G, or {column}. A job that uses more is killed.")
   private @Nullable String memory;
 
   @Option(
@@ -74,6 +77,22 @@ final class JobOptions {
       order = 112,
       description = "A label that the worker must have.")
   private List<String> require = new ArrayList<>();
+
+  @Option(
+      names = "--use",
+      paramLabel = "NAME=N",
+      order = 113,
+      description =
+          "So many of a worker's --resource, such as gpu=1. SQUALL_RESOURCE_GPU names the job's"
+              + " own.")
+  private List<String> use = new ArrayList<>();
+
+  @Option(
+      names = "--pool",
+      paramLabel = "NAME",
+      order = 114,
+      description = "Take one from this pool, such as a licence, while it runs. See 'squall pool'.")
+  private @Nullable String pool;
 
   @Option(
       names = "--env",
@@ -196,9 +215,9 @@ final class JobOptions {
             .setName(name)
             .putAllTags(sorted("--tag", tags))
             .setQueue(queue)
-            .setPriority(priority)
-            .setSlots(slots)
-            .setMemoryMib(memory == null ? 0 : Sizes.mebibytes(memory))
+            .setPriority(fixed(RowSetting.PRIORITY, priority))
+            .setSlots(fixed(RowSetting.SLOTS, slots))
+            .setMemoryMib(fixed(RowSetting.MEMORY, memory))
             .putAllRequire(sorted("--require", require))
             .putAllEnv(sorted("--env", env.stream().map(v -> withValue(v, terminal)).toList()))
             .addAllSecrets(secrets)
@@ -215,10 +234,54 @@ final class JobOptions {
       throw CliException.usage("--secret takes only a name. Start workers with that --secret.");
     }
     addTimeout(spec);
+    addCountedThings(spec);
     addSaveTime(spec);
     addSlice(spec.setPreempt(preempt));
     addAfter(spec);
     return spec.build();
+  }
+
+  /** Only the columns that give settings by row. */
+  SweepOptions columns() {
+    return SweepOptions.newBuilder()
+        .setSlotsColumn(column(slots))
+        .setMemoryColumn(column(memory))
+        .setPriorityColumn(column(priority))
+        .build();
+  }
+
+  /** Empty unless the value is a "{column}". */
+  private static String column(@Nullable String value) {
+    return value != null && value.matches("\\{[^{}]+}")
+        ? value.substring(1, value.length() - 1)
+        : "";
+  }
+
+  /** 0 unless a value is given for all jobs. */
+  private static int fixed(RowSetting setting, @Nullable String value) {
+    try {
+      return value == null || !column(value).isEmpty() ? 0 : setting.parse(value);
+    } catch (IllegalArgumentException e) {
+      throw CliException.usage(
+          "--%s: %s It may also be one {column} by itself.", setting.word(), e.getMessage());
+    }
+  }
+
+  private void addCountedThings(JobSpec.Builder spec) {
+    sorted("--use", use)
+        .forEach(
+            (resource, text) -> {
+              Integer count = Ints.tryParse(text);
+              if (count == null) {
+                throw CliException.usage("--use takes a count, as in gpu=1, not '%s'.", text);
+              }
+              spec.putUse(resource, count);
+            });
+    CountedThings.checkResources(spec.getUseMap(), 1);
+    if (pool != null) {
+      CountedThings.checkPool(pool);
+      spec.setPool(pool);
+    }
   }
 
   /** So that the order in which options were typed never makes a repeat differ. */
@@ -235,8 +298,8 @@ final class JobOptions {
     if (timeout == null) {
       return;
     }
-    if (timeout.matches("\\{.+}")) {
-      spec.setTimeoutColumn(timeout.substring(1, timeout.length() - 1));
+    if (!column(timeout).isEmpty()) {
+      spec.setTimeoutColumn(column(timeout));
     } else {
       spec.setTimeoutMs(Durations.parse(timeout).toMillis());
     }

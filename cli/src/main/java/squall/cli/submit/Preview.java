@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import squall.api.Columns;
 import squall.api.File;
+import squall.api.SweepOptions;
 import squall.cli.output.Facts;
 import squall.cli.output.ProtoJson;
 import squall.cli.output.Table;
@@ -25,6 +26,10 @@ final class Preview {
         new Facts()
             .add("Would submit", Text.count(outline.total(), "job"))
             .add(plan.job())
+            .add(
+                plan instanceof Plan.OfSweep sweep
+                    ? sweep.request().getOptions()
+                    : SweepOptions.getDefaultInstance())
             .add("Columns", String.join(", ", plan.columns()))
             .add("Files", Text.shell(files.stream().map(File::getPath).toList()));
     StringJoiner text = new StringJoiner("\n").add(facts.toString());

@@ -1,11 +1,16 @@
 package squall.cli.submit;
 
 import com.google.common.collect.Iterables;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import squall.api.Columns;
 import squall.api.Durations;
+import squall.api.RowSetting;
+import squall.api.SettingColumns;
 import squall.api.SubmitSweepRequestOrBuilder;
+import squall.api.SweepOptions;
 
 /** What the servers would refuse in a table, found here while the line is still known. */
 final class RowChecks {
@@ -15,7 +20,20 @@ final class RowChecks {
   static Consumer<List<String>> of(SubmitSweepRequestOrBuilder sweep, List<String> columns) {
     Columns.check(columns);
     return durations("--timeout", sweep.getJob().getTimeoutColumn(), columns)
-        .andThen(durations("--estimate", sweep.getOptions().getEstimateColumn(), columns));
+        .andThen(durations("--estimate", sweep.getOptions().getEstimateColumn(), columns))
+        .andThen(settings(sweep.getOptions(), columns));
+  }
+
+  private static Consumer<List<String>> settings(SweepOptions options, List<String> columns) {
+    if (!RowSetting.anyIn(options)) {
+      return _ -> {};
+    }
+    SettingColumns settings = new SettingColumns(options, columns);
+    Set<String> combinations = new HashSet<>();
+    return row -> {
+      combinations.add(settings.combination(row));
+      settings.checkCount(combinations);
+    };
   }
 
   private static Consumer<List<String>> durations(

@@ -29,7 +29,8 @@ import squall.client.SquallClient;
     description = {
       "Submit a job or a sweep, and print its ID.",
       "The command runs without a shell, in a fresh folder. In a sweep, {index} and {column} are"
-          + " replaced inside its arguments and the values of --env, and refused in other options."
+          + " replaced inside its arguments and the values of --env, and give --slots, --memory,"
+          + " --priority or --timeout. Other options refuse them."
     },
     customSynopsis = "squall submit [OPTIONS] -- COMMAND...",
     modelTransformer = SubmitCommand.CommandComesLast.class,
@@ -88,7 +89,9 @@ final class SubmitCommand implements Callable<Integer> {
     }
     List<File> shipped = ShippedFiles.read(files);
     JobSpec spec = job.toSpec(command, terminal);
-    try (Plan plan = sweep.plan(terminal, spec, Files.newBuilder().addAllFiles(shipped).build())) {
+    try (Plan plan =
+        sweep.plan(
+            terminal, spec, job.columns(), Files.newBuilder().addAllFiles(shipped).build())) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());
       }

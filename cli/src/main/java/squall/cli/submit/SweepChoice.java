@@ -1,5 +1,6 @@
 package squall.cli.submit;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Option;
 import squall.api.Axis;
 import squall.api.Files;
 import squall.api.JobSpec;
+import squall.api.RowSetting;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.cli.CliException;
@@ -73,13 +75,19 @@ final class SweepChoice {
   @Mixin private EstimateOptions estimates = new EstimateOptions();
 
   /** Reads whatever the options name, and checks all that can be checked here. */
-  Plan plan(Terminal terminal, JobSpec job, Files files) throws IOException {
+  Plan plan(Terminal terminal, JobSpec job, SweepOptions byRow, Files files) throws IOException {
     long kinds = Stream.of(array != null, each != null, !product.isEmpty()).filter(b -> b).count();
     if (kinds > 1) {
       throw CliException.usage("Give only one of --array, --each and --product.");
     }
     if (!job.getTimeoutColumn().isEmpty() && each == null && product.isEmpty()) {
       throw CliException.usage("--timeout {column} needs the columns of --each or --product.");
+    }
+    for (RowSetting setting : RowSetting.ALL) {
+      if (!setting.column(byRow).isEmpty() && each == null && product.isEmpty()) {
+        throw CliException.usage(
+            "--%s {column} needs the columns of --each or --product.", setting.word());
+      }
     }
     if (estimates.areGiven() && each == null && product.isEmpty()) {
       throw CliException.usage("--estimate and --like need the columns of --each or --product.");
@@ -96,13 +104,20 @@ final class SweepChoice {
       }
       return new Plan.Single(job, files);
     }
-    var request = SubmitSweepRequest.newBuilder().setJob(job).setOptions(options());
+    var request =
+        SubmitSweepRequest.newBuilder().setJob(job).setOptions(options()).mergeOptions(byRow);
     if (files.getFilesCount() > 0) {
       request.setFiles(files);
     }
     if (each != null) {
       RowFile file =
-          new RowFile(terminal, each, rowFile, new Mentions(job, files).and(estimates.mentioned()));
+          new RowFile(
+              terminal,
+              each,
+              rowFile,
+              new Mentions(job, files)
+                  .and(estimates.mentioned())
+                  .and(Lists.transform(RowSetting.ALL, setting -> setting.column(byRow))));
       Rows rows = file.read(columns -> RowChecks.of(request, columns));
       return new Plan.Table(
           request.setJob(withExactColumn(job, rows.columns())).build(), rows, estimates);
@@ -113,7 +128,7 @@ final class SweepChoice {
     List<Axis> axes = Axes.parse(product, rowFile, terminal);
     request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
     Plan.Product all = new Plan.Product(request.clone().addAllProduct(axes).build());
-    if (!estimates.areGiven()) {
+    if (!estimates.areGiven() && !RowSetting.anyIn(byRow)) {
       return all;
     }
     Rows rows = Rows.ofProduct(axes, RowChecks.of(request, all.columns()));

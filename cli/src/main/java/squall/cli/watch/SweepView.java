@@ -34,6 +34,7 @@ final class SweepView {
             .add("Could end", range(sweep))
             .addIf(deadlineMs > 0, "Deadline", Text.time(deadlineMs))
             .add(sweep.getJob())
+            .add(sweep.getOptions())
             .add("Columns", String.join(", ", sweep.getColumnsList()))
             .addIf(options.getMaxRunning() > 0, "Max running", Text.count(options.getMaxRunning()))
             .addIf(

@@ -19,7 +19,6 @@ import squall.core.query.Selection;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.Ledger;
-import squall.core.state.Pool;
 import squall.core.state.State;
 
 /**
@@ -151,14 +150,12 @@ final class Actions {
               ledger.reclassify(
                   batch,
                   selection.pick(batch, among),
-                  kind ->
-                      new Pool.Kind(
-                          kind.priority(), act.getVerb() == Verb.VERB_HOLD, kind.suspect()));
+                  kind -> kind.withHeld(act.getVerb() == Verb.VERB_HOLD));
           case VERB_PRIORITIZE ->
               ledger.reclassify(
                   batch,
                   selection.pick(batch, among),
-                  kind -> new Pool.Kind(act.getPriority(), kind.held(), kind.suspect()));
+                  kind -> kind.withPriority(act.getPriority()));
           case VERB_WAIVE -> waive(act, batch, among, selection);
           case VERB_DELETE -> delete(batch);
           case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;

@@ -58,15 +58,18 @@ public final class Grants {
       return;
     }
     queues.changed(lane);
-    Pool.Kind kind = lane.poolKind();
+
     int left = Math.min(grant.getCount(), Math.min(queue.room(), lane.room()));
+    if (!lane.key.getShape().getPool().isEmpty()) {
+      left = Math.min(left, queues.roomInPool(lane.key.getShape().getPool()));
+    }
     long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
     while (left > 0 && lane.waiting() > 0 && bytesLeft > stopAt && skipsLeft > 0) {
       if (lane.length() < grant.getMinLength()) {
         break;
       }
       Batch batch = batches.find(lane.firstBatch());
-      Pool pool = batch == null ? null : batch.pool(kind);
+      Pool pool = batch == null ? null : batch.pool(lane.poolKind(batch));
       if (batch == null || pool == null) {
         lane.removeFirst();
         skipsLeft--;

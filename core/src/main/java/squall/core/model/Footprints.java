@@ -23,6 +23,10 @@ public final class Footprints {
   public static final int QUEUE = 1_200;
 
   private static final int LANE = 1_200;
+
+  /** Each lane may name a pool of its own. */
+  private static final int POOL_IN_LANE = 600;
+
   private static final int HEADER = 500;
   private static final int MAP_ENTRY = 150;
   private static final int TEXT = 50;
@@ -52,6 +56,8 @@ public final class Footprints {
                 .setShape(
                     Shape.newBuilder()
                         .putAllRequire(spec.getRequireMap())
+                        .putAllUse(spec.getUseMap())
+                        .setPool(spec.getPool())
                         .addAllSecrets(spec.getSecretsList()))
                 .build())
         + QUEUE;
@@ -60,8 +66,11 @@ public final class Footprints {
   /** Of a lane with this key. */
   public static long of(LaneKey key) {
     Shape shape = key.getShape();
-    long needs = (long) shape.getRequireCount() + shape.getSecretsCount();
-    return LANE + 2L * key.getSerializedSize() + MAP_ENTRY * needs;
+    long needs = (long) shape.getRequireCount() + shape.getSecretsCount() + shape.getUseCount();
+    return LANE
+        + 2L * key.getSerializedSize()
+        + MAP_ENTRY * needs
+        + (shape.getPool().isEmpty() ? 0 : POOL_IN_LANE);
   }
 
   /** What each of a partition's caches may take. */

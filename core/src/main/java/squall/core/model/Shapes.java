@@ -6,7 +6,7 @@ import com.google.common.hash.Hashing;
 import squall.api.JobSpec;
 import squall.core.proto.Shape;
 
-/** What a job needs of a machine. */
+/** What a job needs of a machine, and of the cluster. */
 public final class Shapes {
   private Shapes() {}
 
@@ -16,6 +16,8 @@ public final class Shapes {
         .setMemoryMib(spec.getMemoryMib())
         .putAllRequire(spec.getRequireMap())
         .addAllSecrets(spec.getSecretsList())
+        .putAllUse(spec.getUseMap())
+        .setPool(spec.getPool())
         .setSetupKey(setupKey(spec))
         .build();
   }

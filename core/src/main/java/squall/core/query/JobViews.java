@@ -19,6 +19,8 @@ import squall.api.Outcome;
 import squall.api.Outputs;
 import squall.api.Result;
 import squall.api.ResultData;
+import squall.api.RowSetting;
+import squall.api.SweepOptions;
 import squall.api.Waiver;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
@@ -108,7 +110,9 @@ public final class JobViews {
   private ByteString sharedPart(Started job, Map<String, String> params) {
     Batch batch = job.batch;
     boolean alike =
-        batch.spec().getTimeoutColumn().isEmpty() && batch.spec().getPerJobEnvCount() == 0;
+        batch.spec().getTimeoutColumn().isEmpty()
+            && batch.spec().getPerJobEnvCount() == 0
+            && !batch.hasRowSettings();
     if (!alike || shared.batch != batch.id || shared.priority != job.priority()) {
       Lease.Builder lease =
           Lease.newBuilder()
@@ -126,7 +130,12 @@ public final class JobViews {
       job.setIndex(index);
     }
     Started started = batch.started(index);
-    Pool pool = started == null ? batch.poolOf(index) : null;
+    Pool.Kind ofRow =
+        started == null && batch.hasRowSettings()
+            ? Pool.Kind.ofRow(withRowSettings(batch, batch.spec(), params(batch, index)))
+            : null;
+    Pool pool =
+        started != null ? null : ofRow == null ? batch.poolOf(index) : batch.poolOf(index, ofRow);
     int priority;
     if (started != null) {
       describe(job, started);
@@ -137,7 +146,10 @@ public final class JobViews {
     } else {
       Ended record = state.record(batch.id, index);
       describe(job, batch, index, record);
-      priority = record == null ? batch.spec().getPriority() : record.getPriority();
+      priority =
+          record != null
+              ? record.getPriority()
+              : ofRow != null ? ofRow.priority() : batch.spec().getPriority();
     }
     if (brief) {
       return job.clearAttempts().clearCheckpoint().build();
@@ -243,6 +255,9 @@ public final class JobViews {
       Batch batch, int index, int priority, Map<String, String> params) {
     JobSpec settings =
         batch.header().hasSweep() ? batch.spec().toBuilder().clearCommand().build() : batch.spec();
+    if (batch.hasRowSettings()) {
+      settings = withRowSettings(batch, settings, params).build();
+    }
     if (priority != settings.getPriority()) {
       settings = settings.toBuilder().setPriority(priority).build();
     }
@@ -259,5 +274,12 @@ public final class JobViews {
     } catch (IllegalArgumentException notADuration) {
       return settings; // Throwing here would halt every replica that ever describes this job.
     }
+  }
+
+  private static JobSpec.Builder withRowSettings(
+      Batch batch, JobSpec spec, Map<String, String> params) {
+    SweepOptions options = batch.header().getSweep().getOptions();
+    return RowSetting.applyAll(
+        spec.toBuilder(), options, setting -> Columns.lookUp(params, setting.column(options)));
   }
 }

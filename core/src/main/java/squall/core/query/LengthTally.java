@@ -7,11 +7,9 @@ import squall.core.model.Codecs;
 import squall.core.model.Lengths;
 import squall.core.proto.LengthCounts;
 import squall.core.proto.Part;
-import squall.core.proto.Phase;
 import squall.core.state.Batch;
 import squall.core.state.LengthIndex;
 import squall.core.state.PartitionView;
-import squall.core.state.Pool;
 import squall.core.state.Started;
 import squall.core.state.Usage;
 
@@ -45,20 +43,19 @@ final class LengthTally {
       return false;
     }
     RoaringBitmap rows = block.rows();
-    int waiting = 0;
-    for (Pool pool : sweep.pools()) {
-      waiting += RoaringBitmap.andCardinality(rows, pool.jobs());
-    }
+    int unstarted =
+        RoaringBitmap.andCardinality(rows, sweep.all())
+            - sweep.cancelledAmong(rows).getCardinality();
     for (Started job : sweep.startedAmong(rows)) {
       Usage.record(startedMs, job.heldMs(clockMs));
-      waiting -= job.phase() == Phase.PHASE_WAITING ? 1 : 0;
+      unstarted--;
     }
     int ended =
         RoaringBitmap.andCardinality(rows, sweep.succeeded())
             + RoaringBitmap.andCardinality(rows, sweep.failed());
     counts
         .setLength(block.length())
-        .setWaiting(counts.getWaiting() + waiting)
+        .setWaiting(counts.getWaiting() + unstarted - ended)
         .setEnded(counts.getEnded() + ended);
     return true;
   }

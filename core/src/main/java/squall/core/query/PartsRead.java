@@ -1,6 +1,10 @@
 package squall.core.query;
 
+import static java.util.Comparator.comparingInt;
+
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
@@ -11,12 +15,18 @@ import squall.core.proto.PartsQuery;
 import squall.core.proto.UsageHistograms;
 import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.Pool;
 import squall.core.state.Started;
 import squall.core.state.Usage;
 
 /** Describes what this partition holds of some batches, one batch in a step. */
 final class PartsRead extends Read {
   private static final int AGES_IN_STEP = 1_024;
+  private static final List<Comparator<Pool.Kind>> EXTREMES =
+      List.of(
+          comparingInt(Pool.Kind::priority),
+          comparingInt(Pool.Kind::slots),
+          comparingInt(Pool.Kind::memoryMib));
 
   private final PartitionView state;
   private final PartsQuery query;
@@ -50,9 +60,12 @@ final class PartsRead extends Read {
       return;
     }
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
-    batch.pools().stream()
-        .filter(pool -> batch.isStartable(pool.kind()))
-        .forEach(pool -> part.addLanes(batch.laneKey(pool.kind())));
+    List<Pool.Kind> startable =
+        batch.pools().stream().map(Pool::kind).filter(batch::isStartable).toList();
+    EXTREMES.stream()
+        .flatMap(order -> startable.stream().max(order).stream())
+        .distinct()
+        .forEach(kind -> part.addLanes(batch.laneKey(kind)));
     if (query.getHeader() && state.now().isHomeOf(batch.id)) {
       part.setHeader(batch.header());
     }
@@ -63,6 +76,10 @@ final class PartsRead extends Read {
       started = batch.startedIndexes().getIntIterator();
       heldMs = Codecs.histogram(ByteString.EMPTY);
       hasMoreLengths = batch.hasEstimates();
+      part.setUnfinishedSlots(
+          batch.pools().stream()
+              .mapToLong(pool -> pool.kind().slots() * pool.jobs().getLongCardinality())
+              .sum());
     }
   }
 
@@ -78,6 +95,10 @@ final class PartsRead extends Read {
       Started job = state.started(part.getBatch(), started.next());
       if (job != null) {
         Usage.record(ages, job.heldMs(state.now().clockMs()));
+        if (job.isRunning() && job.batch.hasRowSettings()) {
+          part.setRunningSlots(part.getRunningSlots() + job.slots());
+          part.setUnfinishedSlots(part.getUnfinishedSlots() + job.slots());
+        }
       }
     }
     if (!started.hasNext()) {

@@ -2,21 +2,24 @@ package squall.core.state;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
 import squall.api.JobSpec;
+import squall.api.RowSetting;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.Footprints;
 import squall.core.model.Lengths;
+import squall.core.model.PoolKeys;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.BatchProgress;
 import squall.core.proto.Cancelled;
@@ -47,7 +50,14 @@ public final class Batch {
   private static final Counts ONE_QUEUED = Counts.newBuilder().setTotal(1).setQueued(1).build();
 
   /** The few settings that are needed too often to be looked up. */
-  private record Traits(String queue, int slots, int cap, boolean estimates, boolean rerun) {}
+  private record Traits(
+      String queue,
+      int slots,
+      int cap,
+      boolean estimates,
+      boolean rerun,
+      boolean rowSettings,
+      String poolKey) {}
 
   public final long id;
 
@@ -131,7 +141,9 @@ public final class Batch {
                 Math.max(1, spec.getSlots()),
                 cap,
                 estimates,
-                header.getSweep().getRerunOf() != 0));
+                header.getSweep().getRerunOf() != 0,
+                RowSetting.anyIn(header.getSweep().getOptions()),
+                spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool())));
     holdsHeader = progress.hasHeader();
     total = progress.getTotal();
     boolean small = holdsHeader && header.getSerializedSize() / HEADER_BYTES_FOR_A_JOB < total;
@@ -185,6 +197,8 @@ public final class Batch {
               .setPriority(pool.kind().priority())
               .setHeld(pool.kind().held())
               .setSuspect(pool.kind().suspect())
+              .setSlots(pool.kind().slots())
+              .setMemoryMib(pool.kind().memoryMib())
               .setJobs(Codecs.encode(pool.jobs())));
     }
     cancelledByReason.forEach(
@@ -224,8 +238,21 @@ public final class Batch {
     return traits.estimates;
   }
 
+  /**
+   * Its rows give slots, memory or priority. It may have thousands of pools, so they are sorted.
+   */
+  public boolean hasRowSettings() {
+    return traits.rowSettings;
+  }
+
+  /** Empty unless its jobs take permits from one of the cluster's pools. */
+  String poolKey() {
+    return traits.poolKey;
+  }
+
+  /** Whether dispatchers must compare its lanes, to start its longest jobs first. */
   boolean isOrderedAcrossPartitions() {
-    return traits.estimates && BatchIds.isSpread(id);
+    return traits.estimates && (BatchIds.isSpread(id) || traits.rowSettings);
   }
 
   public boolean hasEnded() {
@@ -236,6 +263,9 @@ public final class Batch {
     boolean ownLanes =
         cap() != 0 || isOrderedAcrossPartitions() || header().getSweep().getTotal() > LARGE_SWEEP;
     Shape shape = settings().shape();
+    if (traits.rowSettings) {
+      shape = shape.toBuilder().setSlots(kind.slots()).setMemoryMib(kind.memoryMib()).build();
+    }
     return LaneKey.newBuilder()
         .setQueue(queue())
         .setPriority(kind.priority())
@@ -255,6 +285,10 @@ public final class Batch {
   }
 
   public @Nullable Pool pool(Pool.Kind kind) {
+    if (traits.rowSettings) {
+      int place = placeOf(kind);
+      return place < 0 ? null : pools.get(place);
+    }
     for (Pool pool : pools) {
       if (pool.kind().equals(kind)) {
         return pool;
@@ -267,17 +301,48 @@ public final class Batch {
     return pools.stream().filter(pool -> pool.jobs().contains(index)).findFirst().orElse(null);
   }
 
+  /** The same, with settings by row. It looks first among the pools that are most like the row. */
+  public @Nullable Pool poolOf(int index, Pool.Kind ofRow) {
+    if (succeeded.contains(index) || failed.contains(index) || cancelReason(index) != null) {
+      return null;
+    }
+    int place = placeOf(ofRow);
+    for (int up = place < 0 ? ~place : place, down = up - 1;
+        up < pools.size() || down >= 0;
+        up++, down--) {
+      if (up < pools.size() && pools.get(up).jobs().contains(index)) {
+        return pools.get(up);
+      }
+      if (down >= 0 && pools.get(down).jobs().contains(index)) {
+        return pools.get(down);
+      }
+    }
+    return null;
+  }
+
+  private int placeOf(Pool.Kind kind) {
+    return Collections.binarySearch(Lists.transform(pools, Pool::kind), kind, Pool.Kind.ORDER);
+  }
+
   void addPool(Pool pool) {
-    pools =
-        pools.isEmpty() ? List.of(pool) : Stream.concat(pools.stream(), Stream.of(pool)).toList();
+    if (pools.isEmpty()) {
+      pools = List.of(pool);
+    } else {
+      List<Pool> more = new ArrayList<>(pools);
+      more.add(traits.rowSettings ? ~placeOf(pool.kind()) : more.size(), pool);
+      pools = Collections.unmodifiableList(more);
+    }
   }
 
   /** It must be one of its pools. */
   void removePool(Pool pool) {
-    pools =
-        pools.size() == 1
-            ? List.of()
-            : pools.stream().filter(other -> !other.kind().equals(pool.kind())).toList();
+    if (pools.size() == 1) {
+      clearPools();
+    } else {
+      List<Pool> fewer = new ArrayList<>(pools);
+      fewer.remove(/* index */ traits.rowSettings ? placeOf(pool.kind()) : fewer.indexOf(pool));
+      pools = Collections.unmodifiableList(fewer);
+    }
   }
 
   void clearPools() {
@@ -444,7 +509,13 @@ public final class Batch {
   }
 
   private static Pool decode(StoredPool stored) {
-    Pool.Kind kind = new Pool.Kind(stored.getPriority(), stored.getHeld(), stored.getSuspect());
+    Pool.Kind kind =
+        new Pool.Kind(
+            stored.getPriority(),
+            stored.getHeld(),
+            stored.getSuspect(),
+            stored.getSlots(),
+            stored.getMemoryMib());
     return new Pool(kind, Codecs.bitmap(stored.getJobs()));
   }
 

@@ -26,11 +26,13 @@ record Column(int word, int shift, int bits) {
   static final Column SHIPMENT = new Column(7, 0, 64);
   static final Column STARTED_WALL_MS = new Column(8, 0, 44);
   static final Column BRANCH = new Column(8, 44, 20);
-  static final Column CHECKPOINT_WALL_MS = new Column(9, 0, 64);
-  static final Column CHECKPOINT_ENTRY = new Column(10, 0, 64);
+  static final Column CHECKPOINT_WALL_MS = new Column(9, 0, 44);
+  static final Column SLOTS = new Column(9, 44, 20);
+  static final Column CHECKPOINT_ENTRY = new Column(10, 0, 43);
+  static final Column CHECKPOINT_SIZE = new Column(10, 43, 21);
   static final Column CHECKPOINT_OFFSET = new Column(11, 0, 32);
-  static final Column CHECKPOINT_SIZE = new Column(11, 32, 31);
   static final Column PROVISIONAL_RESULT = new Column(11, 63, 1);
+  static final Column MEMORY_MIB = new Column(11, 32, 31);
 
   static final int WORDS_IN_ROW = 12;
 

@@ -103,7 +103,7 @@ public final class Decrees {
   }
 
   private static void rejoin(Batch batch, Pool pool, int priority) {
-    Pool.Kind kind = new Pool.Kind(priority, pool.kind().held(), pool.kind().suspect());
+    Pool.Kind kind = pool.kind().withPriority(priority);
     Pool alike = batch.pool(kind);
     if (alike == null) {
       batch.addPool(new Pool(kind, pool.jobs()));

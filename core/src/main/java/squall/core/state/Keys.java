@@ -166,6 +166,15 @@ final class Keys {
     return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'l').putInt(number).array();
   }
 
+  /** Nor with this one. The number is that of the first page whose rows it lists. */
+  static byte[] rowGroups(ByteString id, int page) {
+    return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'g').putInt(page).array();
+  }
+
+  static byte[] combinations(ByteString id) {
+    return ByteBuffer.allocate(id.size() + 2).put(rows(id)).put((byte) 'c').array();
+  }
+
   static byte[] unclaimedRows(ByteString id) {
     return named('T', id);
   }

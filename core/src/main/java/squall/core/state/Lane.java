@@ -9,6 +9,7 @@ import squall.core.proto.LaneEntry;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
 import squall.core.proto.LaneStretch;
+import squall.core.proto.Shape;
 import squall.core.proto.StoredLane;
 
 /**
@@ -72,8 +73,12 @@ public final class Lane {
         .build();
   }
 
-  public Pool.Kind poolKind() {
-    return new Pool.Kind(key.getPriority(), false, key.getShape().getSuspect());
+  public Pool.Kind poolKind(Batch batch) {
+    Shape shape = key.getShape();
+    return batch.hasRowSettings()
+        ? new Pool.Kind(
+            key.getPriority(), false, shape.getSuspect(), shape.getSlots(), shape.getMemoryMib())
+        : new Pool.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
   }
 
   void addFirst(Batch batch) {
@@ -119,8 +124,11 @@ public final class Lane {
 
   LaneHint hint() {
     LaneEntry first = near.peekFirst();
-    return LaneHint.newBuilder()
-        .setId(id)
+    LaneHint.Builder hint = LaneHint.newBuilder();
+    if (room != Integer.MAX_VALUE) {
+      hint.setSweepRoom(room);
+    }
+    return hint.setId(id)
         .setKey(key)
         .setWaiting(waiting)
         .setLength(length)

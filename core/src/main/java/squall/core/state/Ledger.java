@@ -1,6 +1,7 @@
 package squall.core.state;
 
 import com.google.common.base.Preconditions;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -33,6 +34,7 @@ public final class Ledger {
   private final ProvisionalResults provisionalResults;
   private final Prerequisites prerequisites;
   private final StartOrder order;
+  private final RowGroupIndex rowGroups;
 
   /** Jobs that are running or backing off. */
   private int timed;
@@ -53,8 +55,10 @@ public final class Ledger {
       Attempts attempts,
       ProvisionalResults provisionalResults,
       Prerequisites prerequisites,
-      StartOrder order) {
+      StartOrder order,
+      RowGroupIndex rowGroups) {
     this.order = order;
+    this.rowGroups = rowGroups;
     this.now = now;
     this.batches = batches;
     this.queues = queues;
@@ -91,7 +95,7 @@ public final class Ledger {
     job.restore(stored);
     timed += job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
-      countRunning(job.batch, 1);
+      countRunning(job, 1, _ -> {});
     }
   }
 
@@ -101,7 +105,12 @@ public final class Ledger {
       queues.change(batch.queue()).unfinished += batch.total;
       Totals.Builder totals = queues.changeTotals();
       totals.setSubmitted(totals.getSubmitted() + batch.total);
-      addToPool(batch, new Pool.Kind(batch.spec().getPriority(), false, false), jobs, false);
+      if (batch.hasRowSettings()) {
+        rowGroups.split(batch, jobs).forEach((kind, alike) -> addToPool(batch, kind, alike, false));
+      } else {
+        addToPool(
+            batch, new Pool.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs, false);
+      }
       batches.recount(batch);
     }
   }
@@ -135,13 +144,11 @@ public final class Ledger {
     }
     Branches.raiseEpoch(job, now.branch);
     job.setPriority(pool.kind().priority());
+    job.setSize(pool.kind().slots(), pool.kind().memoryMib());
     job.beginAttempt(worker, now);
     timed++;
     extendLease(job);
-    Permits permits = countRunning(batch, 1).permits;
-    if (permits != null) {
-      permits.take();
-    }
+    countRunning(job, 1, Permits::take);
     updateRoom(batch);
     updateLength(batch, pool);
     return job;
@@ -278,10 +285,7 @@ public final class Ledger {
     timed -= job.phase() == Phase.PHASE_WAITING ? 0 : 1;
     if (job.isRunning()) {
       job.setHeldBeforeMs(job.heldMs(now.clockMs));
-      Permits permits = countRunning(job.batch, -1).permits;
-      if (permits != null) {
-        permits.giveBack();
-      }
+      countRunning(job, -1, Permits::giveBack);
       updateRoom(job.batch);
     }
     job.setPhase(Phase.PHASE_WAITING);
@@ -332,13 +336,18 @@ public final class Ledger {
     totals.setEnded(totals.getEnded() + jobs);
   }
 
-  private QueueState countRunning(Batch batch, int jobs) {
-    running += jobs;
-    batch.running += jobs;
-    QueueState queue = queues.change(batch.queue());
-    queue.running += jobs;
-    queue.runningSlots += (long) jobs * batch.slots();
-    return queue;
+  /**
+   * Counts a job in or out of its queue and its pool, and uses the permits of each that has any.
+   */
+  private void countRunning(Started job, int change, Consumer<Permits> use) {
+    running += change;
+    job.batch.running += change;
+    queues.change(job.batch.queue()).countRunning(change, job.slots(), use);
+    if (!job.batch.poolKey().isEmpty()) {
+      QueueState counted = queues.change(job.batch.poolKey());
+      counted.countRunning(change, job.slots(), use);
+      queues.dropIfIdle(counted);
+    }
   }
 
   private void updateRoom(Batch batch) {

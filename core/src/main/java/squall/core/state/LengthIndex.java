@@ -1,8 +1,11 @@
 package squall.core.state;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,7 @@ import squall.core.model.Store;
  */
 public final class LengthIndex {
   private static final int BLOCK_BITS = 16;
+  private static final int SWEEPS_KEPT = 4;
 
   /** The number after the last block. */
   static final int END = firstOf(0);
@@ -33,6 +37,10 @@ public final class LengthIndex {
   }
 
   private final Store store;
+
+  /** By sweep: all its blocks, for the last few that have settings by row. */
+  private final Cache<Long, List<Block>> kept =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(SWEEPS_KEPT).build();
 
   LengthIndex(Store store) {
     this.store = store;
@@ -69,6 +77,25 @@ public final class LengthIndex {
           byte[] number = Arrays.copyOfRange(key, key.length - Integer.BYTES, key.length);
           return visitor.test(new Block(Ints.fromByteArray(number), decode(rows)));
         });
+  }
+
+  /** The same, but a sweep with many pools, each of which looks for its own jobs, is read once. */
+  void search(Batch sweep, int from, Predicate<Block> visitor) {
+    if (!sweep.hasRowSettings()) {
+      scan(sweep, from, visitor);
+      return;
+    }
+    List<Block> blocks = kept.getIfPresent(sweep.id);
+    if (blocks == null) {
+      blocks = new ArrayList<>();
+      scan(sweep, 0, blocks::add);
+      kept.put(sweep.id, blocks);
+    }
+    for (Block block : blocks) {
+      if (block.number >= from && !visitor.test(block)) {
+        return;
+      }
+    }
   }
 
   private RoaringBitmap stored(ByteString rowsId, int number) {

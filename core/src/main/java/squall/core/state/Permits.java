@@ -5,9 +5,9 @@ import java.util.TreeMap;
 import squall.core.proto.StoredPermits;
 
 /**
- * One partition's rights to start jobs of a capped queue. Over all partitions, running jobs, spare
- * permits and permits on their way always add up to the cap, so no one need be asked before a
- * grant.
+ * One partition's rights to start jobs of a capped queue, or of a pool. Over all partitions,
+ * running jobs, spare permits and permits on their way always add up to the cap, so no one need be
+ * asked before a grant.
  *
  * <p>A new cap voids all permits. The jobs then running owe theirs to partition 0, which starts
  * deep in debt, learns from the delivery of the new cap how many they are, and settles up.

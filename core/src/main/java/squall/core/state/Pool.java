@@ -1,12 +1,39 @@
 package squall.core.state;
 
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpecOrBuilder;
 
 /** The queued jobs of one batch that are alike in where they wait. */
 public final class Pool {
-  /** Unless they are held, jobs of one kind wait in one lane. */
-  public record Kind(int priority, boolean held, boolean suspect) {}
+  /**
+   * Unless they are held, jobs of one kind wait in one lane.
+   *
+   * @param slots 0 unless its sweep has settings by row, and so is {@code memoryMib}
+   */
+  public record Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
+    /** Those of one size are neighbours. */
+    static final Comparator<Kind> ORDER =
+        Comparator.comparingInt(Kind::slots)
+            .thenComparingInt(Kind::memoryMib)
+            .thenComparingInt(Kind::priority)
+            .thenComparing(Kind::held)
+            .thenComparing(Kind::suspect);
+
+    /** Of a new job that has the settings of its row. */
+    public static Kind ofRow(JobSpecOrBuilder job) {
+      return new Kind(job.getPriority(), false, false, job.getSlots(), job.getMemoryMib());
+    }
+
+    public Kind withPriority(int other) {
+      return new Kind(other, held, suspect, slots, memoryMib);
+    }
+
+    public Kind withHeld(boolean other) {
+      return new Kind(priority, other, suspect, slots, memoryMib);
+    }
+  }
 
   private final Kind kind;
   private final RoaringBitmap jobs;

@@ -2,12 +2,17 @@ package squall.core.state;
 
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.PoolKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
 import squall.core.proto.StoredQueue;
 
-/** One queue in one partition. It exists while it has unfinished jobs here, or a policy. */
+/**
+ * One queue in one partition. It exists while it has unfinished jobs here, or a policy. A pool is
+ * kept in the same way, and has only running jobs: see {@link PoolKeys}.
+ */
 public final class QueueState {
   private static final int MAX_SET_ASIDE = 256;
 
@@ -56,6 +61,14 @@ public final class QueueState {
       setAside.remove(batch);
     } else if (setAside.size() < MAX_SET_ASIDE) {
       setAside.add(batch);
+    }
+  }
+
+  void countRunning(int change, int slots, Consumer<Permits> use) {
+    running += change;
+    runningSlots += (long) change * slots;
+    if (permits != null) {
+      use.accept(permits);
     }
   }
 

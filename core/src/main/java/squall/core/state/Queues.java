@@ -12,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Footprints;
+import squall.core.model.PoolKeys;
 import squall.core.model.Store;
 import squall.core.proto.Hints;
 import squall.core.proto.Image;
@@ -119,6 +120,12 @@ public final class Queues {
     return queues.get(name);
   }
 
+  /** How many more jobs a pool lets start here. One that has no size lets none. */
+  public int roomInPool(String name) {
+    QueueState pool = queues.get(PoolKeys.of(name));
+    return pool == null || pool.permits == null ? 0 : pool.room();
+  }
+
   boolean isHeld(String name) {
     QueueState queue = queues.get(name);
     return queue != null && queue.isHeld();
@@ -139,7 +146,7 @@ public final class Queues {
   }
 
   void dropIfIdle(QueueState queue) {
-    if (queue.unfinished == 0 && queue.policy == null) {
+    if (queue.unfinished == 0 && queue.running == 0 && queue.policy == null) {
       queues.remove(queue.name);
     }
   }

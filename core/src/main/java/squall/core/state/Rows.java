@@ -36,8 +36,10 @@ public final class Rows {
   private final Now now;
   private final PageCache cache;
   private final LengthIndex lengths;
+  private final RowGroupIndex groups;
 
-  Rows(Store store, Now now, LengthIndex lengths) {
+  Rows(Store store, Now now, LengthIndex lengths, RowGroupIndex groups) {
+    this.groups = groups;
     this.lengths = lengths;
     this.store = store;
     this.now = now;
@@ -94,10 +96,12 @@ public final class Rows {
     if (pages.isEmpty()) {
       dropAbandoned();
     }
+    List<Integer> newPages = new ArrayList<>();
     Map<Integer, List<Integer>> newLengths = new TreeMap<>();
     List<List<Integer>> byPage = Lists.partition(staged.getLengthsList(), Limits.ROWS_IN_PAGE);
     for (int i = 0; i < staged.getNumbersCount(); i++) {
       if (pages.checkedAdd(staged.getNumbers(i))) {
+        newPages.add(staged.getNumbers(i));
         store.put(Keys.rowsPage(id, staged.getNumbers(i)), staged.getPages(i).toByteArray());
         if (i < byPage.size()) {
           newLengths.put(staged.getNumbers(i), byPage.get(i));
@@ -105,6 +109,7 @@ public final class Rows {
       }
     }
     lengths.add(id, newLengths);
+    groups.add(id, staged.getGroups(), newPages);
     Set<Integer> notDurations = new TreeSet<>(before.getNotDurationsList());
     notDurations.addAll(staged.getNotDurationsList());
     write(
@@ -128,6 +133,7 @@ public final class Rows {
         .setPages(Codecs.bitmap(record.getPages()).getCardinality())
         .setLargestRowBytes(record.getLargestRowBytes())
         .addAllNotDurations(record.getNotDurationsList())
+        .addAllCombinations(groups.combinations(id))
         .build();
   }
 

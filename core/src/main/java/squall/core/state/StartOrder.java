@@ -70,7 +70,7 @@ final class StartOrder {
   }
 
   private void readBlock(Batch batch, Pool pool, Head head) {
-    index.scan(
+    index.search(
         batch,
         head.nextBlock,
         block -> {

@@ -248,7 +248,17 @@ public final class Started {
   }
 
   Pool.Kind poolKind() {
-    return new Pool.Kind(priority(), held(), isSuspect());
+    return new Pool.Kind(
+        priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB));
+  }
+
+  void setSize(int slots, int memoryMib) {
+    set(Column.SLOTS, slots);
+    set(Column.MEMORY_MIB, memoryMib);
+  }
+
+  public int slots() {
+    return batch.hasRowSettings() ? (int) get(Column.SLOTS) : batch.slots();
   }
 
   /** The time for which it has held() a lease, over all attempts. */
@@ -279,6 +289,7 @@ public final class Started {
     set(Column.EPOCH, stored.getEpoch());
     set(Column.PRIORITY, stored.getPriority());
     set(Column.HELD, stored.getHeld());
+    setSize(stored.getSlots(), stored.getMemoryMib());
     set(Column.BRANCH, stored.getBranch());
     set(Column.SKIPPED_EPOCHS, stored.getSkippedEpochs());
     set(Column.STARTED_WALL_MS, stored.getStartedWallMs());
@@ -312,6 +323,8 @@ public final class Started {
         .setSkippedEpochs(skippedEpochs())
         .setPriority(priority())
         .setHeld(held())
+        .setSlots((int) get(Column.SLOTS))
+        .setMemoryMib((int) get(Column.MEMORY_MIB))
         .setDeadlineMs(deadlineMs())
         .setStartedWallMs(startedWallMs())
         .setStartedClockMs(startedClockMs())

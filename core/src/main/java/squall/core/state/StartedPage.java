@@ -130,7 +130,7 @@ final class StartedPage {
   long touch(int row) {
     return get(row, Column.BATCH)
         + get(row, Column.HELD_BEFORE_MS)
-        + get(row, Column.CHECKPOINT_SIZE)
+        + get(row, Column.CHECKPOINT_OFFSET)
         + deadlinesMs[row]
         + (batches[row] == null ? 0 : 1);
   }

@@ -83,6 +83,7 @@ public final class State {
     prerequisites = new Prerequisites(store, now, batches, outbox);
     dependants = new Dependants(store, now, batches, queues, outbox, image.getDueList());
     lengths = new LengthIndex(store);
+    RowGroupIndex rowGroups = new RowGroupIndex(store);
     ledger =
         new Ledger(
             now,
@@ -95,10 +96,11 @@ public final class State {
             attempts,
             provisionalResults,
             prerequisites,
-            new StartOrder(lengths));
+            new StartOrder(lengths),
+            rowGroups);
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
-    rows = new Rows(store, now, lengths);
+    rows = new Rows(store, now, lengths, rowGroups);
     files = new ShippedFiles(store);
     keys = new OrderKeys(store);
     watches = new Watches(store, now, queues);

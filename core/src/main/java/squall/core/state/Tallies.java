@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import squall.api.Counts;
 import squall.core.model.Codecs;
+import squall.core.model.PoolKeys;
 import squall.core.model.Store;
 import squall.core.proto.Image;
 import squall.core.proto.Phase;
@@ -88,7 +89,7 @@ final class Tallies {
       }
     }
     for (QueueState each : queues.all()) {
-      if (counted.test(each.name)) {
+      if (counted.test(each.name) && !PoolKeys.isPool(each.name)) {
         sum.setRunning(sum.getRunning() + each.running).setQueued(sum.getQueued() - each.running);
         if (each.isHeld()) {
           long queued = each.unfinished - each.running;

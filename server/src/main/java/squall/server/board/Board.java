@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.PoolKeys;
 import squall.core.proto.Hints;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
@@ -37,6 +39,7 @@ public final class Board implements HintListener {
   private final Loop loop;
   private final List<PartitionView> partitions;
   private final Map<String, QueueView> queues = new LinkedHashMap<>();
+  private final Map<String, QueueView> pools = new LinkedHashMap<>();
   private final Map<LaneKey, Line> lines = new HashMap<>();
   private final ShapeGroups groups = new ShapeGroups();
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
@@ -64,7 +67,10 @@ public final class Board implements HintListener {
     workListener = listener;
   }
 
-  /** Is told when a capped queue's lanes or permits change. It must not call the board. */
+  /**
+   * Is told when the lanes or permits of a pool or a capped queue change. It must not call the
+   * board.
+   */
   public void onCappedChange(Consumer<QueueView> listener) {
     cappedListener = listener;
   }
@@ -106,9 +112,7 @@ public final class Board implements HintListener {
     turn = Math.max(turn, queue.turn);
     queue.turn = turn + (double) jobs * line.key.getShape().getSlots() / queue.weight();
     line.served = ++grants;
-    if (line.key.getSweep() == 0) {
-      queue.sharedLanesServed = grants;
-    }
+    line.family.turns.take(grants);
     addPending(lane, jobs);
   }
 
@@ -139,6 +143,15 @@ public final class Board implements HintListener {
 
   public @Nullable QueueView queue(String name) {
     return queues.get(name);
+  }
+
+  /** Those with a size or with jobs. Each is named by its {@link PoolKeys key}. */
+  public Collection<QueueView> pools() {
+    return Collections.unmodifiableCollection(pools.values());
+  }
+
+  public @Nullable QueueView pool(String name) {
+    return pools.get(PoolKeys.of(name));
   }
 
   public Totals totals(int partition) {
@@ -191,11 +204,11 @@ public final class Board implements HintListener {
   /** The lane, and even its queue, may be gone by the time that a grant is answered. */
   private void addPending(LaneView lane, int jobs) {
     lane.pending += jobs;
-    lane.part.pending += jobs;
+    lane.forEachPart(part -> part.pending += jobs);
     QueueView queue = lane.line.queue();
     queue.pendingSlots += (long) jobs * lane.line.key.getShape().getSlots();
     rerank(lane.line);
-    changed(queue, lane.partition);
+    lane.forEachPart(part -> changed(part.owner, lane.partition));
   }
 
   /** For when a whole partition may have stopped or resumed its grants. */
@@ -203,7 +216,7 @@ public final class Board implements HintListener {
     if (view.grants() != granted) {
       for (LaneView lane : view.lanes.values()) {
         rerank(lane.line);
-        noteIfCapped(lane.line.queue());
+        noteIfCapped(lane);
       }
     }
   }
@@ -215,7 +228,7 @@ public final class Board implements HintListener {
       dropAllBut(view, hints);
     }
     for (QueueHint hint : hints.getQueuesList()) {
-      update(queues.computeIfAbsent(hint.getName(), QueueView::new), view, hint);
+      update(named(hint.getName()), view, hint);
     }
     for (LaneHint hint : hints.getLanesList()) {
       apply(view, hint);
@@ -232,7 +245,7 @@ public final class Board implements HintListener {
       }
     }
     Set<String> names = full.getQueuesList().stream().map(QueueHint::getName).collect(toSet());
-    queues.values().stream()
+    Stream.concat(queues.values().stream(), pools.values().stream())
         .filter(queue -> queue.parts.containsKey(view.number) && !names.contains(queue.name()))
         .toList()
         .forEach(queue -> update(queue, view, QueueHint.getDefaultInstance()));
@@ -242,6 +255,14 @@ public final class Board implements HintListener {
     queue.update(queue.part(view), hint, view.heardMs);
     changed(queue, view);
     noteIfCapped(queue);
+    if (!pools.isEmpty()) {
+      // What a lane claims of a queue's permits depends on its pool's, and the other way round.
+      for (Contender contender : queue.contenders) {
+        if (contender.pool != null) {
+          noteIfCapped(queue.isPool() ? contender.queue : contender.pool);
+        }
+      }
+    }
   }
 
   private void apply(PartitionView view, LaneHint hint) {
@@ -251,9 +272,10 @@ public final class Board implements HintListener {
     }
     if (lane != null && hint.hasKey()) {
       lane.length = hint.getLength();
-      lane.line.queue().update(lane, hint.getStartable(), hint.getOldestMs());
+      lane.sweepRoom = hint.hasSweepRoom() ? hint.getSweepRoom() : Long.MAX_VALUE;
+      lane.update(hint.getStartable(), hint.getOldestMs());
       rerank(lane.line);
-      noteIfCapped(lane.line.queue());
+      noteIfCapped(lane);
     } else if (lane != null) {
       remove(lane);
     }
@@ -261,54 +283,101 @@ public final class Board implements HintListener {
 
   private LaneView add(PartitionView view, LaneHint hint) {
     Line line = lines.computeIfAbsent(hint.getKey(), this::newLine);
-    LaneView lane = new LaneView(view, line.queue().part(view), line, hint.getId());
-    lane.part.lanes++;
+    LaneView lane = new LaneView(view, line, hint.getId());
+    lane.forEachPart(part -> part.lanes++);
     line.lanes.add(lane);
     view.lanes.put(lane.id(), lane);
+    if (lane.poolPart != null && lane.poolPart.lanes == 1) {
+      changed(lane.poolPart.owner, view);
+    }
     return lane;
   }
 
+  /** A queue or a pool, made if need be. */
+  private QueueView named(String name) {
+    return (PoolKeys.isPool(name) ? pools : queues).computeIfAbsent(name, QueueView::new);
+  }
+
   private Line newLine(LaneKey key) {
-    QueueView queue = queues.computeIfAbsent(key.getQueue(), QueueView::new);
+    QueueView queue = named(key.getQueue());
     ShapeGroup group = groups.of(key.getShape());
     long id = ++lastLine;
-    Contender contender =
-        queue.contenders.computeIfAbsent(group, _ -> new Contender(queue, group, id));
-    if (contender.lines++ == 0) {
-      group.members++;
+    Contender contender = group.members.computeIfAbsent(queue, _ -> newContender(queue, group, id));
+    Siblings family = contender.siblings.get(key.getSweep());
+    if (family == null) {
+      Turns turns =
+          key.getSweep() == 0
+              ? queue.sharedTurns
+              : queue.sweepTurns.computeIfAbsent(key.getSweep(), _ -> new Turns());
+      family = new Siblings(contender, turns, id);
+      turns.members.add(family);
+      contender.siblings.put(key.getSweep(), family);
     }
-    Line line = new Line(key, contender, id, loop.nowMs(), grants);
+    family.lines++;
+    Line line = new Line(key, family, id, loop.nowMs(), grants);
     queue.lines.add(line);
+    if (contender.pool != null) {
+      contender.pool.lines.add(line);
+    }
     return line;
+  }
+
+  private Contender newContender(QueueView queue, ShapeGroup group, long id) {
+    String poolName = group.shape().getPool();
+    QueueView pool = poolName.isEmpty() ? null : named(PoolKeys.of(poolName));
+    Contender contender = new Contender(queue, pool, group, id);
+    queue.contenders.add(contender);
+    if (pool != null) {
+      pool.contenders.add(contender);
+    }
+    return contender;
   }
 
   private void remove(LaneView lane) {
     Line line = lane.line;
-    QueueView queue = line.queue();
-    queue.update(lane, 0, 0);
+    lane.update(0, 0);
     lane.partition.lanes.remove(lane.id());
-    lane.part.lanes--;
+    lane.forEachPart(part -> part.lanes--);
     line.lanes.remove(lane);
     rerank(line);
     if (line.lanes.isEmpty()) {
       remove(line);
     }
-    changed(queue, lane.partition);
-    noteIfCapped(queue);
+    lane.forEachPart(part -> changed(part.owner, lane.partition));
+    noteIfCapped(lane);
   }
 
   private void remove(Line line) {
-    lines.remove(line.key);
-    line.queue().lines.remove(line);
     Contender contender = line.contender;
-    ShapeGroup group = contender.group;
-    if (--contender.lines == 0) {
-      contender.rerank();
-      group.stale.remove(contender);
-      line.queue().contenders.remove(group);
-      if (--group.members == 0) {
-        groups.remove(group);
+    lines.remove(line.key);
+    contender.queue.lines.remove(line);
+    if (contender.pool != null) {
+      contender.pool.lines.remove(line);
+    }
+    if (--line.family.lines == 0) {
+      contender.rerankSiblings();
+      contender.siblings.remove(line.key.getSweep());
+      line.family.turns.members.remove(line.family);
+      if (line.family.turns.members.isEmpty()) {
+        contender.queue.sweepTurns.remove(line.key.getSweep());
       }
+    }
+    if (contender.siblings.isEmpty()) {
+      remove(contender);
+    }
+  }
+
+  private void remove(Contender contender) {
+    ShapeGroup group = contender.group;
+    contender.rerank();
+    contender.queue.contenders.remove(contender);
+    if (contender.pool != null) {
+      contender.pool.contenders.remove(contender);
+    }
+    group.stale.remove(contender);
+    group.members.remove(contender.queue);
+    if (group.members.isEmpty()) {
+      groups.remove(group);
     }
   }
 
@@ -320,11 +389,15 @@ public final class Board implements HintListener {
 
   private void changed(QueueView queue, PartitionView view) {
     if (queue.changed(view)) {
-      queue.contenders.values().forEach(contender -> contender.announce(view.bit, workListener));
+      queue.contenders.forEach(contender -> contender.announce(view.bit, workListener));
     }
     if (queue.parts.isEmpty()) {
-      queues.remove(queue.name(), queue);
+      (queue.isPool() ? pools : queues).remove(queue.name(), queue);
     }
+  }
+
+  private void noteIfCapped(LaneView lane) {
+    lane.forEachPart(part -> noteIfCapped(part.owner));
   }
 
   private void noteIfCapped(QueueView queue) {

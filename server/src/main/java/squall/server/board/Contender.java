@@ -1,6 +1,10 @@
 package squall.server.board;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,35 +19,32 @@ final class Contender extends Ranking.Member<Contender> {
   private static final int LINES_ANNOUNCED = 16;
 
   final QueueView queue;
+
+  /** That from which all its jobs take a permit. */
+  final @Nullable QueueView pool;
+
   final ShapeGroup group;
 
-  /** Lines that all jobs may share take one turn together, and each large sweep takes its own. */
-  private final Ranking<Line> shared = new Ranking<>();
+  /** By their sweep, or 0 for the lines that all jobs may share. */
+  final Long2ObjectMap<Siblings> siblings = new Long2ObjectOpenHashMap<>(2);
 
-  private final Ranking<Line> sweeps = new Ranking<>();
+  private final Ranking<Siblings> ranked = new Ranking<>();
 
-  /** Its lines, with or without jobs to give. */
-  int lines;
+  /** Those whose place in {@link #ranked} may be wrong. */
+  private final SequencedSet<Siblings> stale = new LinkedHashSet<>(2);
 
-  /** Its queue will tell it of the next change. */
-  boolean watching;
+  /** Its lines that have jobs to give. */
+  int rankedLines;
 
   /** Its place in its group, which holds it only while it has jobs to give. */
   private @Nullable Rank rank;
 
-  Contender(QueueView queue, ShapeGroup group, long id) {
+  Contender(QueueView queue, @Nullable QueueView pool, ShapeGroup group, long id) {
     super(id);
     this.queue = queue;
+    this.pool = pool;
     this.group = group;
     partitions = PartitionView.ALL;
-  }
-
-  Ranking<Line> rankingOf(Line line) {
-    return line.key.getSweep() == 0 ? shared : sweeps;
-  }
-
-  int rankedLines() {
-    return shared.size() + sweeps.size();
   }
 
   /** Only while its group holds it. */
@@ -51,8 +52,13 @@ final class Contender extends Ranking.Member<Contender> {
     return Objects.requireNonNull(rank);
   }
 
+  void markStale(Siblings changed) {
+    stale.add(changed);
+    markStale();
+  }
+
   void markStale() {
-    if (lines > 0) {
+    if (!siblings.isEmpty()) {
       group.stale.add(this);
     }
   }
@@ -63,20 +69,38 @@ final class Contender extends Ranking.Member<Contender> {
     }
     rank = best(Fit.ANY);
     if (rank != null) {
-      memoryMib = Math.min(shared.leastMemoryMib(), sweeps.leastMemoryMib());
+      memoryMib = ranked.leastMemoryMib();
       group.ranked.add(this);
     }
-    queue.watch(this);
+    queue.watchers.add(this);
+    if (pool != null) {
+      pool.watchers.add(this);
+    }
   }
 
   @Nullable Rank best(Fit fit) {
-    return Rank.better(best(shared, fit), best(sweeps, fit));
+    rerankSiblings();
+    Search search =
+        new Search(
+            fit,
+            queue.openPartitions() & (pool == null ? PartitionView.ALL : pool.openPartitions()));
+    ranked.first(fit.memoryMib(), search.open, search);
+    return search.best;
   }
 
   /** Names the first few lines that have jobs in these partitions. */
   void announce(long partitions, Consumer<Line> listener) {
-    announce(shared, partitions, listener);
-    announce(sweeps, partitions, listener);
+    rerankSiblings();
+    int[] count = {0};
+    Predicate<Line> enough =
+        line -> {
+          listener.accept(line);
+          return ++count[0] == LINES_ANNOUNCED;
+        };
+    ranked.first(
+        Long.MAX_VALUE,
+        partitions,
+        some -> some.ranked.first(Long.MAX_VALUE, partitions, enough) != null);
   }
 
   @Override
@@ -84,20 +108,46 @@ final class Contender extends Ranking.Member<Contender> {
     return rank().compareTo(other.rank());
   }
 
-  private @Nullable Rank best(Ranking<Line> lines, Fit fit) {
-    Predicate<Line> test = line -> fit.allows(line) && line.hasAvailable();
-    Line first = lines.first(fit.memoryMib(), queue.openPartitions(), test);
-    return first == null ? null : first.rank();
+  void rerankSiblings() {
+    while (!stale.isEmpty()) {
+      Siblings changed = stale.removeFirst();
+      if (changed.rank != null) {
+        ranked.remove(changed);
+      }
+      Line first = changed.ranked.first();
+      changed.rank = first == null ? null : first.rank();
+      if (first != null) {
+        changed.memoryMib = changed.ranked.leastMemoryMib();
+        changed.partitions = changed.ranked.allPartitions();
+        ranked.add(changed);
+      }
+    }
   }
 
-  private static void announce(Ranking<Line> lines, long partitions, Consumer<Line> listener) {
-    int[] count = {0};
-    lines.first(
-        Long.MAX_VALUE,
-        partitions,
-        line -> {
-          listener.accept(line);
-          return ++count[0] == LINES_ANNOUNCED;
-        });
+  /**
+   * Siblings are ranked by their first line, which may not fit. So this goes on while one could
+   * win.
+   */
+  private static final class Search implements Predicate<Siblings> {
+    private final Fit fit;
+    private final long open;
+    private @Nullable Rank best;
+
+    Search(Fit fit, long open) {
+      this.fit = fit;
+      this.open = open;
+    }
+
+    @Override
+    public boolean test(Siblings next) {
+      Rank bound = Objects.requireNonNull(next.rank);
+      if (best != null && best.compareInQueue(bound) < 0) {
+        return true;
+      }
+      Line found =
+          next.ranked.first(fit.memoryMib(), open, line -> fit.allows(line) && line.hasAvailable());
+      best = found == null ? best : Rank.better(best, found.rank());
+      return bound.line().equals(found);
+    }
   }
 }

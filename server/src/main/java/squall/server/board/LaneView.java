@@ -1,6 +1,8 @@
 package squall.server.board;
 
 import java.util.Comparator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's part of a {@link Line}. */
 public final class LaneView {
@@ -13,18 +15,26 @@ public final class LaneView {
 
   final PartitionView partition;
   final QueuePart part;
+
+  /** Its pool in that partition. */
+  final @Nullable QueuePart poolPart;
+
   final Line line;
   private final long id;
   long startable;
   long oldestMs;
   int length;
 
+  /** How many more jobs its sweep may start, from all its lanes together. */
+  long sweepRoom;
+
   /** Jobs in this server's grants that are not yet answered. */
   int pending;
 
-  LaneView(PartitionView partition, QueuePart part, Line line, long id) {
+  LaneView(PartitionView partition, Line line, long id) {
     this.partition = partition;
-    this.part = part;
+    part = line.queue().part(partition);
+    poolPart = line.contender.pool == null ? null : line.contender.pool.part(partition);
     this.line = line;
     this.id = id;
   }
@@ -33,8 +43,12 @@ public final class LaneView {
     return partition.number;
   }
 
-  public QueuePart part() {
-    return part;
+  public QueueView queue() {
+    return line.queue();
+  }
+
+  public int slots() {
+    return line.key.getShape().getSlots();
   }
 
   public long id() {
@@ -62,11 +76,28 @@ public final class LaneView {
 
   /** How many more jobs are worth asking it for. */
   public long available() {
-    return Math.min(unasked(), part.room());
+    long room = poolPart == null ? part.room() : Math.min(part.room(), poolPart.room());
+    return Math.min(unasked(), room);
   }
 
-  /** The same, were it not for its queue's hold or cap. */
+  /** The same, were it not for its queue's hold or cap, or its pool. */
   long unasked() {
     return partition.grants() ? Math.max(0, startable - pending) : 0;
+  }
+
+  /** Visits what counts its jobs: its queue's part, and its pool's if it has one. */
+  void forEachPart(Consumer<QueuePart> visitor) {
+    visitor.accept(part);
+    if (poolPart != null) {
+      visitor.accept(poolPart);
+    }
+  }
+
+  void update(long nowStartable, long nowOldestMs) {
+    forEachPart(each -> each.unlist(this));
+    line.startable += nowStartable - startable;
+    startable = nowStartable;
+    oldestMs = nowOldestMs;
+    forEachPart(each -> each.list(this));
   }
 }

@@ -9,6 +9,7 @@ import squall.core.proto.LaneKey;
 /** The lanes that have one key, in all partitions: jobs that are alike to the dispatcher. */
 public final class Line extends Ranking.Member<Line> {
   final LaneKey key;
+  final Siblings family;
   final Contender contender;
   final long id;
   final long seenMs;
@@ -18,9 +19,12 @@ public final class Line extends Ranking.Member<Line> {
   /** When this server last served it, counted in grants; 0 for never. */
   long served;
 
+  /** The sum of its lanes' startable jobs. */
+  long startable;
+
   // Its place among its queue's lines, where it is while it has any `partitions`.
   private final int priority;
-  private long sweepServed;
+  private int length;
   private long oldestMs;
 
   /** Its lanes with jobs, which may be more than the bits of its partitions. */
@@ -28,10 +32,18 @@ public final class Line extends Ranking.Member<Line> {
 
   /**
    * The order of dispatch: priority, then the queue furthest below its share, then age. Within a
-   * queue, each large sweep takes turns with the rest, so that nothing is stuck behind one.
+   * queue, each large sweep takes turns with the rest, so that nothing is stuck behind one. Of one
+   * sweep's lines, that with the longest job comes first, and then that which needs the most
+   * memory.
    */
   public record Rank(
-      Line line, int priority, double share, double queueTurn, long served, long oldestMs)
+      Line line,
+      int priority,
+      double share,
+      double queueTurn,
+      long served,
+      int length,
+      long oldestMs)
       implements Comparable<Rank> {
     public static @Nullable Rank better(@Nullable Rank first, @Nullable Rank second) {
       return first == null || (second != null && second.compareTo(first) < 0) ? second : first;
@@ -42,16 +54,24 @@ public final class Line extends Ranking.Member<Line> {
       int order = Integer.compare(other.priority, priority);
       order = order != 0 ? order : Double.compare(share, other.share);
       order = order != 0 ? order : Double.compare(queueTurn, other.queueTurn);
+      return order != 0 ? order : compareInQueue(other);
+    }
+
+    int compareInQueue(Rank other) {
+      int order = Integer.compare(other.priority, priority);
       order = order != 0 ? order : Long.compare(served, other.served);
+      order = order != 0 ? order : Integer.compare(other.length, length);
       order = order != 0 ? order : Long.compare(oldestMs, other.oldestMs);
+      order = order != 0 ? order : Long.compare(other.line.memoryMib, line.memoryMib);
       return order != 0 ? order : Long.compare(line.id, other.line.id);
     }
   }
 
-  Line(LaneKey key, Contender contender, long id, long seenMs, long seenGrants) {
+  Line(LaneKey key, Siblings family, long id, long seenMs, long seenGrants) {
     super(id);
     this.key = key;
-    this.contender = contender;
+    this.family = family;
+    contender = family.contender;
     this.id = id;
     this.seenMs = seenMs;
     this.seenGrants = seenGrants;
@@ -65,47 +85,53 @@ public final class Line extends Ranking.Member<Line> {
   boolean rerank() {
     long nowIn = 0;
     int nowFilled = 0;
+    int nowLength = 0;
     long nowOldestMs = Long.MAX_VALUE;
     for (LaneView lane : lanes) {
       if (lane.unasked() > 0) {
         nowIn |= lane.partition.bit;
         nowFilled++;
+        nowLength = Math.max(nowLength, lane.length);
         nowOldestMs = Math.min(nowOldestMs, lane.oldestMs());
       }
     }
-    long nowServed = key.getSweep() == 0 ? 0 : served;
+
     boolean gained = nowFilled > filledLanes || (nowIn & ~partitions) != 0;
     boolean same = nowIn == partitions && nowFilled == filledLanes;
-    if (same && nowOldestMs == oldestMs && nowServed == sweepServed) {
+    if (same && nowOldestMs == oldestMs && nowLength == length) {
       return false;
     }
-    Ranking<Line> ranking = contender.rankingOf(this);
+
     if (partitions != 0) {
-      ranking.remove(this);
+      family.ranked.remove(this);
+      contender.rankedLines--;
     }
     partitions = nowIn;
     filledLanes = nowFilled;
     oldestMs = nowOldestMs;
-    sweepServed = nowServed;
+    length = nowLength;
     if (partitions != 0) {
-      ranking.add(this);
+      family.ranked.add(this);
+      contender.rankedLines++;
     }
-    contender.markStale();
+    family.markStale();
     return gained;
   }
 
   Rank rank() {
     QueueView queue = queue();
-    long lastServed = key.getSweep() == 0 ? queue.sharedLanesServed : sweepServed;
-    return new Rank(this, priority, queue.share(), queue.turn, lastServed, oldestMs);
+
+    return new Rank(
+        this, priority, queue.share(), queue.turn, family.turns.served, length, oldestMs);
   }
 
   /** The order of {@link Rank}, among lines that take their turns alike. */
   @Override
   public int compareTo(Line other) {
     int order = Integer.compare(other.priority, priority);
-    order = order != 0 ? order : Long.compare(sweepServed, other.sweepServed);
+    order = order != 0 ? order : Integer.compare(other.length, length);
     order = order != 0 ? order : Long.compare(oldestMs, other.oldestMs);
+    order = order != 0 ? order : Long.compare(other.memoryMib, memoryMib);
     return order != 0 ? order : Long.compare(id, other.id);
   }
 
@@ -123,7 +149,7 @@ public final class Line extends Ranking.Member<Line> {
 
   /** How many lines of its queue and group have jobs, itself included. */
   public int siblings() {
-    return contender.rankedLines();
+    return contender.rankedLines;
   }
 
   /** The one of those that is to be served next. */

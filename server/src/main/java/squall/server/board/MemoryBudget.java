@@ -77,6 +77,26 @@ public final class MemoryBudget {
             .formatted(server);
   }
 
+  /**
+   * Refuses a sweep with settings by row whose lanes would not fit even if they were the only ones.
+   */
+  public void checkCouldHold(long laneBytes) {
+    if (laneBytes == 0) {
+      return;
+    }
+    heaps.forEach(
+        (server, heap) -> {
+          double neededBytes = laneBytes / (FOR_MANY_LANES * thresholds.lanesShare());
+          if (neededBytes > heap.getBytes()) {
+            throw Refusal.Kind.TOO_LARGE.because(
+                ("The rows have so many combinations of slots, memory and priority that servers"
+                     + " need a heap of %d MiB, and %s has %d MiB. Round the values, such as memory"
+                     + " to whole gigabytes, or give the servers more.")
+                    .formatted((long) neededBytes >> 20, server, heap.getBytes() >> 20));
+          }
+        });
+  }
+
   /** As of the last hints. Any thread may ask. */
   public LaneRoom laneRoom() {
     return laneRoom;

@@ -1,14 +1,25 @@
 package squall.server.board;
 
-import java.util.Collection;
-import java.util.Collections;
+import com.google.common.collect.Iterables;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.QueueHint;
 
-/** One queue in one partition. */
+/** One queue or pool in one partition. */
 public final class QueuePart {
+  /** Lanes take permits by priority, then by their queue's share, then by age. */
+  public static final Comparator<LaneView> FIRST_SERVED =
+      Comparator.comparingInt(LaneView::priority)
+          .reversed()
+          .thenComparingDouble(lane -> lane.queue().share())
+          .thenComparing(LaneView.NEXT_FIRST);
+
+  final QueueView owner;
   final PartitionView partition;
   QueueHint hint = QueueHint.getDefaultInstance();
   long changedMs;
@@ -20,10 +31,12 @@ public final class QueuePart {
   /** Jobs in this server's grants that are not yet answered. */
   int pending;
 
-  /** Its lanes with startable jobs. Only a capped queue needs them in order. */
-  @Nullable TreeSet<LaneView> inOrder;
+  /** Its lanes with startable jobs, by their queue. Only what has permits needs them in order. */
+  @Nullable Map<QueueView, TreeSet<LaneView>> inOrder;
 
-  QueuePart(PartitionView partition) {
+  QueuePart(QueueView owner, PartitionView partition) {
+    this.owner = owner;
+    inOrder = owner.isPool() ? new LinkedHashMap<>() : null;
     this.partition = partition;
   }
 
@@ -40,14 +53,53 @@ public final class QueuePart {
     return changedMs;
   }
 
-  /** Under a cap: its lanes with startable jobs, {@linkplain LaneView#NEXT_FIRST in order}. */
-  public Collection<LaneView> cappedLanes() {
-    return inOrder == null ? List.of() : Collections.unmodifiableSet(inOrder);
+  /**
+   * Its lanes, in the order in which they should get its permits. Some may have no {@link #claim}.
+   */
+  public Iterable<LaneView> claimants() {
+    if (inOrder == null || inOrder.isEmpty()) {
+      return List.of();
+    }
+    if (!owner.isPool()) {
+      return Objects.requireNonNull(inOrder.get(owner));
+    }
+    List<TreeSet<LaneView>> open =
+        inOrder.entrySet().stream()
+            .filter(lanes -> lanes.getKey().room() > 0)
+            .map(Map.Entry::getValue)
+            .toList();
+    return Iterables.mergeSorted(open, FIRST_SERVED);
+  }
+
+  /**
+   * How many of its permits a lane has a use for. A job in a pool and under a cap needs both
+   * permits in one partition. So the pool's go first, and the queue's follow them.
+   */
+  public long claim(LaneView lane) {
+    if (lane.poolPart == null) {
+      return lane.startable;
+    }
+    return Math.min(
+        lane.startable,
+        owner.isPool() ? lane.queue().room() : lane.poolPart.hint.getSparePermits());
+  }
+
+  void list(LaneView lane) {
+    if (inOrder != null && lane.startable > 0) {
+      inOrder.computeIfAbsent(lane.queue(), _ -> new TreeSet<>(LaneView.NEXT_FIRST)).add(lane);
+    }
+  }
+
+  void unlist(LaneView lane) {
+    if (inOrder != null) {
+      inOrder.computeIfPresent(
+          lane.queue(), (_, own) -> own.remove(lane) && own.isEmpty() ? null : own);
+    }
   }
 
   /** How many more jobs its hold and its permits let this server ask for. */
   long room() {
-    if (!hint.hasPolicy()) {
+    if (!hint.hasPolicy() && !owner.isPool()) {
       return Long.MAX_VALUE;
     }
     return hint.getPolicy().getHeld()
@@ -56,10 +108,10 @@ public final class QueuePart {
   }
 
   boolean isCapped() {
-    return hint.getPolicy().getMaxRunning() > 0;
+    return owner.isPool() || hint.getPolicy().getMaxRunning() > 0;
   }
 
   boolean isGone() {
-    return lanes == 0 && hint.getUnfinished() == 0 && !hint.hasPolicy();
+    return lanes == 0 && hint.getUnfinished() == 0 && hint.getRunning() == 0 && !hint.hasPolicy();
   }
 }

@@ -2,38 +2,43 @@ package squall.server.board;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
+import squall.core.model.PoolKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
 
-/** One queue, added up over all partitions. */
+/**
+ * One queue, added up over all partitions. A pool is kept in the same way: see {@link PoolKeys}.
+ */
 public final class QueueView {
   private final String name;
+  private final boolean isPool;
   private QueuePolicy policy = QueuePolicy.getDefaultInstance();
   private long unfinished;
   private long running;
   private long runningSlots;
   private long ranMs = Long.MIN_VALUE;
-  private long startableJobs;
-  private long startableSlots;
 
   /** The partitions in which a hold or a lack of permits stops its jobs. */
   private long closedPartitions;
 
   /** Its contenders whose places rest on its share, turn and permits as they are now. */
-  private final List<Contender> watchers = new ArrayList<>(1);
+  final SequencedSet<Contender> watchers = new LinkedHashSet<>(2);
 
   final Int2ObjectMap<QueuePart> parts = new Int2ObjectOpenHashMap<>(2);
   final Set<Line> lines = new LinkedHashSet<>(2);
-  final Map<ShapeGroup, Contender> contenders = new LinkedHashMap<>(2);
+  final Set<Contender> contenders = new LinkedHashSet<>(2);
+
+  /** By sweep, for those that have lines of their own. */
+  final Long2ObjectMap<Turns> sweepTurns = new Long2ObjectOpenHashMap<>(0);
 
   /** Slots of this server's grants that are not yet answered. */
   long pendingSlots;
@@ -41,16 +46,17 @@ public final class QueueView {
   /** Rises with each grant, by slots over weight. It settles ties between equal shares. */
   double turn;
 
-  /** When this server last served its jobs that have no lane of their own, counted in grants. */
-  long sharedLanesServed;
+  /** Of its jobs that have no lane of their own. */
+  final Turns sharedTurns = new Turns();
 
   QueueView(String name) {
     this.name = name;
+    isPool = PoolKeys.isPool(name);
   }
 
   /** Made if need be. */
   QueuePart part(PartitionView partition) {
-    return parts.computeIfAbsent(partition.number, _ -> new QueuePart(partition));
+    return parts.computeIfAbsent(partition.number, _ -> new QueuePart(this, partition));
   }
 
   void update(QueuePart part, QueueHint now, long nowMs) {
@@ -70,35 +76,19 @@ public final class QueueView {
     if (!part.isCapped()) {
       part.inOrder = null;
     } else if (part.inOrder == null) {
-      part.inOrder = new TreeSet<>(LaneView.NEXT_FIRST);
+      part.inOrder = new LinkedHashMap<>(2);
       lines.stream()
           .flatMap(line -> line.lanes.stream())
-          .filter(lane -> lane.partition() == part.partition() && lane.startable > 0)
-          .forEach(part.inOrder::add);
-    }
-  }
-
-  void update(LaneView lane, long startable, long oldestMs) {
-    TreeSet<LaneView> inOrder = lane.part.inOrder;
-    if (inOrder != null) {
-      inOrder.remove(lane);
-    }
-    startableJobs += startable - lane.startable;
-    startableSlots += (startable - lane.startable) * lane.line.key.getShape().getSlots();
-    lane.startable = startable;
-    lane.oldestMs = oldestMs;
-    if (inOrder != null && startable > 0) {
-      inOrder.add(lane);
+          .filter(lane -> lane.partition() == part.partition())
+          .forEach(part::list);
     }
   }
 
   /** Takes note of a change in one part. Returns whether that may start jobs again. */
   boolean changed(PartitionView partition) {
-    for (Contender watcher : watchers) {
-      watcher.watching = false;
-      watcher.markStale();
+    while (!watchers.isEmpty()) {
+      watchers.removeFirst().markStale();
     }
-    watchers.clear();
     QueuePart part = parts.get(partition.number);
     if (part == null) {
       return false;
@@ -113,21 +103,18 @@ public final class QueueView {
     return wasClosed && !part.closed;
   }
 
-  void watch(Contender contender) {
-    if (!contender.watching) {
-      contender.watching = true;
-      watchers.add(contender);
-    }
-  }
-
   /** It may have more than those that are open. */
   long openPartitions() {
     return ~closedPartitions | PartitionView.SHARED_BIT;
   }
 
   /** Slots held for each unit of weight. The queue with the least is served first. */
-  double share() {
+  public double share() {
     return (double) (runningSlots + pendingSlots) / weight();
+  }
+
+  boolean isPool() {
+    return isPool;
   }
 
   public String name() {
@@ -137,6 +124,11 @@ public final class QueueView {
   /** The partitions in which it has unfinished jobs or settings. */
   public Collection<QueuePart> parts() {
     return Collections.unmodifiableCollection(parts.values());
+  }
+
+  /** Its part that counts one of its lanes. */
+  public QueuePart part(LaneView lane) {
+    return isPool ? Objects.requireNonNull(lane.poolPart) : lane.part;
   }
 
   public QueuePolicy policy() {
@@ -164,13 +156,15 @@ public final class QueueView {
     return runningSlots;
   }
 
-  /** What its queued jobs would take if there were machines. Under a cap, by their mean width. */
-  public long startableSlots() {
+  /** How many more of its jobs may run, by its hold and its cap, or by its size as a pool. */
+  public long room() {
     int cap = policy.getMaxRunning();
-    long room = policy.getHeld() ? 0 : cap == 0 ? Long.MAX_VALUE : Math.max(0, cap - running);
-    return room >= startableJobs
-        ? startableSlots
-        : Math.round((double) startableSlots * room / startableJobs);
+    return policy.getHeld() ? 0 : cap == 0 && !isPool ? Long.MAX_VALUE : Math.max(0, cap - running);
+  }
+
+  /** The jobs in its lanes, less those that a sweep's cap keeps from starting. */
+  public long startable() {
+    return lines.stream().mapToLong(line -> line.startable).sum();
   }
 
   public Collection<Line> lines() {

@@ -40,6 +40,18 @@ final class Ranking<T extends Ranking.Member<T>> {
     return root == null ? Long.MAX_VALUE : root.leastMemoryMib;
   }
 
+  long allPartitions() {
+    return root == null ? 0 : root.allPartitions;
+  }
+
+  @Nullable T first() {
+    T first = root;
+    while (first != null && first.left != null) {
+      first = first.left;
+    }
+    return first;
+  }
+
   void add(T member) {
     member.left = null;
     member.right = null;

@@ -1,6 +1,8 @@
 package squall.server.board;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +10,9 @@ import squall.core.proto.Shape;
 import squall.server.board.Line.Rank;
 
 /**
- * The lines whose jobs need the same slots, labels and secrets, and memory within a factor of two.
- * It puts its queues in order only when asked, so a group that no machine can run costs nothing.
+ * The lines whose jobs need the same slots, labels, secrets, resources and pool, and memory within
+ * a factor of two. It puts its queues in order only when asked, so a group that no machine can run
+ * costs nothing.
  */
 public final class ShapeGroup {
   private final Shape shape;
@@ -20,8 +23,8 @@ public final class ShapeGroup {
   /** Those whose place in {@link #ranked} may be wrong. */
   final SequencedSet<Contender> stale = new LinkedHashSet<>();
 
-  /** Its contenders, with or without jobs to give. */
-  int members;
+  /** By queue, with or without jobs to give. */
+  final Map<QueueView, Contender> members = new HashMap<>(2);
 
   ShapeGroup(Shape shape, long id, String trait) {
     this.shape = shape;

@@ -8,8 +8,8 @@ import squall.api.Hello;
 import squall.core.proto.Shape;
 
 /**
- * Labels and secrets as keys by which machines and jobs are looked up. A machine that can run a job
- * has all of the job's traits.
+ * Labels, secrets and resources as keys by which machines and jobs are looked up. A machine that
+ * can run a job has all of the job's traits.
  */
 public final class Traits {
   /** Every machine has it, and it stands for a job that asks for nothing. */
@@ -18,22 +18,25 @@ public final class Traits {
   private Traits() {}
 
   public static List<String> of(Hello machine) {
-    List<String> traits = of(machine.getLabelsMap(), machine.getSecretsList());
+    List<String> traits =
+        of(machine.getLabelsMap(), machine.getSecretsList(), machine.getResourcesMap());
     traits.add(ANY);
     return List.copyOf(traits);
   }
 
   /** There is at least one. */
   public static List<String> of(Shape shape) {
-    return shape.getRequireCount() + shape.getSecretsCount() == 0
+    return shape.getRequireCount() + shape.getSecretsCount() + shape.getUseCount() == 0
         ? List.of(ANY)
-        : of(shape.getRequireMap(), shape.getSecretsList());
+        : of(shape.getRequireMap(), shape.getSecretsList(), shape.getUseMap());
   }
 
-  private static List<String> of(Map<String, String> labels, List<String> secrets) {
+  private static List<String> of(
+      Map<String, String> labels, List<String> secrets, Map<String, Integer> resources) {
     TreeSet<String> traits = new TreeSet<>();
     labels.forEach((name, value) -> traits.add(name + "=" + value));
     secrets.forEach(name -> traits.add("$" + name));
+    resources.keySet().forEach(name -> traits.add("#" + name));
     return new ArrayList<>(traits);
   }
 }

@@ -18,12 +18,16 @@ import squall.server.board.QueueView;
 import squall.server.call.Calls;
 
 /**
- * Moves the permits of capped queues to the partitions whose jobs should start next. Permits are
- * neither made nor lost on the way, so a poor choice here can cost time but never break a cap. Each
- * server looks after the partitions that it leads, and reviews a queue when that has changed.
+ * Moves the permits of pools and capped queues to the partitions whose jobs should start next.
+ * Permits are neither made nor lost on the way, so a poor choice here can cost time but never break
+ * a cap. Each server looks after the partitions that it leads, and reviews a queue when that has
+ * changed.
  */
 public final class PermitBroker {
-  /** A partition keeps its permits unless another's jobs are more urgent, or older by this. */
+  /**
+   * A partition keeps its permits unless another's jobs are more urgent, of a queue with a smaller
+   * share, or older by this.
+   */
   private static final int MUCH_OLDER_MS = 1_000;
 
   /** Spare permits that no job has taken for this long move on. */
@@ -98,7 +102,10 @@ public final class PermitBroker {
   private void review(QueueView queue, boolean moveUnused) {
     List<LaneView> lacking = new ArrayList<>();
     for (QueuePart part : queue.parts()) {
-      LaneView lane = parts.board().isStalled(part.partition()) ? null : firstLacking(part);
+      LaneView lane =
+          parts.board().isStalled(part.partition())
+              ? null
+              : firstBeyond(part, part.hint().getSparePermits());
       if (lane != null) {
         lacking.add(lane);
       }
@@ -124,23 +131,23 @@ public final class PermitBroker {
 
   private void review(QueueView queue, QueuePart from, List<LaneView> lacking, boolean moveUnused) {
     QueueHint own = from.hint();
-    LaneView next = from.cappedLanes().stream().findFirst().orElse(null);
-    LaneView best = Collections.min(lacking, LaneView.NEXT_FIRST);
+    LaneView next = firstBeyond(from, 0);
+    LaneView best = Collections.min(lacking, QueuePart.FIRST_SERVED);
     boolean unused = parts.loop().nowMs() - from.changedMs() > UNUSED_MS;
     if (own.getSparePermits() > 0 && unused && moveUnused) {
       // The jobs here may fit no machine, and so may the next in line: any partition gets a try.
       LaneView any = lacking.get(parts.loop().random().nextInt(lacking.size()));
-      lend(queue, from, any.part(), own.getSparePermits(), null);
+      lend(queue, from, queue.part(any), own.getSparePermits(), null);
     } else if (isAhead(best, next)) {
-      lend(queue, from, best.part(), own.getSparePermits() + own.getRunning(), next);
+      lend(queue, from, queue.part(best), own.getSparePermits() + own.getRunning(), next);
     }
   }
 
-  /** The first lane that has jobs beyond the partition's spare permits. */
-  private static @Nullable LaneView firstLacking(QueuePart part) {
-    long spare = part.hint().getSparePermits();
-    for (LaneView lane : part.cappedLanes()) {
-      spare -= lane.startable();
+  /** The first lane whose claim so many permits do not meet. */
+  private static @Nullable LaneView firstBeyond(QueuePart part, long permits) {
+    long spare = permits;
+    for (LaneView lane : part.claimants()) {
+      spare -= part.claim(lane);
       if (spare < 0) {
         return lane;
       }
@@ -151,13 +158,13 @@ public final class PermitBroker {
   /** How many permits it lacks, up to a limit, for its jobs that are ahead of a rival. */
   private static int lack(QueuePart part, int limit, @Nullable LaneView rival) {
     long lack = -part.hint().getSparePermits();
-    for (LaneView lane : part.cappedLanes()) {
+    for (LaneView lane : part.claimants()) {
       if (lack >= limit || !isAhead(lane, rival)) {
         break;
       }
-      lack += lane.startable();
+      lack += part.claim(lane);
     }
-    return (int) Math.min(lack, limit);
+    return Math.clamp(lack, 1, limit);
   }
 
   private static boolean isAhead(LaneView first, @Nullable LaneView second) {
@@ -165,7 +172,19 @@ public final class PermitBroker {
       return true;
     }
     int urgency = Integer.compare(first.priority(), second.priority());
-    return urgency == 0 ? second.oldestMs() - first.oldestMs() > MUCH_OLDER_MS : urgency > 0;
+    if (urgency != 0) {
+      return urgency > 0;
+    }
+    return isBelowShare(first, second)
+        || (!isBelowShare(second, first) && second.oldestMs() - first.oldestMs() > MUCH_OLDER_MS);
+  }
+
+  /**
+   * Whether the first lane's queue could start one more job and still run no more than the other.
+   */
+  private static boolean isBelowShare(LaneView first, LaneView second) {
+    QueueView queue = first.queue();
+    return queue.share() + (double) first.slots() / queue.weight() <= second.queue().share();
   }
 
   private void lend(

@@ -1,5 +1,6 @@
 package squall.server.dispatch;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -15,7 +16,7 @@ import squall.server.board.ShapeGroup;
  * Decides which line a pull is served from: the best ranked that fits, with two exceptions for wide
  * jobs. A large hole goes to the widest job that is not far ahead of its turn, since a hole that is
  * split costs idle slots to rebuild. And when wide jobs fall behind, a few machines keep their
- * slots for them as they come free.
+ * slots for them as they come free. So they do with resources, for jobs that use several.
  */
 final class Chooser {
   /** How long a new line of wide jobs waits for a hole to turn up by itself. */
@@ -23,6 +24,9 @@ final class Chooser {
 
   /** Within a queue, a line is far behind if it is older by this, and by a quarter of its age. */
   private static final int FAR_OLDER_MS = 30_000;
+
+  /** Within a sweep, a line is far behind if its next job is longer by so many classes, or 40%. */
+  private static final int FAR_LONGER = 4;
 
   private static final double FAR_BELOW_SHARE = 1.05;
 
@@ -50,11 +54,23 @@ final class Chooser {
     Rank fitting = null;
     Rank widest = null;
     Rank tooWide = null;
+    Rank shortOfResources = null;
+    Rank keptFor = pull.awaitedForResources();
     long contenders = 0;
     Fit ifEmpty = pull.fitIfEmpty();
     for (ShapeGroup group : board.groupsFor(pull.traits, pull.machine.getSlots())) {
       Rank rank = pull.suits(group.shape()) ? group.best(ifEmpty) : null;
       contenders += rank == null ? 0 : group.contenders();
+      if (rank != null && pull.resourcesFor(group.shape()) == 0) {
+        shortOfResources =
+            group.shape().getSuspect() ? shortOfResources : Rank.better(shortOfResources, rank);
+        rank = null;
+      } else if (rank != null
+          && keptFor != null
+          && shareAResource(rank, keptFor)
+          && !isUrgent(rank, keptFor)) {
+        rank = null;
+      }
       if (rank != null && !hasRoom(pull, rank)) {
         tooWide = pull.oneOff || group.shape().getSuspect() ? tooWide : Rank.better(tooWide, rank);
         rank = pull.roomFor(group.shape()) > 0 ? group.best(pull.fitNow()) : null;
@@ -64,7 +80,15 @@ final class Chooser {
         widest = widest == null || isWider(rank, widest) ? rank : widest;
       }
     }
-    Rank chosen = decide(pull, fitting, widest, tooWide);
+    Rank chosen = keptFor != null ? fitting : decide(pull, fitting, widest, tooWide);
+    if (chosen != null
+        && shortOfResources != null
+        && keptFor == null
+        && !pull.oneOff
+        && shareAResource(chosen, shortOfResources)
+        && reserve(pull, shortOfResources, chosen)) {
+      return choose(pull);
+    }
     return chosen == null
         ? null
         : new Choice(chosen.line(), contenders + chosen.line().siblings() - 1);
@@ -123,6 +147,9 @@ final class Chooser {
       double oneJob = (double) slots(first) / line.queue().weight();
       return (first.share() + oneJob) * FAR_BELOW_SHARE <= second.share();
     }
+    if (line.key().getSweep() != 0 && line.key().getSweep() == second.line().key().getSweep()) {
+      return first.length() - second.length() >= FAR_LONGER;
+    }
     long olderByMs = second.oldestMs() - first.oldestMs();
     boolean farOlder = olderByMs > Math.max(FAR_OLDER_MS, (loop.wallMs() - first.oldestMs()) / 4);
     boolean apart = line.key().getSweep() != second.line().key().getSweep();
@@ -132,6 +159,12 @@ final class Chooser {
   /** A sweep with lanes of its own may be passed over about once by each machine. */
   private long passedOverLimit() {
     return 8L * machines.getAsInt();
+  }
+
+  private static boolean shareAResource(Rank first, Rank second) {
+    return !Collections.disjoint(
+        first.line().key().getShape().getUseMap().keySet(),
+        second.line().key().getShape().getUseMap().keySet());
   }
 
   private static boolean isUrgent(Rank first, Rank second) {

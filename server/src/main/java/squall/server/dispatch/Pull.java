@@ -1,6 +1,7 @@
 package squall.server.dispatch;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,7 @@ public final class Pull {
 
   private long memoryMib;
   private long suspects;
+  private final Map<String, Long> resources = new HashMap<>(0);
   private Set<String> failedSetups = Set.of();
 
   int grantsInFlight;
@@ -71,6 +73,7 @@ public final class Pull {
   public static Pull oneOff(Hello room, Taker taker) {
     Pull pull = new Pull(room, taker, true);
     pull.addRoom(room.getSlots(), room.getMemoryMib(), UNLIMITED);
+    room.getResourcesMap().forEach(pull::addResource);
     return pull;
   }
 
@@ -83,6 +86,10 @@ public final class Pull {
     slots += moreSlots;
     memoryMib += machine.getMemoryMib() == 0 ? 0 : moreMemoryMib;
     suspects += moreSuspects;
+  }
+
+  public void addResource(String name, long more) {
+    resources.merge(name, more, Long::sum);
   }
 
   public void avoidSetups(Set<String> setupKeys) {
@@ -104,15 +111,31 @@ public final class Pull {
   /** Takes room for jobs, or with a negative number gives it back. */
   void occupy(Shape shape, long jobs) {
     addRoom(-jobs * shape.getSlots(), -jobs * shape.getMemoryMib(), shape.getSuspect() ? -jobs : 0);
+    if (shape.getUseCount() > 0) {
+      shape.getUseMap().forEach((name, count) -> addResource(name, -jobs * count));
+    }
   }
 
   /** How many jobs of a shape that it {@link #suits} would fit now. */
   long roomFor(Shape shape) {
-    long jobs = Math.min(slots, machine.getSlots()) / shape.getSlots();
+    long jobs =
+        Math.min(Math.min(slots, machine.getSlots()) / shape.getSlots(), resourcesFor(shape));
     if (shape.getMemoryMib() != 0) {
       jobs = Math.min(jobs, memoryMib / Integer.toUnsignedLong(shape.getMemoryMib()));
     }
     return Math.max(0, shape.getSuspect() ? Math.min(jobs, suspects) : jobs);
+  }
+
+  /** How many such jobs its free resources are enough for. */
+  public long resourcesFor(Shape shape) {
+    long jobs = UNLIMITED;
+    if (shape.getUseCount() > 0) {
+      for (var use : shape.getUseMap().entrySet()) {
+        jobs =
+            Math.min(jobs, Math.max(0, resources.getOrDefault(use.getKey(), 0L)) / use.getValue());
+      }
+    }
+    return jobs;
   }
 
   Fit fitNow() {
@@ -129,7 +152,16 @@ public final class Pull {
 
   /** The wide jobs for which it keeps its room, if any still wait. */
   @Nullable Rank awaited() {
-    return reservedFor == null ? null : reservedFor.best(fitIfEmpty());
+    return reservedFor == null || resourcesFor(reservedFor.shape()) == 0
+        ? null
+        : reservedFor.best(fitIfEmpty());
+  }
+
+  /** The same while too few of their resources are free. Until then it keeps only those. */
+  @Nullable Rank awaitedForResources() {
+    return reservedFor == null || resourcesFor(reservedFor.shape()) > 0
+        ? null
+        : reservedFor.best(fitIfEmpty());
   }
 
   boolean suits(Shape shape) {
@@ -151,7 +183,15 @@ public final class Pull {
         && !machine.getSecretsList().containsAll(shape.getSecretsList())) {
       return Lack.SECRETS;
     }
+    if (shape.getUseCount() > 0 && !hasResources(shape.getUseMap())) {
+      return Lack.RESOURCES;
+    }
     return failedSetups.contains(shape.getSetupKey()) ? Lack.SETUP : null;
+  }
+
+  private boolean hasResources(Map<String, Integer> use) {
+    return use.entrySet().stream()
+        .allMatch(one -> one.getValue() <= machine.getResourcesOrDefault(one.getKey(), 0));
   }
 
   private boolean hasLabels(Map<String, String> required) {
@@ -164,6 +204,7 @@ public final class Pull {
     MEMORY,
     LABELS,
     SECRETS,
+    RESOURCES,
     SETUP
   }
 }

@@ -104,8 +104,13 @@ final class Consolidator {
         .setFreeSlots((int) session.pull().freeSlots())
         .setBusyMemoryMib(Math.max(0, hello.getMemoryMib() - freeMemoryMib))
         .setFreeMemoryMib(freeMemoryMib)
-        .setMovable(session.status().getMovable())
+        .setMovable(session.status().getMovable() && !usesResources(session))
         .build();
+  }
+
+  /** Packing does not count resources, so such jobs might find no other machine. */
+  private static boolean usesResources(Session session) {
+    return session.status().getBusyResourcesMap().values().stream().anyMatch(count -> count != 0);
   }
 
   private CompletableFuture<Done> dismiss(Occupancies leavers) {

@@ -8,9 +8,7 @@ import squall.api.Limits;
 import squall.api.WaitingJobs;
 import squall.core.proto.Shape;
 import squall.server.board.Board;
-import squall.server.board.LaneView;
-import squall.server.board.Line;
-import squall.server.board.QueueView;
+import squall.server.board.Startable;
 
 /** The jobs that would start if there were machines for them, by what they need. */
 final class Demand {
@@ -27,7 +25,10 @@ final class Demand {
   /** The largest sets first. */
   static List<WaitingJobs> of(Board board) {
     Map<Shape, Double> jobs = new LinkedHashMap<>();
-    board.queues().forEach(queue -> add(queue, jobs));
+    Startable.forEach(
+        board,
+        (line, count) ->
+            jobs.merge(line.key().getShape().toBuilder().clearPool().build(), count, Double::sum));
     if (jobs.size() > MAX_EXACT_SETS) {
       for (var set : largestFirst(jobs).subList(MAX_EXACT_SETS, jobs.size())) {
         jobs.remove(set.getKey());
@@ -44,32 +45,6 @@ final class Demand {
       }
     }
     return sets;
-  }
-
-  /** Under a cap, each line of the queue counts for its part of the room that is left. */
-  private static void add(QueueView queue, Map<Shape, Double> jobs) {
-    long allowedSlots = queue.startableSlots();
-    if (allowedSlots == 0) {
-      return;
-    }
-    long slots = 0;
-    for (Line line : queue.lines()) {
-      slots += startable(line) * line.key().getShape().getSlots();
-    }
-    for (Line line : queue.lines()) {
-      if (startable(line) > 0) {
-        jobs.merge(
-            line.key().getShape(), (double) startable(line) * allowedSlots / slots, Double::sum);
-      }
-    }
-  }
-
-  private static long startable(Line line) {
-    long jobs = 0;
-    for (LaneView lane : line.lanes()) {
-      jobs += lane.startable();
-    }
-    return jobs;
   }
 
   private static List<Map.Entry<Shape, Double>> largestFirst(Map<Shape, Double> jobs) {
@@ -95,6 +70,7 @@ final class Demand {
         .setMemoryMib(shape.getMemoryMib())
         .putAllRequire(shape.getRequireMap())
         .addAllSecrets(shape.getSecretsList())
+        .putAllUse(shape.getUseMap())
         .setSetupKey(shape.getSetupKey())
         .build();
   }

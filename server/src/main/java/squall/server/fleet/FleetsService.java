@@ -13,13 +13,17 @@ import squall.api.Group;
 import squall.api.GroupRequest;
 import squall.api.JobSpec;
 import squall.api.Limits;
+import squall.api.ListPoolsReply;
+import squall.api.ListPoolsRequest;
 import squall.api.ListQueuesReply;
 import squall.api.ListQueuesRequest;
+import squall.api.Pool;
 import squall.api.Queue;
 import squall.api.RetireReply;
 import squall.api.RetireRequest;
 import squall.api.Sample;
 import squall.api.SetFleetRequest;
+import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.api.Timeline;
 import squall.api.TimelineRequest;
@@ -32,6 +36,7 @@ import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Specs;
 import squall.server.lease.Balancer;
 import squall.server.lease.Sessions;
 
@@ -151,6 +156,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
         caller,
         () -> {
           Checks.atMost("Bytes in a job", job.getSerializedSize(), Limits.JOB_BYTES);
+          Specs.checkCountedThings(job);
           Shape shape = Shapes.of(job);
           return () -> machines.fit(shape);
         });
@@ -164,6 +170,16 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   @Override
   public void setQueue(SetQueueRequest request, StreamObserver<Queue> caller) {
     Calls.answer(parts.loop(), caller, () -> queues.set(request, Caller.TOKEN.get()));
+  }
+
+  @Override
+  public void listPools(ListPoolsRequest request, StreamObserver<ListPoolsReply> caller) {
+    Calls.answer(parts.loop(), caller, () -> () -> queues.listPools(request));
+  }
+
+  @Override
+  public void setPool(SetPoolRequest request, StreamObserver<Pool> caller) {
+    Calls.answer(parts.loop(), caller, () -> queues.setPool(request, Caller.TOKEN.get()));
   }
 
   @Override

@@ -20,6 +20,7 @@ import squall.server.lease.Session;
 /** Counts one server's machines, and adds up the counts of all. */
 final class Headcount {
   private static final int MAX_LABELS = 100;
+  private static final int MAX_RESOURCES = 100;
   private static final int MAX_MACHINES = 10_000;
   private static final int MAX_MACHINES_BYTES = Limits.REPLY_BYTES / 4;
 
@@ -44,7 +45,12 @@ final class Headcount {
     }
     Stream<Machine> machines =
         request.getMachines() == 0 ? Stream.of() : chosen.stream().map(s -> machine(server, s));
-    return fleet(total(chosen.stream()), byLabel, machines, request)
+    FleetCounts.Builder total = total(chosen.stream()).toBuilder();
+    for (Session session : chosen) {
+      addResources(
+          total, session.hello().getResourcesMap(), session.status().getBusyResourcesMap());
+    }
+    return fleet(total.build(), byLabel, machines, request)
         .putAllByVersion(commonest(byVersion))
         .build();
   }
@@ -60,8 +66,11 @@ final class Headcount {
                   add(byLabel.computeIfAbsent(label, _ -> FleetCounts.newBuilder()), counts));
     }
     Stream<Machine> machines = parts.stream().flatMap(part -> part.getMachinesList().stream());
-    return fleet(sum(parts.stream().map(Fleet::getTotal)), byLabel, machines, request)
-        .putAllByVersion(commonest(byVersion));
+    FleetCounts.Builder total = sum(parts.stream().map(Fleet::getTotal)).toBuilder();
+    for (Fleet part : parts) {
+      addResources(total, part.getTotal().getResourcesMap(), part.getTotal().getBusyResourcesMap());
+    }
+    return fleet(total.build(), byLabel, machines, request).putAllByVersion(commonest(byVersion));
   }
 
   private static Map<String, Integer> commonest(Map<String, Integer> machines) {
@@ -140,5 +149,22 @@ final class Headcount {
         .setBusySlots(sum.getBusySlots() + more.getBusySlots())
         .setQuarantined(sum.getQuarantined() + more.getQuarantined())
         .setDraining(sum.getDraining() + more.getDraining());
+  }
+
+  private static void addResources(
+      FleetCounts.Builder sum,
+      Map<String, ? extends Number> all,
+      Map<String, ? extends Number> busy) {
+    all.forEach(
+        (name, count) -> {
+          if (sum.containsResources(name) || sum.getResourcesCount() < MAX_RESOURCES) {
+            Number held = busy.get(name);
+            sum.putResources(name, sum.getResourcesOrDefault(name, 0) + count.longValue());
+            sum.putBusyResources(
+                name,
+                sum.getBusyResourcesOrDefault(name, 0)
+                    + (held == null ? 0 : Math.clamp(held.longValue(), 0, count.longValue())));
+          }
+        });
   }
 }

@@ -17,6 +17,7 @@ import squall.core.proto.Totals;
 import squall.server.FrontParts;
 import squall.server.board.Board;
 import squall.server.board.QueueView;
+import squall.server.board.Startable;
 import squall.server.lease.Sessions;
 import squall.server.proto.Census;
 
@@ -81,11 +82,13 @@ final class Historian {
 
   /** Slots that running jobs hold, and that queued jobs would take if there were machines. */
   static long wantedSlots(Board board) {
-    long wanted = 0;
-    for (QueueView queue : board.queues()) {
-      wanted += queue.runningSlots() + (board.braked() ? 0 : queue.startableSlots());
+    double[] startable = {0};
+    if (!board.braked()) {
+      Startable.forEach(
+          board, (line, jobs) -> startable[0] += jobs * line.key().getShape().getSlots());
     }
-    return wanted;
+    return board.queues().stream().mapToLong(QueueView::runningSlots).sum()
+        + Math.round(startable[0]);
   }
 
   /** One census at a time, or an older one could be recorded after a newer. */

@@ -9,14 +9,21 @@ import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.api.Action;
+import squall.api.CountedThings;
 import squall.api.Limits;
+import squall.api.ListPoolsReply;
+import squall.api.ListPoolsRequest;
 import squall.api.ListQueuesReply;
 import squall.api.ListQueuesRequest;
+import squall.api.Pool;
 import squall.api.Queue;
 import squall.api.Selector;
+import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.api.Token;
+import squall.core.model.PoolKeys;
 import squall.core.proto.Order;
 import squall.core.proto.SetPolicy;
 import squall.server.FrontParts;
@@ -24,11 +31,13 @@ import squall.server.board.Board;
 import squall.server.board.QueueView;
 import squall.server.call.Refusal;
 import squall.server.chores.Courier;
+import squall.server.jobs.input.Checks;
 
-/** Shows and changes how queues share the fleet. */
+/** Shows and changes how queues share the fleet, and the sizes of pools. */
 public final class QueueSettings {
   private static final int MAX_WEIGHT = 1_000_000;
   private static final int MAX_CAP = 100_000_000;
+  private static final int MAX_POOLS_LISTED = 10_000;
 
   private static final Comparator<QueueView> BUSIEST_FIRST =
       comparingLong(QueueView::runningSlots)
@@ -68,15 +77,14 @@ public final class QueueSettings {
     if (name.isEmpty() || request.getNameBytes().size() > Limits.NAME_BYTES) {
       throw INVALID.because("A queue's name has from 1 to " + Limits.NAME_BYTES + " bytes.");
     }
+    Checks.noNul("the queue's name", name);
     if (request.hasWeight() && (request.getWeight() < 1 || request.getWeight() > MAX_WEIGHT)) {
       throw INVALID.because("A queue's weight is from 1 to " + MAX_WEIGHT + ".");
     }
     if (request.getMaxRunning() < 0 || request.getMaxRunning() > MAX_CAP) {
       throw INVALID.because("A queue's cap is at most " + MAX_CAP + ", or 0 for none.");
     }
-    if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
-      throw FORBIDDEN.because("A limited token cannot change how queues share the fleet.");
-    }
+    checkUnlimited(token, "how queues share the fleet");
     String detail =
         (request.hasWeight() ? "weight " + request.getWeight() + " " : "")
             + (request.hasMaxRunning() ? "max-running " + request.getMaxRunning() : "");
@@ -88,7 +96,7 @@ public final class QueueSettings {
     Order.Builder order =
         Order.newBuilder().setSetPolicy(SetPolicy.newBuilder().setSettings(request));
     return () ->
-        announceSettings(name, order.setAudit(audit), token)
+        announceSettings(parts.board().queue(name), order.setAudit(audit), token)
             .thenCompose(_ -> currentBoard())
             .thenApply(
                 board -> {
@@ -99,14 +107,68 @@ public final class QueueSettings {
                 });
   }
 
+  CompletableFuture<ListPoolsReply> listPools(ListPoolsRequest request) {
+    return currentBoard()
+        .thenApply(
+            board -> {
+              ListPoolsReply.Builder reply = ListPoolsReply.newBuilder();
+              Stream<QueueView> pools =
+                  request.getName().isEmpty()
+                      ? board.pools().stream()
+                      : Stream.ofNullable(board.pool(request.getName()));
+              pools
+                  .collect(
+                      Comparators.least(MAX_POOLS_LISTED, Comparator.comparing(QueueView::name)))
+                  .forEach(pool -> reply.addPools(describePool(pool)));
+              return reply.build();
+            });
+  }
+
+  /** Checks the request, on any thread, and returns what the loop is to do. */
+  Supplier<CompletableFuture<Pool>> setPool(SetPoolRequest request, Token token) {
+    String name = request.getName();
+    Checks.passes(() -> CountedThings.checkPool(name));
+    if (!request.hasSize()) {
+      throw INVALID.because("Give the pool's `size`.");
+    }
+    Checks.inRange("size", request.getSize(), MAX_CAP);
+    checkUnlimited(token, "a pool");
+    SetQueueRequest.Builder cap =
+        SetQueueRequest.newBuilder().setName(PoolKeys.of(name)).setMaxRunning(request.getSize());
+    Order.Builder order =
+        Order.newBuilder()
+            .setSetPolicy(SetPolicy.newBuilder().setSettings(cap))
+            .setAudit(
+                Action.newBuilder()
+                    .setWhat("set pool")
+                    .setDetail(name + " size " + request.getSize()));
+    return () ->
+        announceSettings(parts.board().pool(name), order, token)
+            .thenCompose(_ -> currentBoard())
+            .thenApply(
+                board -> {
+                  QueueView pool = board.pool(name);
+                  return pool == null
+                      ? Pool.newBuilder().setName(name).build()
+                      : describePool(pool);
+                });
+  }
+
+  private static void checkUnlimited(Token token, String what) {
+    if (!token.getQueuePrefix().isEmpty() || token.hasMaxPriority()) {
+      throw FORBIDDEN.because("A limited token cannot change " + what + ".");
+    }
+  }
+
   CompletableFuture<?> brake(boolean on, Token token) {
     Action.Builder audit = Action.newBuilder().setWhat("brake").setDetail(on ? "on" : "off");
     return announce(Order.newBuilder().setSetBraked(on).setAudit(audit), token);
   }
 
-  /** A queue with settings takes memory in every partition, even with no jobs. */
-  private CompletableFuture<?> announceSettings(String queue, Order.Builder order, Token token) {
-    if (parts.board().queue(queue) == null) {
+  /** A pool, or a queue with settings, takes memory in every partition, even with no jobs. */
+  private CompletableFuture<?> announceSettings(
+      @Nullable QueueView known, Order.Builder order, Token token) {
+    if (known == null) {
       parts.memory().checkRoomForLane();
     }
     return announce(order, token);
@@ -141,6 +203,15 @@ public final class QueueSettings {
         .setQueued(queue.unfinished() - queue.running())
         .setRunning(queue.running())
         .setRunningSlots(queue.runningSlots())
+        .build();
+  }
+
+  private static Pool describePool(QueueView pool) {
+    return Pool.newBuilder()
+        .setName(PoolKeys.name(pool.name()))
+        .setSize(pool.policy().getMaxRunning())
+        .setRunning(pool.running())
+        .setWaiting(pool.startable())
         .build();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import squall.api.CountedThings;
 import squall.api.FitReply;
 import squall.api.SetupFailure;
 import squall.api.Tail;
@@ -74,6 +75,8 @@ public final class SurveyedMachines implements Machines {
         count.setFitting(count.getFitting() + 1);
         count.setShortOfMemory(
             count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));
+        count.setShortOfResources(
+            count.getShortOfResources() + (session.pull().resourcesFor(shape) == 0 ? 1 : 0));
       } else {
         addLack(lacks, lack, 1);
       }
@@ -101,6 +104,7 @@ public final class SurveyedMachines implements Machines {
         .setFitting(fitting)
         .setMachines(machines)
         .setShortOfMemory(counts.stream().mapToInt(FitCount::getShortOfMemory).sum())
+        .setShortOfResources(counts.stream().mapToInt(FitCount::getShortOfResources).sum())
         .setLack(fitting > 0 ? "" : machines == 0 ? "no machine is connected" : lack)
         .build();
   }
@@ -129,6 +133,7 @@ public final class SurveyedMachines implements Machines {
                   .map(Object::toString)
                   .collect(joining(", ", "lack a label of ", ""));
       case SECRETS -> "lack a secret of " + String.join(", ", shape.getSecretsList());
+      case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
       case SETUP ->
           session.status().getFailedSetupsList().stream()
               .filter(failure -> failure.getSetupKey().equals(shape.getSetupKey()))

@@ -3,9 +3,11 @@ package squall.server.lease;
 import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.common.base.Utf8;
+import squall.api.CountedThings;
 import squall.api.Hello;
 import squall.api.LeaseRequest;
 import squall.api.Limits;
+import squall.server.jobs.input.Checks;
 
 /** Checks how a worker describes itself. */
 final class Hellos {
@@ -23,6 +25,7 @@ final class Hellos {
             .setMemoryMib(request.getMemoryMib())
             .putAllLabels(request.getLabelsMap())
             .addAllSecrets(request.getSecretsList())
+            .putAllResources(request.getResourcesMap())
             .build());
   }
 
@@ -41,6 +44,7 @@ final class Hellos {
     Reports.requireSize("worker's name", Utf8.encodedLength(hello.getWorker()), Limits.NAME_BYTES);
     Reports.requireSize("worker's version", hello.getVersionBytes().size(), Limits.NAME_BYTES);
     Reports.requireSize("worker's description", hello.getSerializedSize(), MAX_BYTES);
+    Checks.passes(() -> CountedThings.checkResources(hello.getResourcesMap(), 0));
     return hello;
   }
 }

@@ -112,6 +112,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
           now.getSlots() - offer.getSlots(),
           now.getMemoryMib() - offer.getMemoryMib(),
           now.getSuspects() - offer.getSuspects());
+      for (String name : hello.getResourcesMap().keySet()) {
+        pull.addResource(
+            name, now.getResourcesOrDefault(name, 0) - offer.getResourcesOrDefault(name, 0));
+      }
       offer = now;
     }
   }

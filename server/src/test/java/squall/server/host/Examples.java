@@ -60,6 +60,7 @@ final class Examples {
       case "Retire" -> List.of("{'group':'spot','machines':['w']}");
       case "Fit" -> List.of(JOB);
       case "SetQueue" -> List.of("{'name':'default','weight':2}");
+      case "SetPool" -> List.of("{'name':'seats','size':2}");
       case "CreateToken" -> List.of("{'name':'t$N','role':'ROLE_ADMIN'}");
       case "RevokeToken" -> List.of("{'name':'t$N'}");
       case "AddServer" -> List.of("{'name':'b','url':'http://b:2','peerAddress':'b:1'}");

@@ -18,7 +18,10 @@ public enum Check {
   KEYS,
   /** A sweep's counters add up, and a cursor yields each ended job once. */
   COUNTS,
-  /** No job starts past a cap, under a hold, or before what it waits for. */
+  /**
+   * No job starts past a cap or a pool's size, on another's device, under a hold, or before what it
+   * waits for.
+   */
   MAY_START,
   /** A job is tried again as often as it asked, and no more. */
   RETRIES,

@@ -1,10 +1,14 @@
 package squall.simulation.check;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import java.util.List;
+import java.util.Set;
 import squall.api.Counts;
 import squall.api.JobSpec;
+import squall.api.JobState;
 import squall.api.Lease;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -18,6 +22,9 @@ public final class StartRules {
   private final Trace trace;
   private final Truth truth;
   private final Multiset<String> held = HashMultiset.create();
+
+  /** By pool: the jobs that were granted, and still ran at its last grant. */
+  private final SetMultimap<String, JobId> holders = LinkedHashMultimap.create();
 
   StartRules(Trace trace, Truth truth) {
     this.trace = trace;
@@ -38,6 +45,8 @@ public final class StartRules {
   void granted(List<Lease> leases) {
     if (!leases.isEmpty()) {
       checkQueueCap(leases.getFirst().getSpec().getQueue());
+      checkAlike(leases);
+      checkPool(leases);
     }
     for (Lease lease : leases) {
       JobId job = truth.parse(lease.getJobId());
@@ -68,6 +77,34 @@ public final class StartRules {
       int running = parts.stream().mapToInt(QueueHint::getRunning).sum();
       checkCap("Queue " + queue, running, caps.getMax());
     }
+  }
+
+  /** They come from one lane, for whose shape the machine has set room aside. */
+  private void checkAlike(List<Lease> leases) {
+    long widths = leases.stream().mapToInt(lease -> lease.getSpec().getSlots()).distinct().count();
+    trace.require(
+        widths == 1,
+        Check.MAY_START,
+        "%s came with jobs of other widths.",
+        leases.getFirst().getJobId());
+  }
+
+  /**
+   * It counts the jobs themselves. No partition may grant under a new size until all have it, so
+   * the one that binds is that of the partition that grants.
+   */
+  private void checkPool(List<Lease> leases) {
+    String pool = leases.getFirst().getSpec().getPool();
+    if (pool.isEmpty()) {
+      return;
+    }
+    Set<JobId> running = holders.get(pool);
+    leases.forEach(lease -> running.add(truth.parse(lease.getJobId())));
+    running.removeIf(job -> truth.job(job, true).getState() != JobState.JOB_STATE_RUNNING);
+    int partition = truth.partitionOf(leases.getFirst().getJobId());
+
+    trace.count("grants from a pool", 1);
+    checkCap("Pool " + pool, running.size(), truth.poolSize(pool, partition));
   }
 
   private void checkSweepCap(long sweep) {

@@ -10,6 +10,7 @@ import squall.api.JobCounts;
 import squall.api.JobState;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.core.model.PoolKeys;
 import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.JobsQuery;
@@ -89,6 +90,11 @@ public final class Truth {
         .toList();
   }
 
+  /** As one partition knows it. 0 if it has none. */
+  public int poolSize(String name, int partition) {
+    return queue(PoolKeys.of(name)).get(partition).getPolicy().getMaxRunning();
+  }
+
   public long submitted() {
     return hints().mapToLong(hints -> hints.getTotals().getSubmitted()).sum();
   }
@@ -98,7 +104,11 @@ public final class Truth {
   }
 
   public long running() {
-    return hints().flatMap(h -> h.getQueuesList().stream()).mapToLong(QueueHint::getRunning).sum();
+    return hints()
+        .flatMap(h -> h.getQueuesList().stream())
+        .filter(queue -> !PoolKeys.isPool(queue.getName()))
+        .mapToLong(QueueHint::getRunning)
+        .sum();
   }
 
   /** Leases that ran out or were handed back. */

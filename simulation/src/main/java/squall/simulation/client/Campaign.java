@@ -18,6 +18,7 @@ import squall.simulation.cluster.Wire;
 /** Makes up submissions of every kind. */
 public final class Campaign {
   static final List<String> QUEUES = List.of("north", "south", "east");
+  public static final List<String> POOLS = List.of("seats", "boards");
 
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
@@ -29,6 +30,7 @@ public final class Campaign {
   private final Wire wire;
   private final Submitter submitter;
   private final boolean hasLargeJobs;
+  private boolean hasPools;
 
   public Campaign(Stage stage, Wire wire, Submitter submitter) {
     this.stage = stage;
@@ -40,6 +42,11 @@ public final class Campaign {
         front.bufferBytes() > 100L * LARGE_BYTES
             && front.heavySaveBytesPerSecond() > LARGE_BYTES / 2
             && stage.oneIn(5);
+  }
+
+  /** Someone must then give each of the {@link #POOLS} a size. */
+  public void usePools() {
+    hasPools = true;
   }
 
   public void submitAny() {
@@ -85,8 +92,16 @@ public final class Campaign {
     }
     boolean hasEstimates = stage.oneIn(2);
     stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
+    if (stage.oneIn(2)) {
+      stage.trace().count("sweeps with settings by row", 1);
+      options.setSlotsColumn("slots").setPriorityColumn("priority");
+    }
     sweep.setOptions(options.setRowEstimates(hasEstimates));
-    sweep.setRows(RowSet.newBuilder().addColumns("row").setCount(total).setDigest("rows"));
+    sweep.setRows(
+        RowSet.newBuilder()
+            .addAllColumns(List.of("row", "slots", "priority"))
+            .setCount(total)
+            .setDigest("rows"));
     StageRowsRequest.Builder rows =
         StageRowsRequest.newBuilder()
             .setKey(Submission.key(number))
@@ -94,7 +109,12 @@ public final class Campaign {
             .setOptions(options);
     for (int row = 1; row <= total; row++) {
       int estimateMs = hasEstimates && !stage.oneIn(10) ? stage.anyScale(1, 4_000) : 0;
-      rows.addRows(Row.newBuilder().addValues("" + row).setEstimateMs(estimateMs));
+      rows.addRows(
+          Row.newBuilder()
+              .addValues("" + row)
+              .addValues(stage.any(List.of("", "1", "2")))
+              .addValues(stage.any(List.of("", "-1", "1")))
+              .setEstimateMs(estimateMs));
     }
     wire.<StageRowsReply>demand(
         "Staging rows",
@@ -122,6 +142,12 @@ public final class Campaign {
             .setKeepCheckpoint(stage.oneIn(4));
     if (stage.oneIn(5)) {
       spec.setFinallyScript(Script.finallyLasting(stage.anyScale(100, 20_000)));
+    }
+    if (hasPools && stage.oneIn(2)) {
+      spec.setPool(stage.any(POOLS));
+    }
+    if (stage.oneIn(12)) {
+      spec.putUse(ScriptRunner.RESOURCE, stage.between(1, 2));
     }
     if (hasLargeJobs && stage.oneIn(4)) {
       stage.trace().count("large settings", 1);

@@ -1,22 +1,33 @@
 package squall.simulation.client;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import squall.api.CountedThings;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.simulation.check.Check;
+import squall.simulation.check.Trace;
 import squall.worker.Ending;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
 
 /** Runs each job's {@link Script} on timers. */
 final class ScriptRunner implements Runner {
+  static final String RESOURCE = "board";
+
   private static final int KILLED = 137;
 
   private final Scheduler scheduler;
+  private final Trace trace;
+  private final Set<String> devicesInUse = new HashSet<>();
   private final List<Lease> started = new ArrayList<>();
   private int running;
 
-  ScriptRunner(Scheduler scheduler) {
+  ScriptRunner(Scheduler scheduler, Trace trace) {
+    this.trace = trace;
     this.scheduler = scheduler;
   }
 
@@ -24,7 +35,16 @@ final class ScriptRunner implements Runner {
   public Run start(Lease lease, Events events) {
     started.add(lease);
     running++;
-    Copy copy = new Copy(new Progress(lease), events);
+    List<String> devices =
+        Splitter.on(',')
+            .omitEmptyStrings()
+            .splitToList(lease.getSpec().getEnvOrDefault(CountedThings.variable(RESOURCE), ""));
+    boolean ownsThem =
+        devices.size() == lease.getSpec().getUseOrDefault(RESOURCE, 0)
+            && devices.stream().allMatch(devicesInUse::add);
+    trace.require(
+        ownsThem, Check.MAY_START, "%s began with the devices %s.", lease.getJobId(), devices);
+    Copy copy = new Copy(new Progress(lease), devices, events);
     copy.work();
     return copy;
   }
@@ -39,10 +59,12 @@ final class ScriptRunner implements Runner {
 
   private final class Copy implements Run {
     private final Progress progress;
+    private final List<String> devices;
     private final Events events;
     private boolean ended;
 
-    Copy(Progress progress, Events events) {
+    Copy(Progress progress, List<String> devices, Events events) {
+      this.devices = devices;
       this.progress = progress;
       this.events = events;
     }
@@ -89,6 +111,7 @@ final class ScriptRunner implements Runner {
       if (!ended) {
         ended = true;
         running--;
+        devices.forEach(devicesInUse::remove);
         events.ended(ending);
       }
     }

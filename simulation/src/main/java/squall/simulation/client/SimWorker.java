@@ -2,7 +2,9 @@ package squall.simulation.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import squall.api.Lease;
 import squall.rig.check.WorkerTap;
 import squall.rig.history.Mark;
@@ -36,8 +38,17 @@ public final class SimWorker {
     wire = new Wire(stage, servers);
     WorkerTap tap = new WorkerTap(number, Script::describe, stage.history()::workerHeard);
     link = new SimLink(stage, servers, wire, scheduler, tap);
-    runner = new ScriptRunner(scheduler);
-    Settings settings = Settings.of("w" + number, slots);
+    runner = new ScriptRunner(scheduler, stage.trace());
+    List<String> devices = IntStream.rangeClosed(0, slots / 2).mapToObj(Integer::toString).toList();
+    Settings settings =
+        new Settings(
+            "w" + number,
+            slots,
+            0,
+            Map.of(),
+            List.of(),
+            Map.of(ScriptRunner.RESOURCE, devices),
+            Duration.ZERO);
     worker = new Worker(settings, scheduler, link, runner, Witness.NONE, this::exited);
     scheduler.execute(worker::start);
   }

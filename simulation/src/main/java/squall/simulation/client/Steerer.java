@@ -7,8 +7,10 @@ import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Job;
 import squall.api.JobRequest;
+import squall.api.Pool;
 import squall.api.Queue;
 import squall.api.Selector;
+import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.api.Verb;
 import squall.simulation.check.Check;
@@ -16,7 +18,7 @@ import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Stage;
 import squall.simulation.cluster.Wire;
 
-/** A person who cancels, holds and reprioritises jobs, and caps queues. */
+/** A person who cancels, holds and reprioritises jobs, caps queues and sizes pools. */
 public final class Steerer {
   private final Stage stage;
   private final Wire wire;
@@ -62,6 +64,16 @@ public final class Steerer {
         "A cap",
         Check.MAY_START,
         (front, caller) -> front.fleets().setQueue(request, caller),
+        _ -> {});
+  }
+
+  public void sizePool(String pool) {
+    SetPoolRequest request =
+        SetPoolRequest.newBuilder().setName(pool).setSize(stage.between(2, 6)).build();
+    wire.<Pool>demand(
+        "A pool's size",
+        Check.MAY_START,
+        (front, caller) -> front.fleets().setPool(request, caller),
         _ -> {});
   }
 

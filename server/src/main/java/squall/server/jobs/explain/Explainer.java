@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.Attempt;
+import squall.api.CountedThings;
 import squall.api.Counts;
 import squall.api.Durations;
 import squall.api.ExplainReply;
@@ -96,7 +97,13 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         .thenCompose(
             capped ->
                 obstacles.of(
-                    new Waiting(job.getId(), job.getSpec(), held, place.getBlocked(), capped)))
+                    new Waiting(
+                        job.getId(),
+                        job.getSpec(),
+                        List.of(Shapes.of(job.getSpec())),
+                        held,
+                        place.getBlocked(),
+                        capped)))
         .thenCompose(found -> found.isEmpty() ? unhindered(job.getSpec(), place) : together(found));
   }
 
@@ -156,13 +163,22 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     return counted.thenApply(
         fit -> {
           if (fit.getShortOfMemory() == 0) {
-            return because("behind", turn("free slots", queue, priority) + note);
+            return because(
+                "behind", turn("free slots" + countedThings(shape), queue, priority) + note);
           }
           String cause =
               " It needs %d MiB, and less than that is free on %s with cores to spare."
                   .formatted(shape.getMemoryMib(), count(fit.getShortOfMemory(), "machine"));
-          return because("memory", turn("free memory", queue, priority) + cause + note);
+          return because(
+              "memory", turn("free memory" + countedThings(shape), queue, priority) + cause + note);
         });
+  }
+
+  private static String countedThings(Shape shape) {
+    return (shape.getUseCount() == 0
+            ? ""
+            : " and the resource " + CountedThings.describe(shape.getUseMap()))
+        + (shape.getPool().isEmpty() ? "" : " and the pool " + quote(shape.getPool()));
   }
 
   /** Who comes first, by the order of dispatch: priority, then fair shares, then age. */

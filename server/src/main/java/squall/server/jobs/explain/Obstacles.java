@@ -1,18 +1,24 @@
 package squall.server.jobs.explain;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.jobs.input.Checks.count;
 import static squall.server.jobs.input.Checks.quote;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import squall.api.CountedThings;
 import squall.api.Counts;
 import squall.api.ExplainReply;
 import squall.api.FitReply;
 import squall.api.JobSpec;
+import squall.api.RowSetting;
 import squall.core.model.BatchIds;
 import squall.core.model.Shapes;
+import squall.core.proto.LaneKey;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
@@ -30,11 +36,13 @@ public record Obstacles(FrontParts parts, Machines machines) {
    * Some queued jobs with the same settings.
    *
    * @param id what a command would name them by
+   * @param shapes what they need: one shape, or with settings by row the largest
    * @param held how many of them are held, by themselves or with their queue
    * @param blocked they wait for their {@code after}, or for room for their lanes
    * @param atCap their sweep runs as many as it may
    */
-  record Waiting(String id, JobSpec spec, long held, boolean blocked, boolean atCap) {}
+  record Waiting(
+      String id, JobSpec spec, List<Shape> shapes, long held, boolean blocked, boolean atCap) {}
 
   public CompletableFuture<List<ExplainReply>> of(Standing sweep) {
     Counts counts = sweep.counts();
@@ -43,22 +51,44 @@ public record Obstacles(FrontParts parts, Machines machines) {
     }
     String id = BatchIds.sweepText(sweep.batch());
     JobSpec spec = sweep.header().getSpec();
-    return of(new Waiting(id, spec, counts.getHeld(), sweep.home().getBlocked(), isAtCap(sweep)));
+    return of(
+        new Waiting(
+            id, spec, shapes(sweep), counts.getHeld(), sweep.home().getBlocked(), isAtCap(sweep)));
   }
 
   /** All that apply, with the one to deal with first at the front. */
   CompletableFuture<List<ExplainReply>> of(Waiting jobs) {
-    return fit(Shapes.of(jobs.spec))
+    return Calls.all(jobs.shapes.stream().map(this::fit).toList())
         .thenApply(
-            fit -> {
+            fits -> {
               List<ExplainReply> found = new ArrayList<>();
               addHolds(jobs, found);
-              if (fit.getFitting() == 0 && !fit.getLack().isEmpty()) {
-                found.add(noFit(fit));
-              }
+              fits.stream()
+                  .filter(fit -> fit.getFitting() == 0 && !fit.getLack().isEmpty())
+                  .findFirst()
+                  .ifPresent(
+                      fit ->
+                          found.add(noFit(fit, jobs.shapes.equals(List.of(Shapes.of(jobs.spec))))));
               addCaps(jobs, found);
+              addCountedThings(jobs.spec, fits, found);
               return found;
             });
+  }
+
+  private static List<Shape> shapes(Standing sweep) {
+    List<Shape> waiting =
+        sweep.parts().stream()
+            .flatMap(part -> part.getLanesList().stream())
+            .map(LaneKey::getShape)
+            .toList();
+    if (waiting.isEmpty() || !RowSetting.anyIn(sweep.header().getSweep().getOptions())) {
+      return List.of(Shapes.of(sweep.header().getSpec()));
+    }
+    return Stream.of(
+            Collections.max(waiting, comparingInt(Shape::getSlots)),
+            Collections.max(waiting, comparingInt(Shape::getMemoryMib)))
+        .distinct()
+        .toList();
   }
 
   static boolean isAtCap(Standing sweep) {
@@ -125,10 +155,40 @@ public record Obstacles(FrontParts parts, Machines machines) {
     }
   }
 
-  private static ExplainReply noFit(FitReply fit) {
+  private void addCountedThings(JobSpec spec, List<FitReply> fits, List<ExplainReply> found) {
+    QueueView pool = parts.board().pool(spec.getPool());
+    int size = pool == null ? 0 : pool.policy().getMaxRunning();
+    if (!spec.getPool().isEmpty() && size == 0) {
+      found.add(
+          because(
+              "pool",
+              "Its pool %s does not exist. `squall pool NAME --size N` makes it."
+                  .formatted(quote(spec.getPool()))));
+    } else if (pool != null && pool.room() == 0) {
+      found.add(
+          because(
+              "pool",
+              "It waits for the pool %s, which has a size of %d and %s. `squall pool` can change that."
+                  .formatted(quote(spec.getPool()), size, count(pool.running(), "running job"))));
+    }
+    if (fits.stream()
+        .allMatch(fit -> fit.getFitting() > 0 && fit.getShortOfResources() == fit.getFitting())) {
+      found.add(
+          because(
+              "resource",
+              "It waits for the resource %s, which other jobs hold on every machine that could run it."
+                  .formatted(CountedThings.describe(spec.getUseMap()))));
+    }
+  }
+
+  private static ExplainReply noFit(FitReply fit, boolean forAll) {
     return fit.getMachines() == 0
         ? because("no_fit", "No worker is connected. `squall worker` starts one.")
-        : because("no_fit", "No connected machine can run it: " + fit.getLack().strip());
+        : because(
+            "no_fit",
+            "No connected machine can run "
+                + (forAll ? "it: " : "its largest jobs: ")
+                + fit.getLack().strip());
   }
 
   CompletableFuture<FitReply> fit(Shape shape) {

@@ -25,12 +25,14 @@ public final class Forecaster {
   private static final double UNTESTED_RANGE = 1.3;
 
   private final SweepOrBuilder sweep;
+  private final Capacity capacity;
   private final long unfinished;
   private final long nowMs;
   private final long deadlineMs;
 
-  private Forecaster(SweepOrBuilder sweep, long nowMs, long deadlineMs) {
+  private Forecaster(SweepOrBuilder sweep, Capacity capacity, long nowMs, long deadlineMs) {
     this.sweep = sweep;
+    this.capacity = capacity;
     this.nowMs = nowMs;
     this.deadlineMs = deadlineMs;
     unfinished = (long) sweep.getRunning() + sweep.getQueued();
@@ -44,13 +46,18 @@ public final class Forecaster {
    * @param deadlineMs 0 if there is none
    */
   public static Optional<Forecast> forecast(
-      SweepOrBuilder sweep, Histogram endedMs, Histogram startedMs, long nowMs, long deadlineMs) {
+      SweepOrBuilder sweep,
+      Capacity capacity,
+      Histogram endedMs,
+      Histogram startedMs,
+      long nowMs,
+      long deadlineMs) {
     int running = sweep.getRunning();
     int enough = Math.min(ENOUGH_ENDED, Math.ceilDiv(sweep.getTotal(), 4));
     if (running == 0 || endedMs.getTotalCount() < Math.max(enough, running / RUNNING_PER_ENDED)) {
       return Optional.empty();
     }
-    Forecaster forecaster = new Forecaster(sweep, nowMs, deadlineMs);
+    Forecaster forecaster = new Forecaster(sweep, capacity, nowMs, deadlineMs);
     Ages seen = new Ages(endedMs, startedMs);
     long waiting = Math.max(0, forecaster.unfinished - startedMs.getTotalCount());
     return Optional.of(
@@ -68,6 +75,7 @@ public final class Forecaster {
    */
   public static Optional<Forecast> fromEstimates(
       SweepOrBuilder sweep,
+      Capacity capacity,
       Histogram endedMs,
       List<LengthCounts> lengths,
       long nowMs,
@@ -79,7 +87,7 @@ public final class Forecaster {
     double factor = jobs.factor(endedMs);
     double range = Math.pow(UNTESTED_RANGE, jobs.untested());
     return Optional.of(
-        new Forecaster(sweep, nowMs, deadlineMs)
+        new Forecaster(sweep, capacity, nowMs, deadlineMs)
             .forecast(
                 new OrderedCourse(jobs, factor),
                 new OrderedCourse(jobs, factor / range),
@@ -87,7 +95,7 @@ public final class Forecaster {
   }
 
   private Forecast forecast(Projection likeliest, Projection shortest, Projection longest) {
-    int running = sweep.getRunning();
+    long running = capacity.atOnce();
     long finishMs = nowMs + likeliest.finishInMs(running);
     long earliestMs = nowMs + shortest.finishInMs(running);
     long latestMs = nowMs + longest.finishInMs(running);
@@ -98,7 +106,7 @@ public final class Forecaster {
         .setLatestMs(Math.max(latestMs, finishMs))
         .setOnTrack(finishMs <= deadlineMs)
         .setSlotsShort(canStillHelp ? slotsShort(likeliest, deadlineMs - nowMs) : 0)
-        .setRemainingSlotHours(likeliest.workLeftMs() * sweep.getJob().getSlots() / HOUR_MS)
+        .setRemainingSlotHours(likeliest.workLeftMs() * capacity.slotsEach() / HOUR_MS)
         .build();
   }
 
@@ -106,8 +114,8 @@ public final class Forecaster {
   private int slotsShort(Projection course, long inMs) {
     int cap = sweep.getOptions().getMaxRunning();
     long most = cap == 0 ? unfinished : Math.min(cap, unfinished);
-    long needed = course.neededFor(inMs, sweep.getRunning(), most);
-    long slots = (needed - sweep.getRunning()) * sweep.getJob().getSlots();
+    long needed = course.neededFor(inMs, capacity.atOnce(), most);
+    long slots = Math.round((needed - capacity.atOnce()) * capacity.slotsEach());
     return needed > most ? 0 : Math.clamp(slots, 1, Integer.MAX_VALUE);
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import squall.api.CountedThings;
 import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Limits;
@@ -53,6 +54,7 @@ public final class Specs {
     checkTexts(job);
     checkNumbers(job);
     checkEnvironment(job);
+    checkCountedThings(job);
     JobSpec.Builder complete =
         job.toBuilder()
             .setQueue(job.getQueue().isEmpty() ? DEFAULT_QUEUE : job.getQueue())
@@ -68,6 +70,15 @@ public final class Specs {
     Rights.checkQueue(token, complete.getQueue());
     Rights.checkPriority(token, job.getPriority());
     return complete;
+  }
+
+  public static void checkCountedThings(JobSpec job) {
+    if (job.getUseCount() > 0) {
+      Checks.passes(() -> CountedThings.checkResources(job.getUseMap(), 1));
+    }
+    if (!job.getPool().isEmpty()) {
+      Checks.passes(() -> CountedThings.checkPool(job.getPool()));
+    }
   }
 
   private static void checkTexts(JobSpec job) {

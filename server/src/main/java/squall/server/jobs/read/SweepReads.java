@@ -31,6 +31,7 @@ import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.SweepIndex;
 import squall.server.jobs.find.Target;
+import squall.server.jobs.forecast.Capacity;
 import squall.server.jobs.forecast.Forecaster;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Cursor;
@@ -166,8 +167,9 @@ public final class SweepReads {
     Histogram startedMs = standing.histogram(Part::getStartedMs);
     List<LengthCounts> lengths =
         standing.parts().stream().flatMap(part -> part.getLengthsList().stream()).toList();
-    Forecaster.fromEstimates(sweep, runMs, lengths, loop.wallMs(), deadlineMs)
-        .or(() -> Forecaster.forecast(sweep, runMs, startedMs, loop.wallMs(), deadlineMs))
+    Capacity capacity = Capacity.of(sweep, standing.parts());
+    Forecaster.fromEstimates(sweep, capacity, runMs, lengths, loop.wallMs(), deadlineMs)
+        .or(() -> Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs))
         .ifPresent(outlook::setForecast);
     return outlook.build();
   }

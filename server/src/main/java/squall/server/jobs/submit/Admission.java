@@ -121,11 +121,14 @@ final class Admission {
 
   private void checkMemory(Load load) {
     MemoryBudget memory = parts.memory();
+    memory.checkCouldHold(load.rowLaneBytes());
     String shortage = memory.startedShortage();
     if (shortage == null) {
       double part =
-          load.queues().stream().anyMatch(this::hasManyLines) ? MemoryBudget.FOR_MANY_LANES : 1;
-      shortage = memory.lanesShortage(comingBytes, part);
+          load.rowLaneBytes() > 0 || load.queues().stream().anyMatch(this::hasManyLines)
+              ? MemoryBudget.FOR_MANY_LANES
+              : 1;
+      shortage = memory.lanesShortage(comingBytes + load.rowLaneBytes(), part);
     }
     if (shortage != null) {
       throw memory.refusal(shortage);

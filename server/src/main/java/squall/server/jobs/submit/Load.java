@@ -15,24 +15,28 @@ import squall.core.proto.Submit;
  *
  * @param laneBytes the memory that its lanes take, if none exists yet. One batch counts for
  *     nothing, since the bound on open calls covers it
+ * @param rowLaneBytes the part of that for a sweep with settings by row
  */
-record Load(long jobs, Set<String> queues, long laneBytes) {
+record Load(long jobs, Set<String> queues, long laneBytes, long rowLaneBytes) {
   /** A queue this many times smaller than the whole is as light as any. */
   private static final double LIGHTEST = 1_000;
 
   static Load of(Submit submit) {
     long jobs = 0;
     long laneBytes = 0;
+    long rowLaneBytes = 0;
     Set<List<?>> lanes = new HashSet<>();
     Set<String> queues = new LinkedHashSet<>();
     for (NewBatch batch : submit.getBatchesList()) {
       jobs += batch.getCount() + batch.getHeader().getSweep().getTotal();
       JobSpec spec = batch.getHeader().getSpec();
       queues.add(spec.getQueue());
+      int rowLanes = batch.getHeader().getSweep().getRowLanes();
+      rowLaneBytes += rowLanes == 0 ? 0 : rowLanes * Footprints.ofLaneFor(spec);
       laneBytes +=
           submit.getBatchesCount() > 1 && lanes.add(lane(spec)) ? Footprints.ofLaneFor(spec) : 0;
     }
-    return new Load(jobs, queues, laneBytes);
+    return new Load(jobs, queues, laneBytes + rowLaneBytes, rowLaneBytes);
   }
 
   /** Equal for jobs of one submission that share a lane. It is cheaper than the lane's own key. */
@@ -44,6 +48,8 @@ record Load(long jobs, Set<String> queues, long laneBytes) {
         spec.getMemoryMib(),
         spec.getRequireMap(),
         spec.getSecretsList(),
+        spec.getUseMap(),
+        spec.getPool(),
         spec.getSetupScript(),
         spec.getSetupScript().isEmpty() ? Map.of() : spec.getEnvMap());
   }

@@ -8,9 +8,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Columns;
+import squall.api.Durations;
 import squall.api.JobSpec;
 import squall.api.Placeholders;
 import squall.api.RerunRequest;
+import squall.api.RowSetting;
 import squall.api.SubmitSweepReply;
 import squall.api.Token;
 import squall.core.model.BatchIds;
@@ -66,20 +69,54 @@ record Reruns(Finder finder, Intake intake) {
   /** What the original waited for is over, so the rerun waits for nothing. */
   private static BatchHeader derive(BatchHeader original, RerunRequest request, Token token) {
     JobSpec.Builder spec = original.getSpec().toBuilder().clearAfter().clearAfterAny();
-    if (request.hasPriority()) {
-      spec.setPriority(request.getPriority());
-    }
+    SweepDefinition.Builder sweep = original.getSweep().toBuilder();
+    replaceSettings(request, spec, sweep);
     Rights.checkQueue(token, spec.getQueue());
     Rights.checkPriority(token, spec.getPriority());
     Map<String, String> changes = byExactName(request.getSetMap(), original.getSweep());
     var _ =
         Checks.parsed(() -> Table.checkTimeout(changes.getOrDefault(spec.getTimeoutColumn(), "")));
+    checkRowSettings(changes, sweep);
+    SweepHeaders.checkRowPriorities(sweep, token);
     BatchHeader.Builder header =
-        BatchHeader.newBuilder()
-            .setSpec(spec)
-            .setSweep(original.getSweep().toBuilder().putAllOverrides(changes));
+        BatchHeader.newBuilder().setSpec(spec).setSweep(sweep.putAllOverrides(changes));
     long added = changes.values().stream().mapToLong(SweepHeaders::bytesInRow).sum();
     return SweepHeaders.withLargestRow(header, original.getLargestRowBytes() + added).build();
+  }
+
+  /** A setting that the request gives no longer comes from a column. */
+  private static void replaceSettings(
+      RerunRequest request, JobSpec.Builder spec, SweepDefinition.Builder sweep) {
+    if (request.hasPriority()) {
+      spec.setPriority(request.getPriority());
+      sweep.clearHighestRowPriority().getOptionsBuilder().clearPriorityColumn();
+    }
+    if (request.hasMemoryMib()) {
+      Checks.inRange("memory_mib", request.getMemoryMib(), Integer.MAX_VALUE);
+      spec.setMemoryMib(request.getMemoryMib());
+      sweep.getOptionsBuilder().clearMemoryColumn();
+    }
+    if (request.hasTimeoutMs()) {
+      Checks.inRange("timeout_ms", request.getTimeoutMs(), Durations.LONGEST.toMillis());
+      spec.setTimeoutMs(request.getTimeoutMs()).clearTimeoutColumn();
+    }
+    if (!RowSetting.anyIn(sweep.getOptions())) {
+      sweep.clearRowLanes();
+    }
+  }
+
+  /** A new value of a column that holds a setting changes that setting. */
+  private static void checkRowSettings(Map<String, String> changes, SweepDefinition.Builder sweep) {
+    for (RowSetting setting : RowSetting.ALL) {
+      String cell = Columns.lookUp(changes, setting.column(sweep.getOptions()));
+      String standard = cell == null ? "" : Checks.parsed(() -> setting.standard(cell));
+      if (cell != null && setting == RowSetting.PRIORITY) {
+        sweep.clearHighestRowPriority();
+        if (!standard.isEmpty()) {
+          sweep.setHighestRowPriority(setting.parse(standard));
+        }
+      }
+    }
   }
 
   private static Map<String, String> byExactName(Map<String, String> set, SweepDefinition sweep) {
@@ -111,6 +148,7 @@ record Reruns(Finder finder, Intake intake) {
             .clearIndexes()
             .setIndexBitmap(Codecs.encode(indexes))
             .setTotal(indexes.getCardinality())
+            .setRowLanes(Math.min(indexes.getCardinality(), header.getSweep().getRowLanes()))
             .setRerunOf(target.batch());
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header.toBuilder().setSweep(sweep)))

@@ -8,24 +8,33 @@ import static squall.server.jobs.input.Checks.quote;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
 import squall.api.Row;
+import squall.api.RowSetting;
+import squall.api.SettingColumns;
 import squall.api.StageRowsReply;
 import squall.api.StageRowsRequest;
+import squall.core.model.Codecs;
+import squall.core.model.JobId;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.StagePages;
 import squall.core.proto.Staged;
+import squall.core.proto.SweepDefinition;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
 import squall.server.jobs.input.Checks;
@@ -42,7 +51,19 @@ final class Staging {
    *
    * @param version of the rows in their home, which refuses the sweep if that has changed
    */
-  record Checked(int largestRowBytes, long version) {}
+  record Checked(int largestRowBytes, long version, List<Staged> shares) {
+    /** Adds what a sweep must know of its rows' settings, if they have any. */
+    void describeSettings(SweepDefinition.Builder sweep) {
+      sweep.setRowLanes(shares.stream().mapToInt(Staged::getCombinationsCount).sum());
+      shares.stream()
+          .flatMap(share -> share.getCombinationsList().stream())
+          .map(RowSetting.PRIORITY::cellIn)
+          .filter(cell -> !cell.isEmpty())
+          .mapToInt(Integer::parseInt)
+          .max()
+          .ifPresent(sweep::setHighestRowPriority);
+    }
+  }
 
   Staging(Partitions partitions, Courier courier, Admission admission) {
     this.courier = courier;
@@ -80,7 +101,8 @@ final class Staging {
                 otherShares(table)
                     .thenApply(others -> Stream.concat(Stream.of(home), others.stream()).toList())
                     .thenApply(
-                        all -> new Checked(judge(table, timeoutColumn, all), home.getVersion())));
+                        all ->
+                            new Checked(judge(table, timeoutColumn, all), home.getVersion(), all)));
   }
 
   private CompletableFuture<List<Staged>> otherShares(Table table) {
@@ -115,6 +137,12 @@ final class Staging {
           ("The column %s has values that are not durations. Give each a unit, such as 90s or"
                   + " 10m, and keep it within %dd.")
               .formatted(quote(timeoutColumn), Limits.DURATION_DAYS));
+    }
+    SettingColumns settings = table.settings();
+    if (settings != null) {
+      Set<String> combinations = new HashSet<>();
+      shares.forEach(share -> combinations.addAll(share.getCombinationsList()));
+      Checks.passes(() -> settings.checkCount(combinations));
     }
     return shares.stream().mapToInt(Staged::getLargestRowBytes).max().orElse(0);
   }
@@ -161,7 +189,42 @@ final class Staging {
           .addPages(Pages.wrap(page))
           .addAllLengths(table.estimates().areGiven() ? byPage.next() : List.of());
     }
+    if (table.settings() != null) {
+      addGroups(table, table.settings(), request, shares);
+    }
     return shares;
+  }
+
+  private void addGroups(
+      Table table,
+      SettingColumns settings,
+      StageRowsRequest request,
+      Map<Integer, StagePages.Builder> shares) {
+    Map<String, Map<Integer, RoaringBitmap>> groups = new TreeMap<>();
+    int index = request.getOffset();
+    for (Row row : request.getRowsList()) {
+      int partition = table.partitionOf(JobId.sweepPage(++index), partitions.count());
+      groups
+          .computeIfAbsent(combination(settings, row, index), _ -> new TreeMap<>())
+          .computeIfAbsent(partition, _ -> new RoaringBitmap())
+          .add(index);
+    }
+    Checks.passes(() -> settings.checkCount(groups.keySet()));
+    groups.forEach(
+        (combination, byPartition) ->
+            byPartition.forEach(
+                (partition, rows) ->
+                    Objects.requireNonNull(shares.get(partition))
+                        .getGroupsBuilder()
+                        .putByCombination(combination, Codecs.encode(rows))));
+  }
+
+  private static String combination(SettingColumns settings, Row row, int index) {
+    try {
+      return settings.combination(row.getValuesList());
+    } catch (IllegalArgumentException e) {
+      throw INVALID.because(Checks.abridge("Row " + index + ": " + e.getMessage()));
+    }
   }
 
   private static void checkRow(Row row, int index, int columns) {

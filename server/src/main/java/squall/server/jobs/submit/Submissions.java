@@ -73,7 +73,7 @@ public final class Submissions {
             .build();
     Supplier<CompletableFuture<Submit>> contents =
         request.hasRows()
-            ? withRows(request, header, files)
+            ? withRows(request, header, files, token)
             : () -> completedFuture(sweep(header, files).build());
     return () -> intake.saveSweep(intake.home(order.getKey()), order, contents);
   }
@@ -88,7 +88,7 @@ public final class Submissions {
   }
 
   private Supplier<CompletableFuture<Submit>> withRows(
-      SubmitSweepRequest request, BatchHeader.Builder header, ShippedFiles files) {
+      SubmitSweepRequest request, BatchHeader.Builder header, ShippedFiles files, Token token) {
     Table table =
         Table.of(
             request.getKey(), request.getRows(), request.getOptions(), finder.partitionCount());
@@ -97,10 +97,13 @@ public final class Submissions {
         staging
             .checkStaged(table, request.getJob().getTimeoutColumn())
             .thenApply(
-                rows ->
-                    sweep(SweepHeaders.withLargestRow(header, rows.largestRowBytes()), files)
-                        .setRowsVersion(rows.version())
-                        .build());
+                rows -> {
+                  rows.describeSettings(header.getSweepBuilder());
+                  SweepHeaders.checkRowPriorities(header.getSweep(), token);
+                  return sweep(SweepHeaders.withLargestRow(header, rows.largestRowBytes()), files)
+                      .setRowsVersion(rows.version())
+                      .build();
+                });
   }
 
   /**

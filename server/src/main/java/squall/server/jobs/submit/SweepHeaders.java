@@ -14,6 +14,7 @@ import squall.api.Columns;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Placeholders;
+import squall.api.RowSetting;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.api.Token;
@@ -23,8 +24,10 @@ import squall.core.model.Lengths;
 import squall.core.model.Templates;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.SweepDefinition;
+import squall.core.proto.SweepDefinitionOrBuilder;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Rights;
 import squall.server.jobs.input.Specs;
 
 /** Checks a request for a sweep, and describes the sweep as partitions store it. */
@@ -51,6 +54,11 @@ final class SweepHeaders {
     if (Lengths.areGiven(options) && !request.hasRows()) {
       throw INVALID.because("Estimates need `rows`. Stage a row for each job, with StageRows.");
     }
+    if (RowSetting.anyIn(options) && !request.hasRows()) {
+      throw INVALID.because(
+          "Slots, memory and priority from columns need `rows`. Stage a row for each job, with"
+              + " StageRows.");
+    }
     sweep.setSpread(Table.isSpread(sweep.getTotal(), options));
     checkTimeoutColumn(spec.getTimeoutColumn(), sweep);
     Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));
@@ -62,6 +70,13 @@ final class SweepHeaders {
                     .addAllPerJobEnv(Placeholders.perJobEnv(spec, sweep.getColumnsList())))
             .setSweep(sweep);
     return withLargestRow(header, largestRow(sweep.getProductList()));
+  }
+
+  /** A row may have no higher priority than its sweep could. */
+  static void checkRowPriorities(SweepDefinitionOrBuilder sweep, Token token) {
+    if (sweep.hasHighestRowPriority()) {
+      Rights.checkPriority(token, sweep.getHighestRowPriority());
+    }
   }
 
   /** Sets the size of the largest row, which decides how large a command can become. */

@@ -4,10 +4,13 @@ import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import squall.api.Columns;
 import squall.api.Durations;
 import squall.api.Limits;
 import squall.api.RowSet;
+import squall.api.RowSetting;
+import squall.api.SettingColumns;
 import squall.api.SweepOptions;
 import squall.core.model.JobId;
 import squall.server.jobs.input.Checks;
@@ -19,8 +22,15 @@ import squall.server.jobs.input.Keys;
  * things, so rows that were staged for anything else are simply not found.
  *
  * @param id names the rows in every partition
+ * @param settings null unless the rows give slots, memory or priority
  */
-record Table(ByteString id, int home, boolean spread, RowSet rows, Estimates estimates) {
+record Table(
+    ByteString id,
+    int home,
+    boolean spread,
+    RowSet rows,
+    Estimates estimates,
+    @Nullable SettingColumns settings) {
   /** A sweep up to this size stays in one partition, where it costs one entry and one read. */
   private static final int SPREAD_ABOVE = 1_024;
 
@@ -42,8 +52,18 @@ record Table(ByteString id, int home, boolean spread, RowSet rows, Estimates est
     if (estimates.areGiven()) {
       id.add(estimates.column() + 1);
     }
+    SettingColumns settings = null;
+    if (RowSetting.anyIn(options)) {
+      settings = Checks.parsed(() -> new SettingColumns(options, rows.getColumnsList()));
+      RowSetting.ALL.forEach(setting -> id.add(setting.column(options)));
+    }
     return new Table(
-        id.finish(), Keys.home(Submissions.hashKey(key), partitions), spread, rows, estimates);
+        id.finish(),
+        Keys.home(Submissions.hashKey(key), partitions),
+        spread,
+        rows,
+        estimates,
+        settings);
   }
 
   /** A cap is exact only within one partition, so a capped sweep is never spread. */

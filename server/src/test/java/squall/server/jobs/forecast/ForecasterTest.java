@@ -58,7 +58,7 @@ class ForecasterTest {
               .setRunning((int) running.getTotalCount())
               .setQueued((int) (starts.length - running.getTotalCount() - ended.getTotalCount()))
               .setJob(spec.setSlots(1));
-      return Forecaster.forecast(sweep, ended, running, nowMs, deadlineMs)
+      return Forecaster.forecast(sweep, Capacity.of(sweep), ended, running, nowMs, deadlineMs)
           .orElse(Forecast.getDefaultInstance());
     }
 

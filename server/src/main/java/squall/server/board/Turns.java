@@ -1,0 +1,21 @@
+package squall.server.board;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The turns that one large sweep takes within its queue, or all the rest of the queue together. A
+ * sweep gets no more of them for having many lines.
+ */
+final class Turns {
+  /** When this server last served one of its lines, counted in grants; 0 for never. */
+  long served;
+
+  /** Its lines, by their group. */
+  final Set<Siblings> members = new LinkedHashSet<>(2);
+
+  void take(long grant) {
+    served = grant;
+    members.forEach(Siblings::markStale);
+  }
+}
