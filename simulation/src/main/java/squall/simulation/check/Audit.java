@@ -56,6 +56,7 @@ public final class Audit {
    */
   public void expectRestore(Audit original, List<Long> cut, long takenMs) {
     cuts.restoredFrom(original.cuts);
+    leases.forEach(LeaseRules::expectRestore);
     for (int partition = 0; partition < cut.size(); partition++) {
       Reference source = original.truth.partition(partition);
       truth.partition(partition).restore(source, cut.get(partition), takenMs);

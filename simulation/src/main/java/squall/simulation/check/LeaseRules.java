@@ -53,6 +53,7 @@ final class LeaseRules {
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private final Map<JobId, Verdict> provisional = new HashMap<>();
   private long calmMs;
+  private boolean restored;
 
   /** The time up to the last entry, without outages. */
   private long workingMs;
@@ -64,6 +65,11 @@ final class LeaseRules {
     this.trace = trace;
     this.truth = truth;
     this.leaseMs = leaseMs;
+  }
+
+  /** A job's first lease may then carry what an attempt in the original cluster left. */
+  void expectRestore() {
+    restored = true;
   }
 
   void calmFor(long ms) {
@@ -145,6 +151,10 @@ final class LeaseRules {
             || live.containsKey(new Held(lease.job, before));
     trace.require(!clashes, Check.ONE_RESULT, "%s was granted while another was live.", lease);
     trace.require(lease.epoch > before, Check.ONE_RESULT, "%s follows epoch %d.", lease, before);
+    if (restored && before == 0 && granted.hasProvisional()) {
+      int exitCode = granted.getProvisional().getExitCode();
+      provisional.put(lease.job, Verdict.newBuilder().setExitCode(exitCode).build());
+    }
     Verdict earned = provisional.get(lease.job);
     boolean carried =
         granted.hasProvisional()
