@@ -2,7 +2,6 @@ package squall.server.fleet;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,9 +31,8 @@ final class Historian {
   private final Survey<Done, Census> censuses;
   private final Consumer<Map<String, Integer>> onCensus;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-  private final Map<String, Long> joinsBefore = new HashMap<>();
+  private final Turnover turnover;
   private @Nullable Totals totalsBefore;
-  private int silentBefore;
   private volatile Sample latest = Sample.getDefaultInstance();
   private volatile Tally tally = Tally.NOTHING;
 
@@ -43,6 +41,8 @@ final class Historian {
     this.onCensus = onCensus;
     this.parts = parts;
     machineTime = new MachineTime(parts);
+    long startedMs = parts.loop().wallMs();
+    turnover = new Turnover(parts.config().leaseMs(), startedMs);
     Recent<Done, Census> census =
         new Recent<>(
             parts.loop(),
@@ -51,6 +51,8 @@ final class Historian {
                 Census.newBuilder()
                     .setCounts(Headcount.total(sessions.alive()))
                     .setJoins(sessions.joins())
+                    .setRetirements(sessions.retirements())
+                    .setStartedMs(startedMs)
                     .setMachineMs(machineTime.machineMs())
                     .build());
     censuses = new Survey<>(parts, "census", Done.parser(), Census.parser(), census);
@@ -121,9 +123,13 @@ final class Historian {
     machineTime.count(
         fleet.getMachines(),
         results.answers().values().stream().mapToLong(Census::getMachineMs).max().orElse(0));
-    int joins = newJoins(results.answers());
-    // Machines that a silent server had are about to turn up at the others.
-    int losses = Math.max(0, latest.getMachines() + joins - fleet.getMachines());
+    Turnover.Change change =
+        turnover.count(
+            parts.loop().nowMs(),
+            results.answers(),
+            results.answers().size() > results.silent().size()
+                && !parts.partitions().mostAreLeaderless(),
+            parts.partitions().wasBehindWithin(SAMPLE_MS));
     latest =
         Sample.newBuilder()
             .setAtMs(parts.loop().wallMs())
@@ -134,13 +140,13 @@ final class Historian {
             .setQueued(board.unfinished() - running)
             .setRunning(running)
             .setMachineHours(machineTime.hours())
-            .setJoins(joins)
-            .setLosses(results.silent().size() > silentBefore ? 0 : losses)
+            .setJoins(change.joins())
+            .setLosses(change.losses())
+            .setRetirements(change.retirements())
             .setRequeues((int) (totals.getRequeued() - before.getRequeued()))
             .setSubmitted(totals.getSubmitted() - before.getSubmitted())
             .setEnded(totals.getEnded() - before.getEnded())
             .build();
-    silentBefore = results.silent().size();
     remember(latest);
     onCensus.accept(
         Maps.transformValues(results.answers(), census -> census.getCounts().getMachines()));
@@ -155,16 +161,6 @@ final class Historian {
     }
   }
 
-  private int newJoins(Map<String, Census> byServer) {
-    long joins = 0;
-    for (var server : byServer.entrySet()) {
-      long now = server.getValue().getJoins();
-      Long before = joinsBefore.put(server.getKey(), now);
-      joins += before == null ? 0 : now >= before ? now - before : now;
-    }
-    return (int) joins;
-  }
-
   private long sum(ToLongFunction<Totals> field) {
     return IntStream.range(0, parts.partitions().count())
         .mapToLong(partition -> field.applyAsLong(parts.board().totals(partition)))
@@ -175,6 +171,7 @@ final class Historian {
     return later.toBuilder()
         .setJoins(earlier.getJoins() + later.getJoins())
         .setLosses(earlier.getLosses() + later.getLosses())
+        .setRetirements(earlier.getRetirements() + later.getRetirements())
         .setRequeues(earlier.getRequeues() + later.getRequeues())
         .setSubmitted(earlier.getSubmitted() + later.getSubmitted())
         .setEnded(earlier.getEnded() + later.getEnded())

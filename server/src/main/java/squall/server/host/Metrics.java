@@ -140,7 +140,14 @@ record Metrics(MeterRegistry registry) {
   /** These too are of the whole cluster. */
   private void addChurn(Supplier<Tally> tally) {
     counter("squall.fleet.joins", "Machines that joined.", () -> tally.get().joins());
-    counter("squall.fleet.losses", "Machines that left or vanished.", () -> tally.get().losses());
+    counter(
+        "squall.fleet.losses",
+        "Machines that vanished or were reclaimed.",
+        () -> tally.get().losses());
+    counter(
+        "squall.fleet.retirements",
+        "Machines that left as planned.",
+        () -> tally.get().retirements());
     counter("squall.jobs.submitted", "Jobs that were accepted.", () -> tally.get().submitted());
     counter("squall.jobs.requeued", "Jobs that were queued again.", () -> tally.get().requeues());
     counter("squall.jobs.ended", "Jobs that reached a final state.", () -> tally.get().ended());

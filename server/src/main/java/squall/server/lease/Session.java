@@ -33,6 +33,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   long id;
   long heardMs;
   boolean pointedAway;
+  boolean retired;
   private long renewedMs;
   private int renewEveryMs;
   private int gatherMs;
@@ -237,6 +238,11 @@ public final class Session implements Pull.Taker, Credits.Asker {
     return status.getLeaving()
         || standingOrder == Order.ORDER_DRAIN
         || standingOrder == Order.ORDER_LEAVE;
+  }
+
+  /** If it goes now, that is by somebody's plan. A reclaim warning is nobody's. */
+  boolean isMeantToGo() {
+    return status.getIdleExit() || standingOrder == Order.ORDER_DRAIN || isDismissed();
   }
 
   public boolean isDismissed() {

@@ -61,6 +61,7 @@ public final class Sessions {
   private long lastId;
   private long slots;
   private long joins;
+  private long retirements;
   private boolean stopping;
 
   public Sessions(FrontParts parts) {
@@ -106,6 +107,14 @@ public final class Sessions {
     statusBytes -= session.status().getSerializedSize();
     count = open.size();
     slots -= session.hello().getSlots();
+    noteGone(session);
+  }
+
+  private void noteGone(Session session) {
+    if (!session.retired && session.isMeantToGo()) {
+      session.retired = true;
+      retirements++;
+    }
   }
 
   int renewEveryMs() {
@@ -166,6 +175,11 @@ public final class Sessions {
     return joins;
   }
 
+  /** Machines that left as planned, since this server started. */
+  public long retirements() {
+    return retirements;
+  }
+
   private void sweep() {
     partitions.beat().setWorkers(count);
     slowSweeps = partitions.wasBehindWithin(SWEEP_MS) ? slowSweeps + 1 : 0;
@@ -173,9 +187,15 @@ public final class Sessions {
       overloadedUntilMs = loop.nowMs() + leaseMs;
     }
     long silentSinceMs = loop.nowMs() - leaseMs;
-    List<Session> silent = all().filter(session -> session.heardMs < silentSinceMs).toList();
-    for (Session session : silent) {
-      session.close(Refusal.Kind.UNAVAILABLE.because("Nothing was heard for a whole lease."));
+    long nowMs = loop.nowMs();
+    List<Session> late =
+        all().filter(it -> it.heardMs < silentSinceMs || !it.isAlive(nowMs)).toList();
+    for (Session session : late) {
+      // A drained machine may be switched off with its stream open.
+      noteGone(session);
+      if (session.heardMs < silentSinceMs) {
+        session.close(Refusal.Kind.UNAVAILABLE.because("Nothing was heard for a whole lease."));
+      }
     }
     loop.schedule(SWEEP_MS, this::sweep);
   }
