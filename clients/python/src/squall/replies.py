@@ -29,6 +29,7 @@ class Result:
         outcome: Such as "succeeded", "failed", "timeout" or "out_of_memory".
         epoch: The lease that wrote it.
         skipped: Its exit code is one of `skip_on`.
+        finally_failed: Its finally script failed, or did not run to its end.
     """
 
     exit_code: int
@@ -37,6 +38,7 @@ class Result:
     outcome: str
     epoch: int
     skipped: bool = False
+    finally_failed: bool = False
 
     @staticmethod
     def from_json(result: Json) -> "Result":
@@ -47,6 +49,7 @@ class Result:
             outcome=result.get("outcome", "").removeprefix("OUTCOME_").lower(),
             epoch=result.get("epoch", 0),
             skipped=result.get("skipped", False),
+            finally_failed=result.get("finallyFailed", False),
         )
 
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
+import squall.api.Release;
 import squall.api.SubmitRequest;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.TestCluster;
@@ -84,6 +85,27 @@ class CampaignTest {
     assertThat(cluster.squall("logs", job, "--attempt=3").err()).contains("has 2 attempts");
     assertThat(cluster.squall("failures", job, "--state=flaky", "--pattern=try (.)").ok())
         .contains("1 job failed at least once", "exit code 1: 1");
+  }
+
+  @Test
+  void statusCountsFailedFinallyScriptsAndListFindsTheSweep() {
+    String script = "--finally=[ $SQUALL_INDEX = 1 ]";
+    String sweep =
+        cluster.squall("submit", "--array=1-3", "--name=Uploads", script, "--", "true").ok();
+    cluster.squall("wait", sweep).ok();
+
+    assertThat(cluster.squall("status", sweep).ok())
+        .containsPattern("Finally failed +2 jobs, such as " + sweep + ":[23]");
+    assertThat(
+            cluster
+                .squall("results", sweep)
+                .ok()
+                .lines()
+                .map(job -> job.contains("\"finallyFailed\":true")))
+        .containsExactly(false, true, true);
+    assertThat(cluster.squall("list", "--search=upload").ok().lines()).hasSize(2);
+    assertThat(cluster.squall("list", "--late").err()).contains("No sweep matches");
+    assertThat(cluster.squall("fleet").ok()).contains("versions: " + Release.VERSION + " on 1");
   }
 
   @Test

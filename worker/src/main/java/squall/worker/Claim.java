@@ -176,6 +176,7 @@ final class Claim {
             .setEpoch(ref.getEpoch())
             .setOutcome(ending.outcome())
             .setExitCode(ending.exitCode())
+            .setFinallyFailed(ending.finallyFailed())
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());
     Outputs.put(complete, ending.output());

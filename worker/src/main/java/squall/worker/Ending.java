@@ -10,6 +10,7 @@ import squall.api.Outcome;
  * @param outcome unspecified if the exit code decides; else a timeout, a failed setup and so on
  * @param exitCode 128 plus the signal's number if a signal killed it
  * @param data what it wrote to SQUALL_RESULT
+ * @param finallyFailed its finally script failed, or has not run to its end
  * @param trouble set if the machine may be to blame for how it ended
  */
 public record Ending(
@@ -19,6 +20,7 @@ public record Ending(
     Struct data,
     long cpuMs,
     int peakMemoryMib,
+    boolean finallyFailed,
     @Nullable Trouble trouble) {
 
   /** A job that exited, or was stopped, with no more to say. */
@@ -28,15 +30,15 @@ public record Ending(
 
   /** An attempt with no result data and no measured usage. */
   public static Ending of(Outcome outcome, int exitCode, String output) {
-    return new Ending(outcome, exitCode, output, Struct.getDefaultInstance(), 0, 0, null);
+    return new Ending(outcome, exitCode, output, Struct.getDefaultInstance(), 0, 0, false, null);
   }
 
   public Ending with(Trouble met) {
-    return new Ending(outcome, exitCode, output, data, cpuMs, peakMemoryMib, met);
+    return new Ending(outcome, exitCode, output, data, cpuMs, peakMemoryMib, finallyFailed, met);
   }
 
   Ending withOutput(String text) {
-    return new Ending(outcome, exitCode, text, data, cpuMs, peakMemoryMib, trouble);
+    return new Ending(outcome, exitCode, text, data, cpuMs, peakMemoryMib, finallyFailed, trouble);
   }
 
   public boolean succeeded() {

@@ -18,6 +18,7 @@ import squall.cli.ExitCode;
 import squall.cli.JsonOption;
 import squall.cli.Terminal;
 import squall.cli.output.Table;
+import squall.cli.output.Text;
 import squall.client.SquallClient;
 
 @Command(
@@ -55,6 +56,12 @@ final class QueueCommand extends ClientCommand {
       description = "Show the busiest this many. Default: 100.")
   private int limit = 100;
 
+  @Option(
+      names = "--search",
+      paramLabel = "TEXT",
+      description = "Only queues with this in their name.")
+  private String search = "";
+
   @Mixin private JsonOption json = new JsonOption();
 
   QueueCommand(Terminal terminal) {
@@ -64,9 +71,15 @@ final class QueueCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) {
     if (weight == null && maxRunning == null) {
-      var request = ListQueuesRequest.newBuilder().setName(name).setLimit(limit).build();
+      var request =
+          ListQueuesRequest.newBuilder().setName(name).setLimit(limit).setSearch(search).build();
       ListQueuesReply reply = client.call(FleetsGrpc.getListQueuesMethod(), request);
       json.print(terminal, reply, () -> table(reply.getQueuesList()));
+      if (reply.getTotal() > reply.getQueuesCount() && !json.wanted()) {
+        terminal.note(
+            Text.count(reply.getTotal() - reply.getQueuesCount())
+                + " more are not shown. Use --limit or --search.");
+      }
     } else {
       Queue queue = client.call(FleetsGrpc.getSetQueueMethod(), change());
       json.print(terminal, queue, () -> table(List.of(queue)));

@@ -77,6 +77,7 @@ final class JsonLayout implements Layout {
     }
     json.writeStringField("outcome", result.getOutcome().name());
     json.writeBooleanField("skipped", result.getSkipped());
+    json.writeBooleanField("finallyFailed", result.getFinallyFailed());
     json.writeEndObject();
   }
 

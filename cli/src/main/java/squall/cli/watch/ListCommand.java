@@ -34,6 +34,7 @@ import squall.client.SquallClient;
     },
     footer = {
       "  squall list",
+      "  squall list --search nightly --unfinished",
       "  squall list $sweep --state failed --where firmware=4.2",
       "  squall list $sweep --oldest"
     })
@@ -52,6 +53,20 @@ final class ListCommand extends ClientCommand {
 
   @Option(names = "--unfinished", description = "Leave out what has ended.")
   private boolean unfinished;
+
+  @Option(
+      names = "--search",
+      paramLabel = "WORDS",
+      description = "Only sweeps with these in their name, queue, submitter, ID or command.")
+  private String search = "";
+
+  @Option(
+      names = "--late",
+      description = "Only unfinished sweeps that are past their deadline, or forecast to miss it.")
+  private boolean late;
+
+  @Option(names = "--outside-sweeps", description = "List the jobs that are in no sweep.")
+  private boolean outsideSweeps;
 
   @Option(names = "--limit", paramLabel = "N", description = "At most this many. Default: 50.")
   private int limit = 50;
@@ -72,12 +87,23 @@ final class ListCommand extends ClientCommand {
           "--limit takes 1 to %,d. 'squall results' streams any number.", Limits.ITEMS_IN_CALL);
     }
     Selector selector = selection.oneOrAll();
-    if (jobs || oldest || !selector.getId().isEmpty() || Selectors.isNarrowed(selector)) {
+    boolean picksSweeps = late || !search.isEmpty();
+    if (jobs
+        || oldest
+        || outsideSweeps
+        || !selector.getId().isEmpty()
+        || Selectors.isNarrowed(selector)) {
+      if (picksSweeps) {
+        throw CliException.usage("--search and --late pick sweeps, and the rest asks for jobs.");
+      }
       listJobs(client, selector);
       return ExitCode.OK;
     }
     ListSweepsReply reply = readSweeps(client, selector.getQueue());
-    if (reply.getSweepsCount() == 0 && page.isEmpty() && !json.wanted()) {
+    boolean none = reply.getSweepsCount() == 0 && page.isEmpty() && !json.wanted();
+    if (none && picksSweeps) {
+      terminal.note("No sweep matches.");
+    } else if (none) {
       listJobs(client, selector); // Someone with no sweeps is looking for single jobs.
     } else {
       json.print(terminal, reply, () -> sweepTable(reply.getSweepsList()).toString());
@@ -88,6 +114,7 @@ final class ListCommand extends ClientCommand {
 
   private ListSweepsReply readSweeps(SquallClient client, String queue) {
     var request = ListSweepsRequest.newBuilder().setQueue(queue).setUnfinishedOnly(unfinished);
+    request.setSearch(search).setLateOnly(late);
     var all = ListSweepsReply.newBuilder().setNextPageToken(page);
     do {
       request.setPageToken(all.getNextPageToken()).setPageSize(limit - all.getSweepsCount());
@@ -100,6 +127,7 @@ final class ListCommand extends ClientCommand {
   private void listJobs(SquallClient client, Selector selector) {
     Selector wanted = unfinished ? Selectors.unfinished(selector) : selector;
     var request = ListJobsRequest.newBuilder().setSelector(wanted).setOldestRunning(oldest);
+    request.setOutsideSweeps(outsideSweeps);
     var all = ListJobsReply.newBuilder().setNextPageToken(page);
     do {
       request.setPageToken(all.getNextPageToken()).setPageSize(limit - all.getJobsCount());

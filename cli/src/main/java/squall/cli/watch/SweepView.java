@@ -32,7 +32,7 @@ final class SweepView {
             .add("Ended", ProgressLine.bar(JobStates.ended(counts), counts.getTotal()))
             .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep, deadlineMs))
             .add("Could end", range(sweep))
-            .addIf(deadlineMs > 0, "Deadline", Text.time(deadlineMs))
+            .addIf(deadlineMs > 0, "Deadline", deadline(sweep, deadlineMs))
             .add(sweep.getJob())
             .add(sweep.getOptions())
             .add("Columns", String.join(", ", sweep.getColumnsList()))
@@ -44,8 +44,15 @@ final class SweepView {
             .add("Reruns", String.join(" ", sweep.getRerunsList()));
     Usage usage = sweep.getUsage();
     facts.add("Run time", spread(usage.getRunMs(), SweepView::runTime));
+    facts.add("All attempts", spread(usage.getHeldMs(), SweepView::runTime));
     facts.add("CPU time", spread(usage.getCpuMs(), Text::duration));
     facts.add("Peak memory", spread(usage.getPeakMemoryMib(), mib -> Text.bytes(mib << 20)));
+    facts.addIf(
+        usage.getFinallyFailed() > 0,
+        "Finally failed",
+        Text.count(usage.getFinallyFailed(), "job")
+            + ", such as "
+            + usage.getFinallyFailedExample());
     StringBuilder text = new StringBuilder(facts.toString());
     sweep.getNotesList().forEach(note -> text.append("\n\n").append(Text.block(note).strip()));
     return text.toString();
@@ -64,6 +71,12 @@ final class SweepView {
             Text.duration(forecast.getFinishMs() - System.currentTimeMillis()),
             forecast.getRemainingSlotHours());
     return deadlineMs == 0 ? finish : standing(forecast, deadlineMs) + ": " + finish;
+  }
+
+  private static String deadline(Sweep sweep, long deadlineMs) {
+    long lateMs = sweep.getUsage().getLastResultMs() - deadlineMs;
+    boolean missed = lateMs > 0 && JobStates.allEnded(JobStates.counts(sweep));
+    return Text.time(deadlineMs) + (missed ? ", missed by " + Text.duration(lateMs) : "");
   }
 
   /** Empty once the range is too narrow to matter. */

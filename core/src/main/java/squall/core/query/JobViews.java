@@ -97,6 +97,7 @@ public final class JobViews {
         CompleteRequest.newBuilder()
             .setOutcome(byExitCode ? Outcome.OUTCOME_UNSPECIFIED : outcome)
             .setExitCode(verdict.getExitCode())
+            .setFinallyFailed(verdict.getFinallyFailed())
             .setOutputBytes(output(verdict))
             .setCpuMs(verdict.getCpuMs())
             .setPeakMemoryMib(verdict.getPeakMemoryMib());
@@ -239,6 +240,7 @@ public final class JobViews {
             .setEpoch(record.getEpoch())
             .setOutcome(verdict.getOutcome())
             .setExitCode(verdict.getExitCode())
+            .setFinallyFailed(verdict.getFinallyFailed())
             .setOutputBytes(output(verdict));
     return verdict.hasData() ? result.setData(data(verdict)) : result;
   }

@@ -74,6 +74,10 @@ abstract class Scan extends Read {
     if (batch == 0 && !nextBatch()) {
       return false;
     }
+    if (scope.getOutsideSweeps() && BatchIds.isSweep(batch)) {
+      batch = 0;
+      return true;
+    }
     Family family = Family.find(state, batch, scope.getRerunsList());
     reply.setMissing(family == null && scope.getBatch() != 0);
     if (family == null || visitWhole(family) || !visitWindow(family)) {

@@ -80,12 +80,12 @@ final class Keys {
   }
 
   /** The start of one of the {@code SweepLists}: a queue's, or with an empty name that of all. */
-  static byte[] sweeps(ByteString queue, boolean unfinished) {
-    if (queue.isEmpty() && !unfinished) {
+  static byte[] sweeps(ByteString queue, int kind) {
+    if (queue.isEmpty() && kind == 0) {
       return new byte[] {'S'};
     }
     return table('B', 3 + queue.size())
-        .put((byte) (unfinished ? 1 : 0))
+        .put((byte) kind)
         .putShort((short) queue.size())
         .put(queue.toByteArray())
         .array();

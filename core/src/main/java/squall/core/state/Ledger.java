@@ -233,7 +233,7 @@ public final class Ledger {
       batch.addFailed(job.index);
     }
     if (batch.usage != null) {
-      batch.usage.add(job.heldMs(now.clockMs) - withheldMs(job, verdict), verdict);
+      batch.usage.add(job, job.heldMs(now.clockMs) - withheldMs(job, verdict), verdict, now.wallMs);
     }
     retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
     journal.add(batch.id, job.index);

@@ -17,6 +17,7 @@ import squall.api.Waiver;
 import squall.core.proto.Ended;
 import squall.core.proto.Hints;
 import squall.core.proto.JobRef;
+import squall.core.proto.ListedSweep;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.OutboxQuery;
@@ -58,8 +59,8 @@ public final class PartitionView {
     return state.batches.activeIds();
   }
 
-  public LongList sweeps(SweepsQuery query, long before, int limit) {
-    return SweepLists.read(state.store, query, before, limit);
+  public void scanSweeps(SweepsQuery query, long before, BiPredicate<Long, ListedSweep> visitor) {
+    SweepLists.scan(state.store, query, before, visitor);
   }
 
   public @Nullable Started started(long batch, int index) {

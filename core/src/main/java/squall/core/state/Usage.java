@@ -1,6 +1,8 @@
 package squall.core.state;
 
+import com.google.protobuf.ByteString;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
 import squall.core.proto.UsageHistograms;
 import squall.core.proto.Verdict;
@@ -14,14 +16,41 @@ public final class Usage {
   private final Histogram cpuMs;
   private final Histogram peakMemoryMib;
 
+  /** Null until a job has taken more than one attempt. Until then it equals {@code runMs}. */
+  private @Nullable Histogram attemptMs;
+
+  private long longestAttemptMs;
+  private long lastResultMs;
+  private int finallyFailed;
+  private int finallyFailedIndex;
+
   Usage(UsageHistograms stored) {
     runMs = Codecs.histogram(stored.getRunMs());
     cpuMs = Codecs.histogram(stored.getCpuMs());
     peakMemoryMib = Codecs.histogram(stored.getPeakMemoryMib());
+    attemptMs = stored.getAttemptMs().isEmpty() ? null : Codecs.histogram(stored.getAttemptMs());
+    longestAttemptMs = stored.getLongestAttemptMs();
+    lastResultMs = stored.getLastResultMs();
+    finallyFailed = stored.getFinallyFailed();
+    finallyFailedIndex = stored.getFinallyFailedIndex();
   }
 
-  void add(long heldMs, Verdict verdict) {
+  /** Takes a running job that has its result, and how long it has held slots in all. */
+  void add(Started job, long heldMs, Verdict verdict, long wallMs) {
+    long tookMs = heldMs - job.heldBeforeMs();
+    // Results from before version 0.2.0 are known only by the histogram.
+    longestAttemptMs = Math.max(tookMs, lastResultMs == 0 ? runMs.getMaxValue() : longestAttemptMs);
+    if (attemptMs == null && job.heldBeforeMs() > 0) {
+      attemptMs = runMs.copy();
+    }
+    if (attemptMs != null) {
+      record(attemptMs, tookMs);
+    }
     record(runMs, heldMs);
+    lastResultMs = Math.max(lastResultMs, wallMs);
+    if (verdict.getFinallyFailed() && finallyFailed++ == 0) {
+      finallyFailedIndex = job.index;
+    }
     if (verdict.getCpuMs() != 0 || verdict.getPeakMemoryMib() != 0) {
       record(cpuMs, verdict.getCpuMs());
       record(peakMemoryMib, verdict.getPeakMemoryMib());
@@ -37,6 +66,11 @@ public final class Usage {
         .setRunMs(Codecs.encode(runMs))
         .setCpuMs(Codecs.encode(cpuMs))
         .setPeakMemoryMib(Codecs.encode(peakMemoryMib))
+        .setAttemptMs(attemptMs == null ? ByteString.EMPTY : Codecs.encode(attemptMs))
+        .setLongestAttemptMs(longestAttemptMs)
+        .setLastResultMs(lastResultMs)
+        .setFinallyFailed(finallyFailed)
+        .setFinallyFailedIndex(finallyFailedIndex)
         .build();
   }
 }

@@ -1,11 +1,8 @@
 package squall.server.fleet;
 
-import static java.util.Comparator.comparingLong;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 
-import com.google.common.collect.Comparators;
-import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,12 +36,6 @@ public final class QueueSettings {
   private static final int MAX_CAP = 100_000_000;
   private static final int MAX_POOLS_LISTED = 10_000;
 
-  private static final Comparator<QueueView> BUSIEST_FIRST =
-      comparingLong(QueueView::runningSlots)
-          .thenComparingLong(QueueView::unfinished)
-          .reversed()
-          .thenComparing(QueueView::name);
-
   private final FrontParts parts;
   private final Courier courier;
 
@@ -54,21 +45,15 @@ public final class QueueSettings {
   }
 
   CompletableFuture<ListQueuesReply> list(ListQueuesRequest request) {
-    long limit = request.getLimit() == 0 ? 100 : Integer.toUnsignedLong(request.getLimit());
+    QueuePage page = new QueuePage(request);
     return currentBoard()
         .thenApply(
-            board -> {
-              ListQueuesReply.Builder reply = ListQueuesReply.newBuilder();
-              Stream<QueueView> queues =
-                  request.getName().isEmpty()
-                      ? board.queues().stream()
-                      : Stream.ofNullable(board.queue(request.getName()));
-              queues
-                  .collect(
-                      Comparators.least((int) Math.min(limit, Limits.ITEMS_IN_CALL), BUSIEST_FIRST))
-                  .forEach(queue -> reply.addQueues(describe(queue)));
-              return reply.build();
-            });
+            board ->
+                page.pick(
+                    request.getName().isEmpty()
+                        ? board.queues().stream()
+                        : Stream.ofNullable(board.queue(request.getName())),
+                    QueueSettings::describe));
   }
 
   /** Checks the request, on any thread, and returns what the loop is to do. */

@@ -51,6 +51,7 @@ import squall.server.jobs.follow.Following;
 import squall.server.jobs.read.Counting;
 import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
+import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
 import squall.server.jobs.submit.Submissions;
 
@@ -63,6 +64,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Submissions submissions;
   private final JobReads jobs;
   private final SweepReads sweeps;
+  private final SweepListing sweepListing;
   private final Listing listing;
   private final Counting counting;
   private final Following following;
@@ -79,6 +81,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
     submissions = new Submissions(parts, finder, courier);
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
+    sweepListing = new SweepListing(loop, finder, sweeps);
     listing = new Listing(finder);
     counting = new Counting(loop, finder);
     following = new Following(parts, finder);
@@ -145,7 +148,7 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
 
   @Override
   public void listSweeps(ListSweepsRequest request, StreamObserver<ListSweepsReply> caller) {
-    answer(caller, () -> sweeps.list(request));
+    answer(caller, () -> sweepListing.list(request));
   }
 
   @Override

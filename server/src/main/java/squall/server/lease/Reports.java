@@ -87,6 +87,7 @@ final class Reports {
             .setExitCode(request.getExitCode())
             .setOutput(output)
             .setDeflated(deflated)
+            .setFinallyFailed(request.getFinallyFailed())
             .setOutcome(outcomeOf(request))
             .setWithheldMs(request.getWithheldMs())
             .setCpuMs(request.getCpuMs())

@@ -6,6 +6,7 @@ import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,9 @@ import squall.api.ExplainReply;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
 import squall.api.JobRequest;
+import squall.api.ListQueuesRequest;
 import squall.api.Machine;
+import squall.api.RetireRequest;
 import squall.api.Sample;
 import squall.api.SetFleetRequest;
 import squall.api.SetQueueRequest;
@@ -161,7 +164,7 @@ class FleetsServiceTest {
     fleet.submit(job("q", FOR_EVER_MS), 24);
     cluster.advance(10_000);
     fleet.machines.subList(0, 2).forEach(ToyMachine::vanish);
-    cluster.advance(5_000);
+    cluster.advance(10_000);
     var all = TimelineRequest.getDefaultInstance();
     var samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
     assertThat(samples.stream().mapToInt(Sample::getLosses).sum()).isEqualTo(2);
@@ -173,6 +176,61 @@ class FleetsServiceTest {
     assertThat(cluster.front(0).fleets().tally())
         .returns(2L, Tally::losses)
         .returns(8L, Tally::requeues);
+  }
+
+  @Test
+  void machinesThatDieWithTheirServerAreCountedAsLost() {
+    fleet.add(6, 4);
+    cluster.advance(10_000);
+    cluster.setDeaf(2, true);
+    fleet.machines.get(2).vanish();
+    fleet.machines.get(5).vanish();
+    cluster.advance(45_000);
+
+    assertThat(cluster.front(0).fleets().tally().losses()).isEqualTo(2);
+  }
+
+  @Test
+  void machinesThatLeaveAsPlannedAreNotLost() {
+    fleet.add(hello("retired", 4).putLabels("group", "g"));
+    ToyMachine drained = fleet.add(hello("drained", 4));
+    ToyMachine idle = fleet.add(hello("idle", 4));
+    ToyMachine reclaimed = fleet.add(hello("reclaimed", 4));
+    cluster.advance(10_000);
+    var retire = RetireRequest.newBuilder().setGroup("g").addMachines("retired").build();
+    cluster.call(cluster.front(0).fleets()::retire, retire);
+    cluster.advance(2_000);
+    set(SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("drained")));
+    idle.status.setLeaving(true).setIdleExit(true);
+    reclaimed.status.setLeaving(true);
+    cluster.advance(2_000);
+    List.of(drained, idle, reclaimed).forEach(ToyMachine::vanish);
+    cluster.advance(60_000);
+
+    assertThat(cluster.front(0).fleets().tally())
+        .returns(3L, Tally::retirements)
+        .returns(1L, Tally::losses);
+  }
+
+  @Test
+  void queuesAreSearchedAndListedInPagesBusiestFirst() {
+    for (int jobs = 1; jobs <= 7; jobs++) {
+      fleet.submit(job("Team-" + jobs, FOR_EVER_MS), (jobs + 1) / 2);
+    }
+    fleet.submit(job("other", FOR_EVER_MS), 9);
+    var request = ListQueuesRequest.newBuilder().setSearch("tEAM").setLimit(3);
+    List<String> names = new ArrayList<>();
+    do {
+      var page = cluster.call(cluster.front(names.size()).fleets()::listQueues, request.build());
+      assertThat(page.getTotal()).isEqualTo(7);
+      page.getQueuesList().forEach(queue -> names.add(queue.getName().substring(5)));
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+
+    assertThat(names).containsExactly("7", "5", "6", "3", "4", "1", "2");
+    var foreign = request.setPageToken("s1.0").build();
+    assertThat(cluster.refusal(cluster.front(0).fleets()::listQueues, foreign))
+        .hasMessageContaining("not a page token");
   }
 
   @Test

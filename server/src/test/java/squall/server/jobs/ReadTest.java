@@ -286,6 +286,23 @@ class ReadTest {
   }
 
   @Test
+  void aSweepsRunTimeLeavesOutLostAttempts() {
+    String sweep = desk.submit(array("1").setJob(job("test").setTimeoutMs(20_000)));
+    desk.lease(1);
+    desk.cluster.advance(35_000);
+    List<Lease> again = desk.lease(1);
+    desk.cluster.advance(19_500);
+    desk.end(again, _ -> "");
+
+    var usage = desk.sweep(sweep).getUsage();
+    assertThat(usage.getRunMs().getMax()).isBetween(19_000.0, 20_000.0);
+    assertThat(usage.getRunMs().getP50()).isEqualTo(usage.getRunMs().getMax());
+    assertThat(usage.getHeldMs().getMax()).isGreaterThan(49_000);
+    assertThat(usage.getLastResultMs())
+        .isEqualTo(desk.get(sweep + ":1").getAttempts(1).getEndedMs());
+  }
+
+  @Test
   void failuresAreGroupedByCauseWithWhatStandsOut() {
     String id = desk.submit(product(400, 5));
     desk.end(

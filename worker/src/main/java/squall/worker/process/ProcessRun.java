@@ -71,6 +71,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** Starts the finally script while that waits for the worker's leave. */
   private @Nullable Runnable endWait;
 
+  /** The finally script is due, and has not succeeded. */
+  private boolean finallyOwed;
+
   /** Why we cut the job short, if we did. */
   private Outcome interruption = Outcome.OUTCOME_UNSPECIFIED;
 
@@ -320,6 +323,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         tidy(verdict);
         return;
       }
+      finallyOwed = true;
       if (decided) {
         runFinallyWhenAllowed(verdict);
       } else {
@@ -409,7 +413,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     private void onFinallyGone(ProcessTree.Result result, Output said, ProcessTree.Result verdict) {
       said.finish();
-      if (!result.succeeded()) {
+      finallyOwed = !result.succeeded();
+      if (finallyOwed) {
         output.note(
             "the finally script exited with code %d: %s"
                 .formatted(result.exitCode(), Texts.lastLine(said.tail())));
@@ -446,6 +451,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
           data,
           verdict.cpuMs(),
           verdict.peakMemoryMib(),
+          finallyOwed,
           trouble);
     }
 

@@ -11,6 +11,7 @@ import squall.api.ListSweepsRequest;
 import squall.core.model.BatchIds;
 import squall.core.proto.Part;
 import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
 import squall.core.proto.SweepsQuery;
 import squall.server.call.Calls;
 import squall.server.jobs.input.Cursor;
@@ -23,10 +24,18 @@ public final class SweepIndex {
   private final Finder finder;
   private final ListSweepsRequest request;
 
-  /** By home partition: the last sweep that was passed, or 0. */
+  /** By home partition: sweeps from this ID up have been passed, or with 0 none has. */
   private final long[] before;
 
   private boolean atEnd;
+
+  /** What one home has said, and has not yet been passed on. */
+  private record Home(int number, ArrayDeque<Part> sweeps, QueryReply reply) {
+    /** Its next sweep may be newer than any that the others have named. */
+    boolean mustBeAskedAgain() {
+      return sweeps.isEmpty() && !reply.getCaughtUp();
+    }
+  }
 
   public SweepIndex(Finder finder, ListSweepsRequest request) {
     this.finder = finder;
@@ -40,6 +49,12 @@ public final class SweepIndex {
         .thenApply(homes -> merge(homes, count));
   }
 
+  /** Takes back the last sweeps that it gave. */
+  public void giveBack(List<Long> sweeps) {
+    sweeps.reversed().forEach(sweep -> before[BatchIds.home(sweep)] = sweep + 1);
+    atEnd &= sweeps.isEmpty();
+  }
+
   public boolean atEnd() {
     return atEnd;
   }
@@ -49,38 +64,45 @@ public final class SweepIndex {
     return atEnd ? "" : Cursor.SWEEPS.encode(before);
   }
 
-  private CompletableFuture<ArrayDeque<Part>> ask(int home, int limit) {
+  private CompletableFuture<Home> ask(int home, int limit) {
     SweepsQuery.Builder query =
         SweepsQuery.newBuilder()
             .setBefore(before[home])
             .setLimit(limit)
             .setQueue(request.getQueue())
-            .setUnfinished(request.getUnfinishedOnly());
+            .setSearch(request.getSearch())
+            .setUnfinished(request.getUnfinishedOnly())
+            .setWithDeadline(request.getLateOnly());
     return finder
         .partitions()
         .query(home, Query.newBuilder().setSweeps(query).build())
-        .thenApply(reply -> new ArrayDeque<>(reply.getPartsList()));
+        .thenApply(reply -> new Home(home, new ArrayDeque<>(reply.getPartsList()), reply));
   }
 
   /** Clocks may jump, so each home's own order is kept, and times only choose between homes. */
-  private List<Long> merge(List<ArrayDeque<Part>> homes, int count) {
-    PriorityQueue<ArrayDeque<Part>> newestFirst =
+  private List<Long> merge(List<Home> homes, int count) {
+    PriorityQueue<Home> newestFirst =
         new PriorityQueue<>(
-            Comparator.comparingLong(home -> -home.getFirst().getHeader().getSubmittedMs()));
-    homes.stream().filter(home -> !home.isEmpty()).forEach(newestFirst::add);
+            Comparator.comparingLong(home -> -home.sweeps.getFirst().getHeader().getSubmittedMs()));
+    homes.stream().filter(home -> !home.sweeps.isEmpty()).forEach(newestFirst::add);
+    boolean stuck = homes.stream().anyMatch(Home::mustBeAskedAgain);
     List<Long> sweeps = new ArrayList<>();
     long bytes = 0;
-    while (sweeps.size() < count && bytes < STEP_BYTES && !newestFirst.isEmpty()) {
-      ArrayDeque<Part> home = newestFirst.remove();
-      Part sweep = home.removeFirst();
-      before[BatchIds.home(sweep.getBatch())] = sweep.getBatch();
+    while (!stuck && sweeps.size() < count && bytes < STEP_BYTES && !newestFirst.isEmpty()) {
+      Home home = newestFirst.remove();
+      Part sweep = home.sweeps.removeFirst();
       sweeps.add(sweep.getBatch());
       bytes += sweep.getHeaderBytes();
-      if (!home.isEmpty()) {
+      stuck = home.mustBeAskedAgain();
+      if (!home.sweeps.isEmpty()) {
         newestFirst.add(home);
       }
     }
-    atEnd = newestFirst.isEmpty();
+    for (Home home : homes) {
+      before[home.number] =
+          home.sweeps.isEmpty() ? home.reply.getPosition() : home.sweeps.getFirst().getBatch() + 1;
+    }
+    atEnd = !stuck && newestFirst.isEmpty();
     return sweeps;
   }
 }

@@ -127,6 +127,11 @@ public record Target(
     return with(scope.toBuilder().setFilter(filter));
   }
 
+  /** The same, without the jobs of sweeps if so asked. Only a listing heeds it. */
+  public Target outsideSweeps(boolean outside) {
+    return with(scope.toBuilder().setOutsideSweeps(outside));
+  }
+
   /** The same, in only every so many of its partitions. There may be none. */
   public Target stripe(int stripe, int stripes) {
     List<Integer> some = partitions.stream().filter(p -> p % stripes == stripe).toList();

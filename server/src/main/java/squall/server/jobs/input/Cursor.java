@@ -17,6 +17,7 @@ public enum Cursor {
   SWEEP_JOBS("i2"),
   JOBS("j1"),
   SWEEPS("s1"),
+  QUEUES("q1"),
   ENDED("f1"),
   ENDED_AFTER("f2"),
   ACTIONS("a1");

@@ -31,6 +31,7 @@ public record Listing(Finder finder) {
     Checks.inRange("stripe", request.getStripe(), stripes - 1);
     Target target =
         Target.foldable(request.getSelector(), finder.partitionCount())
+            .outsideSweeps(request.getOutsideSweeps())
             .stripe(request.getStripe(), stripes);
     ReplyPage<EncodedJob> page =
         new ReplyPage<>(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));

@@ -1,9 +1,9 @@
 package squall.server.jobs.read;
 
 import static java.lang.Math.toIntExact;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,50 +11,34 @@ import org.HdrHistogram.Histogram;
 import squall.api.Counts;
 import squall.api.ExplainReply;
 import squall.api.GetSweepRequest;
-import squall.api.ListSweepsReply;
-import squall.api.ListSweepsRequest;
 import squall.api.Spread;
 import squall.api.Sweep;
 import squall.api.Usage;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.LengthCounts;
 import squall.core.proto.Part;
+import squall.core.proto.UsageHistograms;
 import squall.platform.Loop;
-import squall.server.call.Calls;
 import squall.server.jobs.explain.Obstacles;
 import squall.server.jobs.find.Finder;
-import squall.server.jobs.find.ReadLimit;
-import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.SharedReads;
 import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
-import squall.server.jobs.find.SweepIndex;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.forecast.Capacity;
 import squall.server.jobs.forecast.Forecaster;
-import squall.server.jobs.input.Checks;
-import squall.server.jobs.input.Cursor;
 
 /** Describes sweeps from their counters. Callers who watch the same sweep share their reads. */
 public final class SweepReads {
-  private static final int DEFAULT_PAGE = 50;
-
-  /** A sweep's description may take a quarter of a megabyte. */
-  private static final int MAX_PAGE = 100;
-
-  private static final int MAX_ROUNDS = 20;
-  private static final int PAGES_AT_ONCE = 8;
-
   private final Loop loop;
   private final Finder finder;
   private final Obstacles obstacles;
-  private final ReadLimit listings;
   private final RecentOutlooks<Question> outlooks;
   private final SharedReads<Long, Standing> counts;
   private final SharedReads<Question, Sweep> details = new SharedReads<>(this::readDetail);
-  private final SharedReads<ListSweepsRequest, ListSweepsReply> pages =
-      new SharedReads<>(this::page);
 
   private record Question(long sweep, long deadlineMs) {}
 
@@ -62,7 +46,6 @@ public final class SweepReads {
     this.loop = loop;
     this.finder = finder;
     this.obstacles = obstacles;
-    listings = new ReadLimit(loop, PAGES_AT_ONCE);
     outlooks = new RecentOutlooks<>(loop);
     counts = new SharedReads<>(sweep -> Standings.WITH_HEADER.read(finder, sweep));
   }
@@ -76,18 +59,6 @@ public final class SweepReads {
     return request.getDetail()
         ? () -> detail(new Question(target.batch(), request.getDeadlineMs()))
         : () -> counts.get(target.batch()).thenApply(standing -> summary(standing).build());
-  }
-
-  /** Likewise. */
-  public Supplier<CompletableFuture<ListSweepsReply>> list(ListSweepsRequest request) {
-    var _ = Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, MAX_PAGE);
-    var _ = Cursor.SWEEPS.decode(request.getPageToken(), finder.partitionCount());
-    return () -> pages.get(request);
-  }
-
-  private CompletableFuture<ListSweepsReply> page(ListSweepsRequest request) {
-    SweepIndex index = new SweepIndex(finder, request);
-    return listings.run(() -> fill(request, index, ListSweepsReply.newBuilder(), MAX_ROUNDS));
   }
 
   /** The counts and notes are always fresh. */
@@ -116,38 +87,8 @@ public final class SweepReads {
             });
   }
 
-  private CompletableFuture<ListSweepsReply> fill(
-      ListSweepsRequest request, SweepIndex index, ListSweepsReply.Builder page, int roundsLeft) {
-    int room =
-        Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, MAX_PAGE) - page.getSweepsCount();
-    long bytes = page.getSweepsList().stream().mapToLong(Sweep::getSerializedSize).sum();
-    if (room == 0 || bytes >= ReplyPage.BYTES / 4 * 3 || roundsLeft == 0 || index.atEnd()) {
-      return completedFuture(page.setNextPageToken(index.token()).build());
-    }
-    return index
-        .next(room)
-        .thenCompose(sweeps -> standings(request.getDetail()).read(finder, sweeps))
-        .thenCompose(
-            sweeps ->
-                Calls.all(
-                    sweeps.stream()
-                        .filter(Standing::exists)
-                        .filter(sweep -> !request.getUnfinishedOnly() || sweep.unfinished() > 0)
-                        .map(
-                            sweep ->
-                                request.getDetail()
-                                    ? describe(sweep, outlook(sweep, 0))
-                                    : completedFuture(summary(sweep).build()))
-                        .toList()))
-        .thenCompose(sweeps -> fill(request, index, page.addAllSweeps(sweeps), roundsLeft - 1));
-  }
-
-  private static Standings standings(boolean detail) {
-    return detail ? Standings.WITH_DETAIL : Standings.WITH_HEADER;
-  }
-
   /** Notes may need a question to every server, so they come only with the detail. */
-  private CompletableFuture<Sweep> describe(Standing standing, Sweep outlook) {
+  CompletableFuture<Sweep> describe(Standing standing, Sweep outlook) {
     Sweep.Builder sweep = summary(standing).mergeFrom(outlook);
     return obstacles
         .of(standing)
@@ -156,7 +97,7 @@ public final class SweepReads {
   }
 
   /** Its usage and forecast alone, from a standing with detail. */
-  private Sweep outlook(Standing standing, long otherDeadlineMs) {
+  Sweep outlook(Standing standing, long otherDeadlineMs) {
     Sweep.Builder sweep = summary(standing);
     Sweep.Builder outlook = Sweep.newBuilder();
     Histogram runMs = standing.histogram(part -> part.getUsage().getRunMs());
@@ -174,7 +115,7 @@ public final class SweepReads {
     return outlook.build();
   }
 
-  private static Sweep.Builder summary(Standing standing) {
+  static Sweep.Builder summary(Standing standing) {
     Counts counts = standing.counts();
     BatchHeader header = standing.header();
     long original = header.getSweep().getRerunOf();
@@ -201,8 +142,24 @@ public final class SweepReads {
   }
 
   /** Workers that measure nothing leave CPU and memory absent, rather than 0. */
-  private static Usage.Builder usage(Standing standing, Histogram runMs) {
-    Usage.Builder usage = Usage.newBuilder().setRunMs(spread(runMs));
+  private static Usage.Builder usage(Standing standing, Histogram heldMs) {
+    Histogram attemptMs = standing.histogram(part -> attemptMs(part.getUsage()));
+    long longestMs =
+        standing.parts().stream().mapToLong(part -> longestMs(part.getUsage())).max().orElse(0);
+    Usage.Builder usage = Usage.newBuilder().setRunMs(spread(attemptMs, longestMs));
+    if (!heldMs.equals(attemptMs)) {
+      usage.setHeldMs(spread(heldMs));
+    }
+    for (Part part : standing.parts()) {
+      UsageHistograms own = part.getUsage();
+      usage
+          .setLastResultMs(Math.max(usage.getLastResultMs(), own.getLastResultMs()))
+          .setFinallyFailed(usage.getFinallyFailed() + own.getFinallyFailed());
+      if (own.getFinallyFailed() > 0 && usage.getFinallyFailedExample().isEmpty()) {
+        usage.setFinallyFailedExample(
+            new JobId(standing.batch(), own.getFinallyFailedIndex()).toString());
+      }
+    }
     Histogram cpuMs = standing.histogram(part -> part.getUsage().getCpuMs());
     if (cpuMs.getTotalCount() > 0) {
       usage
@@ -212,11 +169,26 @@ public final class SweepReads {
     return usage;
   }
 
+  private static ByteString attemptMs(UsageHistograms usage) {
+    return usage.getAttemptMs().isEmpty() ? usage.getRunMs() : usage.getAttemptMs();
+  }
+
+  private static long longestMs(UsageHistograms usage) {
+    return usage.getLastResultMs() == 0
+        ? Codecs.histogram(usage.getRunMs()).getMaxValue()
+        : usage.getLongestAttemptMs();
+  }
+
   private static Spread.Builder spread(Histogram histogram) {
+    return spread(histogram, histogram.getMaxValue());
+  }
+
+  /** A histogram rounds up, which would put a run that ended in time past its timeout. */
+  private static Spread.Builder spread(Histogram histogram, long max) {
     return Spread.newBuilder()
-        .setP50((double) histogram.getValueAtPercentile(50))
-        .setP90((double) histogram.getValueAtPercentile(90))
-        .setP99((double) histogram.getValueAtPercentile(99))
-        .setMax((double) histogram.getMaxValue());
+        .setP50((double) Math.min(max, histogram.getValueAtPercentile(50)))
+        .setP90((double) Math.min(max, histogram.getValueAtPercentile(90)))
+        .setP99((double) Math.min(max, histogram.getValueAtPercentile(99)))
+        .setMax((double) max);
   }
 }
