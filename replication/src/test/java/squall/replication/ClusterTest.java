@@ -136,6 +136,23 @@ class ClusterTest {
   }
 
   @Test
+  void aServerThatHasCaughtUpStaysSoAsLeadershipReturnsToIt() {
+    var cluster = SimCluster.of(3, 12, 3, Tuning.DEFAULT);
+    Box box = cluster.boxes().getFirst();
+    box.kill();
+    cluster.world.runFor(3000);
+    box.start();
+    cluster.within(5000, box.node()::caughtUp);
+    assertThat(box.node().counters().leaders()).isZero();
+
+    for (int ms = 0; ms < 10_000; ms++) {
+      cluster.world.runFor(1);
+      assertThat(box.node().caughtUp()).isTrue();
+    }
+    assertThat(box.node().counters().leaders()).isPositive();
+  }
+
+  @Test
   void aRollingRestartFailsNoCall() {
     var cluster = SimCluster.of(3, 12, 3, Tuning.DEFAULT);
     Load load = new Load(cluster, cluster.boxes(), 2);

@@ -104,8 +104,12 @@ final class Participant implements Consensus.Owner {
     } else if (leaderlessMs() < LEADER_TIMEOUT_MS) {
       report.setLeader(consensus.leader());
     }
-    report.setKeepingUp(
-        leader != null ? leader.ready() : follower.keepingUp() && owner.floor().equals(Rank.NONE));
+    report.setKeepingUp(keepsUp(leader) && owner.floor().equals(Rank.NONE));
+  }
+
+  /** Until a new leader is ready, it is as current as it was when it followed. */
+  private boolean keepsUp(@Nullable Leader term) {
+    return (term != null && term.ready()) || follower.keepingUp();
   }
 
   void tick() {
@@ -252,7 +256,7 @@ final class Participant implements Consensus.Owner {
     if (ending != null) {
       leader = null;
       contactAtMs = nowMs();
-      follower.assumeKeepingUp(ending.ready());
+      follower.assumeKeepingUp(keepsUp(ending));
       owner.leadershipChanged();
       ending.close();
     }
