@@ -91,6 +91,12 @@ public interface Machine {
     long term();
 
     /**
+     * For how long since its election the leader has run, and heard from a majority that follows
+     * it, however slowly they commit. Each silence, or pause of its own, adds under a second.
+     */
+    long majorityMs();
+
+    /**
      * Tells the listener, now and on each change, each voter's continuity ID: a random number that
      * is new whenever its replica may have forgotten something, as after a reboot or on an old
      * disk. It is 0 for a voter that has not followed in this term.

@@ -62,8 +62,8 @@ public final class Front {
 
   /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
   public static Machine.Factory machines(
-      int partitions, BooleanSupplier diskShort, Comparisons comparisons) {
-    return PartitionMachine.factory(partitions, diskShort, comparisons);
+      int partitions, int leaseMs, BooleanSupplier diskShort, Comparisons comparisons) {
+    return PartitionMachine.factory(partitions, leaseMs, diskShort, comparisons);
   }
 
   /** Fills a founder's empty store from a backup. No lease outlives that. */

@@ -108,6 +108,11 @@ public final class FakePartition {
     }
 
     @Override
+    public long majorityMs() {
+      return loop.nowMs();
+    }
+
+    @Override
     public void watchContinuity(Consumer<Map<String, Long>> listener) {
       listener.accept(Map.of("only", 1L));
     }

@@ -50,7 +50,8 @@ public final class TestCluster {
       long seed, int serverCount, int partitionCount, IntFunction<FrontConfig> configs) {
     world = new World(seed);
     Machine.Factory machines =
-        Front.machines(partitionCount, () -> diskShort, new Divergences("only"));
+        Front.machines(
+            partitionCount, configs.apply(0).leaseMs(), () -> diskShort, new Divergences("only"));
     for (int number = 0; number < partitionCount; number++) {
       partitions.add(new FakePartition(number, world.newLoop("partition " + number), machines));
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Platform;
 
@@ -45,6 +46,7 @@ public final class Host {
   private BootMemory bootMemory = new BootMemory();
   private long wallSkewMs;
   private int cores = 2;
+  private ToIntFunction<String> crowding = _ -> 0;
 
   Host(World world, String address, SplittableRandom chance) {
     this.world = world;
@@ -68,6 +70,11 @@ public final class Host {
   /** What later runs are told by {@link Platform#cores}. The default is 2. */
   public void setCores(int cores) {
     this.cores = cores;
+  }
+
+  /** Gives, by a loop's name, how many ms it may wait for a processor each time that it wakes. */
+  public void setCrowding(ToIntFunction<String> longestWaitMs) {
+    crowding = longestWaitMs;
   }
 
   /** Starts a process, and returns all that it can touch. */
@@ -142,6 +149,10 @@ public final class Host {
 
   BootMemory bootMemory() {
     return bootMemory;
+  }
+
+  int longestWaitMs(String loop) {
+    return crowding.applyAsInt(loop);
   }
 
   long wallSkewMs() {

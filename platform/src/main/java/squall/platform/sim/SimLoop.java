@@ -67,7 +67,8 @@ final class SimLoop implements Loop {
   /** Arranges a turn if there is work and none is due. */
   void wake() {
     if (!turnDue && !tasks.isEmpty()) {
-      takeTurnIn(random.nextInt(MAX_WAKE_MICROS) + diskWaitMicros());
+      int crowdMicros = run == null ? 0 : 1000 * run.host().longestWaitMs(name);
+      takeTurnIn(random.nextInt(MAX_WAKE_MICROS + crowdMicros) + diskWaitMicros());
     }
   }
 

@@ -239,6 +239,11 @@ final class Leader implements Applier.Audience {
     }
 
     @Override
+    public long majorityMs() {
+      return quorum.majorityMs();
+    }
+
+    @Override
     public void watchContinuity(Consumer<Map<String, Long>> listener) {
       continuities.watch(listener);
     }

@@ -13,6 +13,9 @@ import squall.replication.consensus.Consensus;
 final class Quorum {
   private static final long PATIENCE_MS = 5_000;
 
+  /** With a tick's delay in noticing it, a stall counts for under a second. */
+  private static final long STALL_MS = 800;
+
   private final Seat seat;
   private final Consensus consensus;
   private final Feeds feeds;
@@ -23,10 +26,23 @@ final class Quorum {
   /** The library would keep it in office with two of four voters, who can commit nothing. */
   private boolean lacksMajority;
 
+  private boolean inTouch;
+  private long majorityMs;
+  private long countedUntilMs;
+
   Quorum(Seat seat, Consensus consensus, Feeds feeds) {
     this.seat = seat;
     this.consensus = consensus;
     this.feeds = feeds;
+    countedUntilMs = seat.loop.nowMs();
+  }
+
+  /** See {@link squall.replication.Machine.Leadership#majorityMs}. */
+  long majorityMs() {
+    long now = seat.loop.nowMs();
+    majorityMs += inTouch ? Math.min(STALL_MS, now - countedUntilMs) : 0;
+    countedUntilMs = now;
+    return majorityMs;
   }
 
   void heard(String server, boolean follows) {
@@ -40,6 +56,8 @@ final class Quorum {
   }
 
   void tick() {
+    majorityMs();
+    inTouch = feeds.majority(1, feed -> followsNow(feed.server()) ? 1 : 0) == 1;
     List<Feed> others = feeds.voters();
     List<String> near =
         others.stream()
@@ -51,6 +69,10 @@ final class Quorum {
     if (2 * left.size() <= others.size() + 1) {
       left.stream().filter(following::contains).forEach(this::acknowledge);
     }
+  }
+
+  private boolean followsNow(String voter) {
+    return following.contains(voter) && seat.site.roster.apartMs(voter) < STALL_MS;
   }
 
   private void acknowledge(String voter) {

@@ -65,7 +65,8 @@ public final class SquallServer {
         Node.start(
             platform,
             config.node(),
-            Front.machines(config.cluster().partitions(), () -> diskLow, divergences));
+            Front.machines(
+                config.cluster().partitions(), frontConfig.leaseMs(), () -> diskLow, divergences));
     node.setDiskReserve(config.diskReserveBytes());
     front = Front.start(platform.newLoop("front"), node, frontConfig).join();
     loop = platform.newLoop("host");

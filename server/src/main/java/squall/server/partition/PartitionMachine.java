@@ -35,6 +35,7 @@ public final class PartitionMachine implements Machine {
 
   private final int number;
   private final Partition partition;
+  private final int leaseMs;
   private final Loop loop;
   private final BooleanSupplier diskShort;
   private final Comparisons comparisons;
@@ -48,12 +49,13 @@ public final class PartitionMachine implements Machine {
 
   /** Makes the machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
   public static Machine.Factory factory(
-      int partitions, BooleanSupplier diskShort, Comparisons comparisons) {
+      int partitions, int leaseMs, BooleanSupplier diskShort, Comparisons comparisons) {
     Map<Loop, ReadSlices> slices = new ConcurrentHashMap<>();
     return (number, loop, state, log) ->
         new PartitionMachine(
             number,
             Partition.open(number, partitions, new ReplicaStore(state, log)),
+            leaseMs,
             loop,
             slices.computeIfAbsent(loop, ReadSlices::new),
             diskShort,
@@ -74,11 +76,13 @@ public final class PartitionMachine implements Machine {
   private PartitionMachine(
       int number,
       Partition partition,
+      int leaseMs,
       Loop loop,
       ReadSlices slices,
       BooleanSupplier diskShort,
       Comparisons comparisons) {
     this.number = number;
+    this.leaseMs = leaseMs;
     this.comparisons = comparisons;
     this.loop = loop;
     this.diskShort = diskShort;
@@ -211,21 +215,22 @@ public final class PartitionMachine implements Machine {
     partition.supplement(put);
   }
 
+  /** What is proposed last goes first, and that must be the roll call. */
   @Override
   public void lead(Leadership leadership) {
+    ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs);
+    ticker.start();
     rollCaller = new RollCaller(leadership, loop);
     rollCaller.start();
-    ticker = new Ticker(partition, leadership, loop, comparisons.server());
-    ticker.wake();
   }
 
   @Override
   public void beforeAppend() {
-    if (rollCaller != null) {
-      rollCaller.sendIfDue();
-    }
     if (ticker != null) {
       ticker.tickIfDue();
+    }
+    if (rollCaller != null) {
+      rollCaller.sendIfDue();
     }
   }
 

@@ -8,13 +8,14 @@ import squall.platform.Loop;
 import squall.replication.Machine.Leadership;
 
 /**
- * Advances a partition's lease clock for one term of leadership. At most a second of ticks is in
- * flight, and time beyond that is dropped, so the clock all but stands still while the partition
- * cannot commit or its leader is paused. A partition with no leases has no ticks. Some ticks also
- * have the replicas compare their state.
+ * Advances a partition's lease clock for one term of leadership, by the time in which the leader
+ * has had a majority. Ticks and renewals enter the log in the order of their times, so a slow
+ * commit delays an expiry, but lets it overtake no renewal. A partition with no leases has no
+ * ticks. Some ticks also have the replicas compare their state.
  */
 final class Ticker {
-  private static final int MAX_UNANSWERED_MS = 1_000;
+  /** Time beyond a third of a lease in flight is dropped, since renewals may be dropped too. */
+  private static final int PARTS_OF_LEASE = 3;
 
   /** The pause between slices of a mass expiry, in which other commands get through. */
   private static final int SLICE_PAUSE_MS = 5;
@@ -25,24 +26,35 @@ final class Ticker {
   private final Leadership leadership;
   private final Loop loop;
   private final String server;
+  private final int maxUnansweredMs;
   private long ticks;
   private boolean running;
   private boolean stopped;
-  private long countedUntilMs;
+  private long tickedAtMs;
+  private long countedMs;
   private int unansweredMs;
 
-  Ticker(Partition partition, Leadership leadership, Loop loop, String server) {
+  Ticker(Partition partition, Leadership leadership, Loop loop, String server, int leaseMs) {
     this.partition = partition;
     this.leadership = leadership;
     this.loop = loop;
     this.server = server;
+    maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
+  }
+
+  /** Its first tick counts the time since the election. */
+  void start() {
+    wake();
+    countedMs = 0;
+    tick();
   }
 
   /** Starts ticking if the partition now has something to time. */
   void wake() {
     if (!running && partition.hasTimers()) {
       running = true;
-      countedUntilMs = loop.nowMs();
+      tickedAtMs = loop.nowMs();
+      countedMs = leadership.majorityMs();
       loop.schedule(Partition.TICK_MS, this::beat);
     }
   }
@@ -53,7 +65,7 @@ final class Ticker {
 
   /** A tick that followed a renewal into the log would charge it for time before it was sent. */
   void tickIfDue() {
-    if (loop.nowMs() - countedUntilMs >= Partition.TICK_MS) {
+    if (loop.nowMs() - tickedAtMs >= Partition.TICK_MS) {
       tick();
     }
   }
@@ -62,14 +74,15 @@ final class Ticker {
     running = !stopped && partition.hasTimers();
     if (running) {
       tickIfDue();
-      loop.schedule(countedUntilMs + Partition.TICK_MS - loop.nowMs(), this::beat);
+      loop.schedule(tickedAtMs + Partition.TICK_MS - loop.nowMs(), this::beat);
     }
   }
 
   private void tick() {
-    long now = loop.nowMs();
-    int elapsedMs = (int) Math.min(MAX_UNANSWERED_MS - unansweredMs, now - countedUntilMs);
-    countedUntilMs = now;
+    long majorityMs = leadership.majorityMs();
+    int elapsedMs = (int) Math.min(maxUnansweredMs - unansweredMs, majorityMs - countedMs);
+    countedMs = majorityMs;
+    tickedAtMs = loop.nowMs();
     if (running && !stopped && elapsedMs > 0) {
       unansweredMs += elapsedMs;
       Commands.Builder tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs);
@@ -81,8 +94,6 @@ final class Ticker {
   }
 
   private void answered(int elapsedMs) {
-    // The end of a stall is not counted either.
-    countedUntilMs = Math.max(countedUntilMs, loop.nowMs() - (MAX_UNANSWERED_MS - unansweredMs));
     unansweredMs -= elapsedMs;
     if (unansweredMs == 0 && partition.hasOverdue()) {
       loop.schedule(SLICE_PAUSE_MS, this::tick);

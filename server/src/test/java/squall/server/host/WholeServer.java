@@ -103,7 +103,11 @@ final class WholeServer {
     if (platform.disk().list().isEmpty()) {
       Node.found(platform.disk(), config, Map.of());
     }
-    Node node = Node.start(platform, config, Front.machines(PARTITIONS, () -> false, divergences));
+    Node node =
+        Node.start(
+            platform,
+            config,
+            Front.machines(PARTITIONS, TestCluster.DEFAULTS.leaseMs(), () -> false, divergences));
     CompletableFuture<Front> front =
         Front.start(platform.newLoop("front"), node, TestCluster.DEFAULTS);
     await(() -> front.isDone() && node.caughtUp());

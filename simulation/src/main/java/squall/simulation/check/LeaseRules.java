@@ -13,6 +13,7 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.core.model.EncodedLeases;
 import squall.core.model.JobId;
+import squall.core.Partition;
 import squall.core.proto.Commands;
 import squall.core.proto.Finish;
 import squall.core.proto.Granted;
@@ -29,16 +30,7 @@ import squall.platform.sim.World;
  * it knows the moment at which a lease ends, and the rulings that never reached anyone.
  */
 final class LeaseRules {
-  /**
-   * Two ticks of up to a second may count time from before a renewal that a stalled leader was slow
-   * to apply.
-   */
-  private static final long EARLY_MS = 2_000;
-
   private static final long LATE_MS = 3_000;
-
-  /** The most that the lease clock may count of a time in which the partition commits nothing. */
-  private static final long COUNTED_OUTAGE_MS = 2_000;
 
   private record Held(JobId job, int epoch) {}
 
@@ -49,6 +41,14 @@ final class LeaseRules {
   private final Trace trace;
   private final Truth truth;
   private final int leaseMs;
+
+  /**
+   * The most that the lease clock may count of a time in which the partition commits nothing, or of
+   * the time before a renewal that was slow to commit: the ticks that may be in flight, and one
+   * more.
+   */
+  private final long inFlightMs;
+
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private final Map<JobId, Verdict> provisional = new HashMap<>();
@@ -65,6 +65,7 @@ final class LeaseRules {
     this.trace = trace;
     this.truth = truth;
     this.leaseMs = leaseMs;
+    inFlightMs = leaseMs / 3L + Partition.TICK_MS;
   }
 
   /** A job's first lease may then carry what an attempt in the original cluster left. */
@@ -83,7 +84,7 @@ final class LeaseRules {
   }
 
   void applied(Commands commands, Replies replies, boolean movedJobs) {
-    workingMs += Math.min(COUNTED_OUTAGE_MS, world.nowMs() - lastEntryMs);
+    workingMs += Math.min(inFlightMs, world.nowMs() - lastEntryMs);
     lastEntryMs = world.nowMs();
     renewals(commands.getRenewals(), new HashSet<>(replies.getLostList()));
     reports(commands, replies);
@@ -172,7 +173,7 @@ final class LeaseRules {
     trace.count("leases that ran out", 1);
     trace.note("%s ran out", lease);
     trace.require(
-        lastedMs >= leaseMs - EARLY_MS,
+        lastedMs >= leaseMs - inFlightMs,
         Check.LEASE_LASTS,
         "%s ran out after %d ms, outages aside.",
         lease,

@@ -37,7 +37,10 @@ public final class ServerProcess {
     Setup setup = stage.setup();
     Machine.Factory machines =
         Front.machines(
-            setup.partitions(), this::isDiskShort, stage.audit().comparisons(config.self()));
+            setup.partitions(),
+            setup.leaseMs(),
+            this::isDiskShort,
+            stage.audit().comparisons(config.self()));
     node = Node.start(platform, config, stage.audit().watch(config.self(), machines));
     node.setDiskReserve(RESERVE_BYTES);
     front = Front.start(platform.newLoop("front"), node, setup.front());

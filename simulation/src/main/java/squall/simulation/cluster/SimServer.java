@@ -3,6 +3,7 @@ package squall.simulation.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.platform.KeyValueStore;
 import squall.platform.Platform;
@@ -17,6 +18,7 @@ import squall.simulation.check.Check;
 
 /** One server's machine, and a supervisor that starts its process whenever that is down. */
 public final class SimServer {
+  private static final Set<String> LIGHT_LOOPS = Set.of("control", "network");
   private static final long HANDOVER_MS = 5_000;
   private static final long RESTORED_AFTER_MS = 7 * 24 * 3_600_000L;
 
@@ -82,6 +84,11 @@ public final class SimServer {
                 .handOver(HANDOVER_MS, process.loop(), () -> crash(Host.Crash.KILL, downMs));
           });
     }
+  }
+
+  /** Each loop waits up to this long for a processor. A fair scheduler favours the lightest. */
+  public void starve(int waitMs) {
+    host.setCrowding(loop -> LIGHT_LOOPS.contains(loop) ? waitMs / 10 : waitMs);
   }
 
   /** Cuts short the time for which it was to stay down. */

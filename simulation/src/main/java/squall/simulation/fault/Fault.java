@@ -17,6 +17,7 @@ public enum Fault {
   FULL_DISK,
   SLOW_DISK,
   STALLED_DISK,
+  SLOW_PROCESSOR,
   ISOLATED_SERVER,
   SPLIT_IN_TWO,
   /** Any set of links, each in one direction. */

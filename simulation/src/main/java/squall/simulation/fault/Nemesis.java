@@ -74,6 +74,7 @@ public final class Nemesis {
       case SLOW_DISK ->
           onDisks("slow", d -> d.setLatency(1, stage.anyScale(20, 900)), d -> d.setLatency(0.2, 3));
       case STALLED_DISK -> onDisks("stalled", d -> d.setStalled(true), d -> d.setStalled(false));
+      case SLOW_PROCESSOR -> starve(target());
       case ISOLATED_SERVER -> network.isolate(target(), spells.anyLengthMs());
       case SPLIT_IN_TWO -> network.splitInTwo();
       case ONE_WAY_CUTS -> network.cutOneWay();
@@ -267,6 +268,11 @@ public final class Nemesis {
 
   private void fill(SimDisk disk) {
     disk.setCapacity(disk.usedBytes() + stage.anyScale(1, 10_000));
+  }
+
+  private void starve(SimServer server) {
+    server.starve(stage.anyScale(20, 2_000));
+    spells.cast(server + " is short of CPU", () -> server.starve(0));
   }
 
   private void pause(SimServer server, long forMs) {

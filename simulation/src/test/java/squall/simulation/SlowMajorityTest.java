@@ -1,0 +1,45 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.simulation.Lab.LEASE_MS;
+import static squall.simulation.Lab.PROMISED_MS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.platform.sim.Host.Crash;
+import squall.simulation.client.SimWorker;
+import squall.simulation.cluster.Setup;
+import squall.simulation.cluster.SimServer;
+
+/** One server of three is dead, and the others are slow. Orphans are still requeued in time. */
+final class SlowMajorityTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 500", "2, 1, 1000", "3, 1, 2000", "4, 2, 500", "5, 2, 1000", "6, 2, 1500"})
+  void onSlowProcessors(long seed, int slowServers, int waitMs) {
+    check(seed, slowServers, server -> server.starve(waitMs));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 800", "2, 1, 3000", "3, 2, 1500", "4, 2, 3000"})
+  void onSlowDisks(long seed, int slowServers, int syncMs) {
+    check(seed, slowServers, server -> server.disk().setLatency(syncMs / 2.0, syncMs));
+  }
+
+  private static void check(long seed, int slowServers, Consumer<SimServer> slowDown) {
+    Lab lab = new Lab(seed, Setup.standard(3));
+    List<SimWorker> workers = lab.busyWorkers(20, 6);
+    List<SimWorker> dead = workers.subList(0, 4);
+
+    lab.servers().getLast().crash(Crash.POWER_LOSS, HOUR_MS);
+    lab.servers().subList(0, slowServers).forEach(slowDown);
+    dead.forEach(SimWorker::vanish);
+
+    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(PROMISED_MS);
+    lab.sim.runFor(4 * LEASE_MS);
+    assertThat(lab.stillHeldBy(workers)).isEqualTo(16 * 6);
+  }
+}
