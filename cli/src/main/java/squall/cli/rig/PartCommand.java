@@ -24,7 +24,6 @@ import squall.rig.servers.Keeper;
 import squall.rig.servers.Proxies;
 import squall.rig.servers.ServerProcess;
 import squall.rig.servers.Statuses;
-import squall.rig.servers.Targets;
 
 /** `squall rig part`. */
 @Command(
@@ -97,7 +96,7 @@ final class PartCommand implements Callable<Integer> {
           try (ServerProcess server = server(id, script, folder.path());
               Statuses statuses = new Statuses(script.cluster())) {
             server.start();
-            play(id, script, new Keeper(server, new Targets(script, statuses), script), address);
+            play(id, script, new Keeper(server, statuses, script), address);
           }
         }
       }

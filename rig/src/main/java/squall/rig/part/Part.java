@@ -13,12 +13,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import squall.rig.history.Chunk;
 import squall.rig.history.Event;
 import squall.rig.history.Greeting;
+import squall.rig.history.Hit;
 
 /**
  * Runs an actor and streams its history to the checker, until the checker hangs up.
  *
- * <p>The checker sends nothing but a byte a second. A part that stops hearing it stops its actor,
- * so the checker can be sure that the machines of a part it has lost are really gone.
+ * <p>The checker sends a byte a second, and tells keepers the targets of faults. A part that stops
+ * hearing it stops its actor, so the checker can be sure that the machines of a part it has lost
+ * are really gone.
  */
 public final class Part {
   /** The version of history.proto. */
@@ -54,7 +56,7 @@ public final class Part {
   public void run(Actor actor, InetSocketAddress checker) throws IOException, InterruptedException {
     try (Socket socket = connect(checker)) {
       Thread sender = Thread.ofPlatform().daemon().name("rig-send").start(() -> send(socket));
-      Thread.ofVirtual().start(() -> listen(socket));
+      Thread.ofVirtual().start(() -> listen(socket, actor));
       try {
         actor.start(this::record);
         over.join();
@@ -102,9 +104,13 @@ public final class Part {
     }
   }
 
-  private void listen(Socket socket) {
+  private void listen(Socket socket, Actor actor) {
     try {
-      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      for (Hit hit; (hit = Hit.parseDelimitedFrom(socket.getInputStream())) != null; ) {
+        if (hit.getFault() > 0) {
+          actor.hear(hit);
+        }
+      }
       over.complete("");
     } catch (IOException e) {
       over.complete("it lost touch with the checker (" + e.getMessage() + ").");

@@ -1,5 +1,7 @@
 package squall.rig.run;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import java.io.BufferedInputStream;
@@ -23,10 +25,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.rig.history.Chunk;
 import squall.rig.history.Greeting;
+import squall.rig.history.Hit;
 import squall.rig.part.Part;
 import squall.rig.part.PartId;
 import squall.rig.part.RunClock;
 import squall.rig.part.Script;
+import squall.rig.servers.Targets;
 
 /** Receives the parts' histories. Every expected part ends with exactly one PartEnded. */
 final class Intake implements AutoCloseable {
@@ -43,6 +47,7 @@ final class Intake implements AutoCloseable {
   private final Map<String, PartId> awaited = new HashMap<>();
   private final Map<PartId, Socket> connected = new HashMap<>();
   private final Set<PartId> toldToStop = new HashSet<>();
+  private final Multimap<PartId, Hit> untold = ArrayListMultimap.create();
 
   Intake(
       InetSocketAddress address,
@@ -64,6 +69,27 @@ final class Intake implements AutoCloseable {
 
   InetSocketAddress address() {
     return new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort());
+  }
+
+  /** Tells some parts each fault's targets when they are chosen, or later once the part is here. */
+  void announce(Targets targets, List<PartId> keepers) {
+    Future<?> _ =
+        threads.submit(
+            () -> {
+              targets.chooseInTime(hit -> keepers.forEach(keeper -> tell(keeper, hit)));
+              return null;
+            });
+  }
+
+  private synchronized void tell(PartId part, Hit hit) {
+    untold.put(part, hit);
+    try {
+      if (connected.containsKey(part)) {
+        beat(part, connected.get(part));
+      }
+    } catch (IOException _) {
+      // It has gone, which its reader reports.
+    }
   }
 
   /** Hangs up on some parts. Each then stops, and sends what it still has. */
@@ -158,7 +184,10 @@ final class Intake implements AutoCloseable {
 
   private synchronized void beat(PartId part, Socket socket) throws IOException {
     if (!socket.isOutputShutdown()) {
-      socket.getOutputStream().write(0);
+      Hit.getDefaultInstance().writeDelimitedTo(socket.getOutputStream());
+      for (Hit hit : untold.removeAll(part)) {
+        hit.writeDelimitedTo(socket.getOutputStream());
+      }
       if (toldToStop.contains(part)) {
         hangUp(socket);
       }

@@ -24,7 +24,6 @@ import squall.rig.scenario.Traffic;
 import squall.rig.servers.Keeper;
 import squall.rig.servers.ServerProcess;
 import squall.rig.servers.Statuses;
-import squall.rig.servers.Targets;
 import squall.rig.traffic.Senders;
 
 /** Runs all the parts on this machine: as threads if the load is small, or else as processes. */
@@ -104,9 +103,8 @@ final class LocalParts implements AutoCloseable {
       InetSocketAddress checker,
       Consumer<String> notes) {
     statuses.add(new Statuses(script.cluster()));
-    Targets targets = new Targets(script, statuses.getLast());
     for (PartId part : PartId.all(Role.SERVER, cast.keepers())) {
-      Keeper keeper = new Keeper(servers.get(part.number() - 1), targets, script);
+      Keeper keeper = new Keeper(servers.get(part.number() - 1), statuses.getLast(), script);
       startThread(part, script, keeper, checker, notes);
     }
   }

@@ -17,6 +17,7 @@ import squall.api.SetQueueRequest;
 import squall.api.Token;
 import squall.client.ConnectionSettings;
 import squall.client.SquallClient;
+import squall.rig.part.PartId;
 import squall.rig.part.RunClock;
 import squall.rig.part.Script;
 import squall.rig.scenario.Scenario;
@@ -25,6 +26,8 @@ import squall.rig.score.Report;
 import squall.rig.servers.LocalCluster;
 import squall.rig.servers.Proxies;
 import squall.rig.servers.ServerProcess;
+import squall.rig.servers.Statuses;
+import squall.rig.servers.Targets;
 
 /** Runs a scenario: readies the cluster, sets the parts going, and judges what they saw. */
 public final class Run {
@@ -103,7 +106,12 @@ public final class Run {
     }
     BlockingQueue<Delivery> deliveries = new ArrayBlockingQueue<>(DELIVERIES);
     try (AcceptedIds accepted = new AcceptedIds(options.dir().resolve("accepted-ids"));
+        Statuses statuses = new Statuses(script.cluster());
         Intake intake = new Intake(listen, script, cast.parts(), deliveries, observer::note)) {
+      if (cast.keepers() > 0) {
+        intake.announce(
+            new Targets(script, statuses), PartId.all(PartId.Role.SERVER, cast.keepers()));
+      }
       startParts.accept(intake.address());
       Referee referee = new Referee(script, cast, deliveries, accepted, observer);
       return new Match(script, options, referee, observer).play(intake, cast, deliveries);

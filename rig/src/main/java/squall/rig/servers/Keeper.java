@@ -1,8 +1,10 @@
 package squall.rig.servers;
 
+import com.google.common.util.concurrent.SettableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +12,7 @@ import java.util.function.Consumer;
 import squall.api.FileTrees;
 import squall.client.ServerUrl;
 import squall.rig.history.Event;
+import squall.rig.history.Hit;
 import squall.rig.history.ServerChange;
 import squall.rig.history.Vitals;
 import squall.rig.part.Actor;
@@ -26,9 +29,11 @@ public final class Keeper implements Actor {
   private static final long ASK_EVERY_MS = 200;
 
   private final ServerProcess server;
-  private final Targets targets;
+  private final Statuses statuses;
+  private final List<ServerUrl> urls;
   private final RunClock clock;
   private final List<ServerFault> faults;
+  private final List<SettableFuture<Hit>> hits;
   private final DataFolder data;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private Consumer<Event> history = _ -> {};
@@ -39,11 +44,13 @@ public final class Keeper implements Actor {
   private boolean silenced;
 
   /** Keeps a server that is already running. */
-  public Keeper(ServerProcess server, Targets targets, Script script) {
+  public Keeper(ServerProcess server, Statuses statuses, Script script) {
     this.server = server;
-    this.targets = targets;
+    this.statuses = statuses;
+    urls = script.cluster().servers();
     clock = script.clock();
     faults = script.scenario().serverFaults();
+    hits = faults.stream().map(_ -> SettableFuture.<Hit>create()).toList();
     data = new DataFolder(server.launch().data());
   }
 
@@ -58,13 +65,18 @@ public final class Keeper implements Actor {
   }
 
   @Override
+  public void hear(Hit hit) {
+    hits.get(hit.getFault() - 1).set(hit);
+  }
+
+  @Override
   public void stop() throws InterruptedException {
     threads.shutdownNow();
     threads.awaitTermination(10, TimeUnit.SECONDS);
   }
 
   private interface Work {
-    void run() throws IOException, InterruptedException;
+    void run() throws IOException, ExecutionException, InterruptedException;
   }
 
   private void spawn(Work work) {
@@ -72,7 +84,7 @@ public final class Keeper implements Actor {
         () -> {
           try {
             work.run();
-          } catch (IOException | InterruptedException | RuntimeException e) {
+          } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
             if (!threads.isShutdown()) {
               trouble("could not be given its fault: " + e);
             }
@@ -80,7 +92,7 @@ public final class Keeper implements Actor {
         });
   }
 
-  private void apply(int number) throws IOException, InterruptedException {
+  private void apply(int number) throws IOException, ExecutionException, InterruptedException {
     ServerFault fault = faults.get(number);
     Path oldDisk = data.path().resolveSibling(data.path().getFileName() + "-old-" + number);
     if (fault.effect() == Effect.RESTART_OLD) {
@@ -88,8 +100,7 @@ public final class Keeper implements Actor {
       clock.sleepUntil(Math.max(0, fault.atMs() - fault.ageMs()));
       copyData(oldDisk);
     }
-    clock.sleepUntil(fault.atMs() - Targets.LEAD_MS);
-    List<ServerUrl> hit = targets.of(number);
+    List<ServerUrl> hit = hits.get(number).get().getServersList().stream().map(urls::get).toList();
     clock.sleepUntil(fault.atMs());
     boolean mine = hit.contains(server.url());
     if (mine) {
@@ -147,7 +158,7 @@ public final class Keeper implements Actor {
   private void awaitServing(int fault) throws InterruptedException {
     do {
       Thread.sleep(ASK_EVERY_MS);
-    } while (lastFault == fault && !targets.statuses().serves(server.url()));
+    } while (lastFault == fault && !statuses.serves(server.url()));
     if (lastFault == fault) {
       report(ServerChange.Kind.KIND_SERVING, "");
     }

@@ -5,20 +5,22 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import squall.api.ClusterStatus;
 import squall.api.ServerStatus;
 import squall.client.ServerUrl;
+import squall.rig.history.Hit;
 import squall.rig.part.Script;
 import squall.rig.scenario.Seeds;
 import squall.rig.scenario.ServerFault;
 
 /**
- * Chooses the servers that each fault hits. Keepers on different hosts reach the same choice by
- * asking the same server at the same moment, shortly before any of them acts.
+ * Chooses the servers that each fault hits, once for the whole run. Keepers that each chose for
+ * themselves could be given different statuses, and so hit two servers or none.
  */
 public final class Targets {
   /** How long before a fault its target is chosen. */
-  static final long LEAD_MS = 500;
+  private static final long LEAD_MS = 500;
 
   private final Script script;
   private final Statuses statuses;
@@ -31,16 +33,15 @@ public final class Targets {
     faults = script.scenario().serverFaults();
   }
 
-  Statuses statuses() {
-    return statuses;
-  }
-
-  /** The targets of a fault, by its place in the scenario. They are chosen at the first call. */
-  synchronized List<ServerUrl> of(int fault) {
-    while (chosen.size() <= fault) {
-      chosen.add(choose(faults.get(chosen.size())));
+  /** Chooses for each fault shortly before it is due, and returns after the last. */
+  public void chooseInTime(Consumer<Hit> listener) throws InterruptedException {
+    for (ServerFault fault : faults) {
+      script.clock().sleepUntil(fault.atMs() - LEAD_MS);
+      chosen.add(choose(fault));
+      Hit.Builder hit = Hit.newBuilder().setFault(chosen.size());
+      chosen.getLast().forEach(url -> hit.addServers(script.cluster().servers().indexOf(url)));
+      listener.accept(hit.build());
     }
-    return chosen.get(fault);
   }
 
   private List<ServerUrl> choose(ServerFault fault) {
