@@ -51,8 +51,10 @@ choose_flags() {
         -XX:-ClassUnloadingWithConcurrentMark
         # Deep inlining gains little here, and keeps a new server slow for twice as long.
         -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800)
+      [[ $2 == rig ]] && return
       # A heap fills with garbage to whatever size it is given.
-      [[ $2 == rig ]] || flags+=(-XX:ErgoHeapSizeLimit=6g)
+      flags+=(-XX:ErgoHeapSizeLimit=6g)
+      use_cache "$1/server.aot"
       return
       ;;
     worker)
@@ -77,12 +79,16 @@ choose_flags() {
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
     -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
     '-Dpicocli.converters.excludes=java.sql.*')
+  # Compiling all that training found hot would cost a short command more than it saves.
+  flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+  use_cache "$cache"
+}
+
+# Adds to `flags` those for the start-up cache $1, which may be still to make.
+use_cache() {
   # Adapters are machine code for one processor, and a release's caches move to others.
   flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
-  if [[ -f $cache ]]; then
-    # Compiling all that training found hot would cost a short command more than it saves.
-    flags+=("-XX:AOTCache=$cache" '-Xlog:aot*=off:stderr' -XX:-AOTReplayTraining)
-  fi
+  [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr')
 }
 
 # Makes the cache that starts commands quickly, for the build in the folder $1. They run
@@ -109,6 +115,19 @@ make_worker_cache() {
       squall.cli.Main worker --servers "$url" --idle-exit 2s \
       </dev/null >"$1/worker-training.log" 2>&1 ||
     echo "squall: workers will start slowly; see $1/worker-training.log." >&2
+}
+
+# The same for servers, from a few seconds of the rig.
+make_server_cache() {
+  local scratch server
+  scratch=$(mktemp -d)
+  choose_flags "$1" server
+  server=("$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/server.aot" -cp "$classpath")
+  RUNTIME_DIRECTORY=$scratch "$jdk/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC \
+    -cp "$classpath" squall.cli.training.ServerTraining "$scratch" "${server[@]}" \
+    </dev/null >"$1/server-training.log" 2>&1 ||
+    echo "squall: servers will start slowly; see $1/server-training.log." >&2
+  rm -rf "$scratch"
 }
 
 # Sets `arguments` to its own, but with the value of --token moved to a variable, from which Main

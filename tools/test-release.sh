@@ -32,6 +32,7 @@ cmp "$checkout/CHANGELOG.md" "${small[0]%/bin/squall}/CHANGELOG.md"
 export SQUALL_JAVA_OPTS=-XX:AOTMode=on
 "${full[0]}" version >/dev/null
 "${full[0]}" worker --help >/dev/null
+"${full[0]}" server --help >/dev/null
 "${small[0]}" worker --help >/dev/null
 unset SQUALL_JAVA_OPTS
 

@@ -100,6 +100,7 @@ record Archive(Edition edition, Processor processor, Path checkout, Path build, 
     train("make_worker_cache", "worker-training.log");
     if (edition == Edition.FULL) {
       train("make_aot_cache", "training.log");
+      train("make_server_cache", "server-training.log");
     }
   }
 
