@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Disk;
 import squall.platform.Loop;
+import squall.platform.Network;
 import squall.platform.Platform;
 import squall.replication.backup.Backups;
 import squall.replication.backup.Shares;
@@ -48,6 +49,7 @@ public final class Node implements Cluster {
   private final Loop upkeep;
   private final Storage storage;
   private final Roster roster;
+  private final Network network;
   private final Gossip gossip;
   private final Site site;
   private final Groups groups;
@@ -62,19 +64,20 @@ public final class Node implements Cluster {
 
   private Node(Platform platform, NodeConfig config, Machine.Factory machines) throws IOException {
     this.config = config;
+    network = platform.network();
     control = platform.newLoop("control");
     upkeep = platform.newBackgroundLoop("upkeep");
     storage = new Storage(platform, config, Directories.unheard(config), upkeep);
     Identity identity = storage.identity();
     roster = new Roster(config.self(), identity.getDirectory(), identity.getLossesMap());
-    gossip = new Gossip(control, platform.network(), roster, new Self());
+    gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
     Marks marks = new Marks(platform, storage, config.partitions() + 1, control.random());
     Loop reader = platform.newBackgroundLoop("snapshots");
     site = new Site(config.tuning(), roster, storage, marks, reader, withDirectory(machines));
     groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
     Loop calls = platform.newLoop("services");
-    services = new Services(calls, platform.network(), roster);
+    services = new Services(calls, network, roster);
     Shares.serve(services, calls, groups.replicas().subList(0, partitions()), config.tuning());
     backups = new Backups(this, config.clusterId(), services, calls);
     retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
@@ -94,18 +97,24 @@ public final class Node implements Cluster {
     IdentityFile.write(disk, identity.setDirectory(Directories.first(config, settings)).build());
   }
 
-  /**
-   * Reads the disk, which blocks, and joins in. Machines are opened later, perhaps before this
-   * returns. Throws if the disk is another server's or another version's.
-   */
+  /** Reads the disk, which blocks. Throws if it is another server's or another version's. */
+  public static Node open(Platform platform, NodeConfig config, Machine.Factory machines)
+      throws IOException {
+    return new Node(platform, config, machines);
+  }
+
+  /** Opens a node, which joins in at once. */
   public static Node start(Platform platform, NodeConfig config, Machine.Factory machines)
       throws IOException {
-    Node node = new Node(platform, config, machines);
-    node.run(platform);
+    Node node = open(platform, config, machines);
+    node.join();
     return node;
   }
 
-  private void run(Platform platform) {
+  /**
+   * Opens the machines, replays the log and talks to peers, all on other loops. Calls wait for it.
+   */
+  public void join() {
     Steward steward =
         new Steward(
             control,
@@ -113,7 +122,7 @@ public final class Node implements Cluster {
             config.tuning(),
             (plan, done) -> directory.change(plan, _ -> done.run()));
     groups.start();
-    platform.network().listen(new Inbox(control, roster, gossip, groups, services));
+    network.listen(new Inbox(control, roster, gossip, groups, services));
     control.execute(gossip::tick);
     control.execute(steward::tick);
     upkeep.execute(retention::tick);

@@ -62,7 +62,7 @@ public final class SquallServer {
             Thresholds.DEFAULT);
     Divergences divergences = new Divergences(config.self().name());
     node =
-        Node.start(
+        Node.open(
             platform,
             config.node(),
             Front.machines(
@@ -80,6 +80,8 @@ public final class SquallServer {
         new AdminService(node, tokens, loop, tls != null, api::workers, divergences).bindService());
     new Metrics(registry).addAll(platform, node, front.fleets(), divergences, tls);
     api.start(services, () -> node.caughtUp() && !stopping);
+    // Last, since on a starved server catching up would leave this thread little of the processor.
+    node.join();
   }
 
   /** Returns once the server listens, which is before it has caught up. */
@@ -127,6 +129,7 @@ public final class SquallServer {
     watchDisk();
     if (!announced && node.caughtUp()) {
       announced = true;
+      api.caughtUp();
       LOG.info("Caught up, and serving at {}", config.self().url());
     }
     loop.schedule(WATCH_MS, this::watch);

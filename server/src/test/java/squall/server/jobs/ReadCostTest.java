@@ -9,6 +9,7 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import squall.api.CheckpointRequest;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.api.Job;
 import squall.api.Lease;
 import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
@@ -26,6 +28,7 @@ import squall.api.RowSet;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
+import squall.server.call.Caller;
 
 /** What a read costs follows what it gives, and its reply suits a stock gRPC client. */
 class ReadCostTest {
@@ -90,6 +93,20 @@ class ReadCostTest {
       follow.setCursor(page.getCursor());
     } while (page.getBehind());
     assertThat(followed).isEqualTo(150);
+  }
+
+  @Test
+  void aCrowdedServerListsEveryJobInShorterPages() throws Exception {
+    String id = desk.submit(array("1-20000"));
+    Context crowded = Context.current().withValue(Caller.PAGE_BYTES, 64 << 10);
+
+    for (var selector : List.of(id(id), queue("default"))) {
+      List<ListJobsReply> pages = crowded.call(() -> desk.pages(selector, 20_000));
+      assertThat(pages).allMatch(page -> page.getSerializedSize() < 80 << 10);
+      assertThat(pages.stream().flatMap(page -> page.getJobsList().stream()).map(Job::getIndex))
+          .hasSize(20_000)
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test

@@ -145,6 +145,11 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
+  /** Until now it has sent callers to other servers whenever it was slow. */
+  public void caughtUp() {
+    guard.started();
+  }
+
   /** Ends the calls whose token has been revoked since they began. */
   public void expelRevoked() {
     guard.expelRevoked();

@@ -50,6 +50,7 @@ public final class LoopbackServer implements AutoCloseable {
     api.start(
         services.stream().map(each -> ServerInterceptors.intercept(each, runOn)).toList(),
         () -> true);
+    api.caughtUp();
   }
 
   public String url() {

@@ -32,6 +32,7 @@ public final class CallGuard {
   private final List<Budget> budgets;
   private final long unsentBytesPerLoop;
   private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
+  private volatile boolean starting = true;
   private volatile boolean shut;
   private @Nullable ByteString tokensChecked;
 
@@ -80,6 +81,16 @@ public final class CallGuard {
     }
   }
 
+  /** The server has caught up for the first time. */
+  public void started() {
+    starting = false;
+  }
+
+  /** Whether a call would be served sooner by another server, as this one is busy catching up. */
+  boolean isBetterElsewhere(Endpoint endpoint, CallLoop loop) {
+    return starting && !endpoint.isVital() && loop.isSlow();
+  }
+
   /** Refuses every new call. */
   public void shut() {
     shut = true;
@@ -115,6 +126,11 @@ public final class CallGuard {
 
   static Refusal revoked() {
     return Refusal.Kind.UNAUTHENTICATED.because("The token was revoked.");
+  }
+
+  static Refusal catchingUp() {
+    return Refusal.Kind.UNAVAILABLE.because(
+        "This server is busy catching up. This call was not saved. Use another server.");
   }
 
   private static Refusal stopping() {

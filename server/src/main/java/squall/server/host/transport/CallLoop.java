@@ -25,6 +25,9 @@ final class CallLoop {
   private static final int EXPIRE_MS = 100;
   private static final int CHECK_STUCK_MS = 60_000;
 
+  /** A call passes the loops several times, so with slower rounds it takes about a second. */
+  private static final int SLOW_ROUND_MS = 200;
+
   final EventLoop thread;
   final CallGuard guard;
   final UnsentReplies unsent;
@@ -34,6 +37,8 @@ final class CallLoop {
   private boolean dispatchDue;
   private boolean expiryDue;
   private boolean inRound;
+  private long roundBeganMs;
+  private long lastRoundMs;
 
   CallLoop(
       EventLoop thread, CallGuard guard, List<? extends Executor> serviceLoops, long unsentBytes) {
@@ -81,9 +86,8 @@ final class CallLoop {
       if (queue.resumeOne()) {
         wake();
       }
-      if (!inRound && queue.needsCredit()) {
-        inRound = true;
-        thread.execute(this::beginRound);
+      if (queue.needsCredit()) {
+        beginRound();
       }
       if (!expiryDue && !queue.isIdle()) {
         expiryDue = true;
@@ -92,7 +96,21 @@ final class CallLoop {
     }
   }
 
+  /** Whether the last round or the present one is slow. Asking keeps rounds going. */
+  boolean isSlow() {
+    beginRound();
+    return Math.max(lastRoundMs, nowMs() - roundBeganMs) > SLOW_ROUND_MS;
+  }
+
   private void beginRound() {
+    if (!inRound) {
+      inRound = true;
+      roundBeganMs = nowMs();
+      thread.execute(this::sendRound);
+    }
+  }
+
+  private void sendRound() {
     long beganMs = nowMs();
     AtomicInteger left = new AtomicInteger(serviceLoops.size());
     Runnable passed =
@@ -106,6 +124,7 @@ final class CallLoop {
 
   private void endRound(long tookMs) {
     inRound = false;
+    lastRoundMs = tookMs;
     for (CallQueue queue : queues.values()) {
       queue.renewCredit(tookMs);
       if (!queue.isIdle()) {

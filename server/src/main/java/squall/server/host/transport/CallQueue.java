@@ -177,6 +177,10 @@ final class CallQueue {
     }
   }
 
+  int waiting() {
+    return waiting;
+  }
+
   boolean isIdle() {
     return waiting == 0 && paused.isEmpty();
   }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import squall.api.AdminGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.Methods;
 import squall.api.Role;
@@ -76,6 +77,12 @@ public final class Endpoint {
 
   public boolean isStream() {
     return method().getType() != MethodDescriptor.MethodType.UNARY;
+  }
+
+  /** Whether it keeps leases, or lets an operator see why a server has not caught up. */
+  boolean isVital() {
+    return method().equals(LeasesGrpc.getRenewMethod())
+        || AdminGrpc.SERVICE_NAME.equals(method().getServiceName());
   }
 
   /** Whatever a worker asks, its jobs may be waiting for. */

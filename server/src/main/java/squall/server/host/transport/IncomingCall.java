@@ -35,6 +35,7 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   long begunMs;
   boolean inWindow;
   long charged;
+  int pageBytes = Limits.PAGE_BYTES;
 
   /** The protocol has been given its last words, or the client has left. */
   boolean ended;
@@ -160,7 +161,9 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
 
   /** Starts the service's side. Whatever it does for a single call, it does as the caller. */
   final Listener<Message> startService(@Nullable Message onlyRequest) {
-    Context caller = Context.ROOT.withValue(Caller.TOKEN, requireNonNull(pass).token());
+    Context caller =
+        Context.ROOT.withValues(
+            Caller.TOKEN, requireNonNull(pass).token(), Caller.PAGE_BYTES, pageBytes);
     Context before = caller.attach();
     try {
       Listener<Message> started = endpoint.start(this);

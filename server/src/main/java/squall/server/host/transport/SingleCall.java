@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
@@ -16,8 +17,7 @@ final class SingleCall extends IncomingCall {
   /** A smaller reply fits in the room that its call already has. */
   private static final int SMALL_REPLY_BYTES = 2 << 10;
 
-  /** A page is not begun unless there is room for a reply of this size. */
-  private static final int PAGE_BYTES = 4 << 20;
+  private static final int SMALLEST_PAGE_BYTES = 64 << 10;
 
   private byte @Nullable [] request;
   private @Nullable Message reply;
@@ -31,7 +31,9 @@ final class SingleCall extends IncomingCall {
 
   @Override
   void opened() {
-    if (queue().isOverShare(connection)) {
+    if (loop.guard.isBetterElsewhere(endpoint, loop)) {
+      fail(CallGuard.catchingUp());
+    } else if (queue().isOverShare(connection)) {
       fail(callClass.tooMany.pick());
     } else if (!tryCharge(exchange.overheadBytes() + SMALL_REPLY_BYTES, 0)) {
       queue().refuse(this, Budget.FULL);
@@ -74,7 +76,7 @@ final class SingleCall extends IncomingCall {
   void begin() {
     byte[] bytes = requireNonNull(request);
     request = null;
-    if (callClass == CallClass.PAGE && !loop.unsent.hasRoomForRead(connection, PAGE_BYTES)) {
+    if (callClass == CallClass.PAGE && !findRoomForPage()) {
       queue().refuse(this, UnsentReplies.FULL);
       answered();
       return;
@@ -84,6 +86,13 @@ final class SingleCall extends IncomingCall {
         CompletableFuture.completedFuture(bytes).thenCompose(_ -> exchange.parse(endpoint, bytes)),
         parsed -> afterParsing(() -> startService(parsed)),
         failure -> afterParsing(() -> fail(failure)));
+  }
+
+  /** The more callers wait for pages or have yet to take theirs, the smaller each is. */
+  private boolean findRoomForPage() {
+    int rivals = queue().waiting() + loop.unsent.connectionsBehind();
+    pageBytes = Math.max(SMALLEST_PAGE_BYTES, Limits.PAGE_BYTES / (1 + rivals));
+    return loop.unsent.hasRoomForPage(connection, pageBytes);
   }
 
   private void afterParsing(Runnable step) {

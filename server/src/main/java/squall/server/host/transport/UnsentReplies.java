@@ -16,6 +16,11 @@ final class UnsentReplies {
   /** A client that has taken no reply for this long loses its connection to one that reads. */
   private static final long STALLED_MS = 5_000;
 
+  /**
+   * One that has taken none for this long would not get another page any sooner if it were made.
+   */
+  private static final long SLOW_MS = 1_000;
+
   static final ReadyRefusals FULL = new ReadyRefusals("This server's memory for replies is full.");
 
   /** Stalled readers are dropped and return, so this also bounds the pages made for nothing. */
@@ -32,6 +37,16 @@ final class UnsentReplies {
   UnsentReplies(long limitBytes) {
     this.limitBytes = limitBytes;
     readsLimitBytes = Math.min(limitBytes / 2, MOST_FOR_READS);
+  }
+
+  int connectionsBehind() {
+    return behind.size();
+  }
+
+  boolean hasRoomForPage(ClientConnection connection, long bytes) {
+    boolean slow =
+        connection.unsentBytes > 0 && CallLoop.nowMs() - connection.tookReplyMs > SLOW_MS;
+    return !slow && hasRoomForRead(connection, bytes);
   }
 
   /** Whether a read's reply may be sent. One of any size may, when nothing else is waiting. */

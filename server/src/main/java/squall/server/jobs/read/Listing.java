@@ -15,6 +15,7 @@ import squall.core.model.BatchIds;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.Query;
 import squall.core.proto.ScanQuery;
+import squall.server.call.Caller;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.Target;
@@ -34,7 +35,9 @@ public record Listing(Finder finder) {
             .outsideSweeps(request.getOutsideSweeps())
             .stripe(request.getStripe(), stripes);
     ReplyPage<EncodedJob> page =
-        new ReplyPage<>(Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL));
+        new ReplyPage<>(
+            Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL),
+            Math.min(ReplyPage.BYTES, Caller.PAGE_BYTES.get()));
     if (request.getOldestRunning() && target.withReruns()) {
       throw INVALID.because("The oldest running jobs are listed for one sweep at a time.");
     }

@@ -28,6 +28,10 @@ import squall.api.Lease;
 import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
 import squall.api.LeasesGrpc;
+import squall.api.ListJobsReply;
+import squall.api.ListJobsRequest;
+import squall.api.RenewReply;
+import squall.api.RenewRequest;
 import squall.api.Role;
 import squall.api.Selector;
 import squall.api.ServerMessage;
@@ -74,6 +78,10 @@ final class EchoServer implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   EchoServer(int maxConnections) throws IOException {
+    this(maxConnections, true);
+  }
+
+  EchoServer(int maxConnections, boolean caughtUp) throws IOException {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = free.getLocalPort();
     }
@@ -87,6 +95,9 @@ final class EchoServer implements AutoCloseable {
             tokens,
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     api.start(List.of(new Jobs().bindService(), new Leases().bindService()), () -> healthy);
+    if (caughtUp) {
+      api.caughtUp();
+    }
   }
 
   static Token token(String name, Role role, String secret) {
@@ -158,6 +169,14 @@ final class EchoServer implements AutoCloseable {
       answer(caller, Job.newBuilder().setId(id).build());
     }
 
+    /** Its token is the size that the page was allowed. */
+    @Override
+    public void listJobs(ListJobsRequest request, StreamObserver<ListJobsReply> caller) {
+      answer(
+          caller,
+          ListJobsReply.newBuilder().setNextPageToken("" + Caller.PAGE_BYTES.get()).build());
+    }
+
     @Override
     public void count(Selector request, StreamObserver<Counts> caller) {
       answer(caller, Counts.newBuilder().setTotal(4_300_000_000L).build());
@@ -175,6 +194,11 @@ final class EchoServer implements AutoCloseable {
     public void acquire(LeaseRequest request, StreamObserver<LeaseReply> caller) {
       ((ServerCallStreamObserver<LeaseReply>) caller).setOnCancelHandler(() -> events.add("left"));
       events.add("parked");
+    }
+
+    @Override
+    public void renew(RenewRequest request, StreamObserver<RenewReply> caller) {
+      answer(caller, RenewReply.getDefaultInstance());
     }
 
     @Override

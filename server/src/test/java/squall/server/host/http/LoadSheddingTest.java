@@ -13,11 +13,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
+import squall.api.Limits;
+import squall.api.RenewRequest;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
 
@@ -49,6 +52,27 @@ class LoadSheddingTest {
 
       server.release.complete(true);
       assertThat(poll(poller, 50)).allMatch(answer -> answer.status().isOk());
+    }
+  }
+
+  @Test
+  void aServerThatIsBusyCatchingUpSendsCallersElsewhereButTakesRenewals() throws IOException {
+    try (EchoServer starting = new EchoServer(10, false);
+        FrameClient user = new FrameClient(starting, CLIENT_PROTOCOL, USER);
+        FrameClient worker = new FrameClient(starting, WORKER_PROTOCOL, WORKER)) {
+      Callable<Status> submit = () -> user.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status();
+      var patiently = await().atMost(Duration.ofSeconds(30));
+      assertThat(user.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()).isTrue();
+
+      starting.loop.execute(starting.release::join);
+      Status refusal = patiently.until(submit, status -> !status.isOk());
+      assertThat(refusal.getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(refusal.getDescription()).contains("catching up", "was not saved");
+      RenewRequest renewal = RenewRequest.getDefaultInstance();
+      assertThat(worker.call(LeasesGrpc.getRenewMethod(), renewal).status().isOk()).isTrue();
+
+      starting.release.complete(true);
+      patiently.until(submit, Status::isOk);
     }
   }
 
@@ -109,6 +133,19 @@ class LoadSheddingTest {
     for (FrameClient client : stalled) {
       client.close();
     }
+  }
+
+  @Test
+  void pagesAreShorterWhileAnotherCallerIsSlowToTakeItsReplies() throws IOException {
+    Callable<String> page = () -> server.post(USER, "/v1/query/list", "{}").body();
+    var patiently = await().atMost(Duration.ofSeconds(30));
+    try (FrameClient stalled = caller()) {
+      var _ = stalled.open(JobsGrpc.getGetJobMethod(), READ.toBuilder().setId("large").build());
+      stalled.flush();
+
+      patiently.until(page, body -> body.contains("" + Limits.PAGE_BYTES / 2));
+    }
+    patiently.until(page, body -> body.contains("" + Limits.PAGE_BYTES));
   }
 
   @Test
