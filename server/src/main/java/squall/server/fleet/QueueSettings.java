@@ -3,6 +3,8 @@ package squall.server.fleet;
 import static squall.server.call.Refusal.Kind.FORBIDDEN;
 import static squall.server.call.Refusal.Kind.INVALID;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
