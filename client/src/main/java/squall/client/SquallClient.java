@@ -11,8 +11,6 @@ import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import squall.api.FleetsGrpc;
-import squall.api.GetJobsReply;
-import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
 import squall.api.JobRequest;
@@ -120,10 +118,12 @@ public final class SquallClient implements AutoCloseable {
     return await(jobAsync(id));
   }
 
-  /** Reads many jobs in one call. One that does not exist has only its ID. */
+  /**
+   * Reads any number of jobs, in as few calls as hold them. One that does not exist has only its
+   * ID.
+   */
   public CompletableFuture<List<Job>> jobsAsync(List<String> ids) {
-    GetJobsRequest request = GetJobsRequest.newBuilder().addAllIds(ids).build();
-    return callAsync(JobsGrpc.getGetJobsMethod(), request).thenApply(GetJobsReply::getJobsList);
+    return new JobsById(this, ids).read();
   }
 
   public List<Job> jobs(List<String> ids) {

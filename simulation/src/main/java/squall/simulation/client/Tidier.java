@@ -72,12 +72,12 @@ public final class Tidier {
     }
   }
 
-  /** Submits, but gives up if a server is short of memory. */
+  /** Submits, but gives up if a server has no memory for more waiting jobs. */
   private void offer(SubmitSweepRequest request, Consumer<String> done, Runnable noRoom) {
     wire.<SubmitSweepReply>call(
         (front, caller) -> front.jobs().submitSweep(request, caller),
         reply -> {
-          if (reply.isShortOfMemory()) {
+          if (reply.isShortOfMemoryForWaitingJobs()) {
             noRoom.run();
           } else if (reply.isInDoubt() || reply.isOverloaded()) {
             stage.after(stage.between(20, 600), () -> offer(request, done, noRoom));

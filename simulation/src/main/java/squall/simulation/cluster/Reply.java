@@ -40,8 +40,9 @@ public record Reply<T>(@Nullable T content, StatusRuntimeException end, long sen
     return String.valueOf(content == null ? end.getMessage() : content);
   }
 
-  public boolean isShortOfMemory() {
-    return isOverloaded()
-        && String.valueOf(end.getStatus().getDescription()).contains("short of memory");
+  /** Unlike the memory of running jobs, that of waiting ones may never be freed by itself. */
+  public boolean isShortOfMemoryForWaitingJobs() {
+    String text = String.valueOf(end.getStatus().getDescription());
+    return isOverloaded() && text.contains("short of memory for jobs that wait");
   }
 }
