@@ -2,6 +2,7 @@ package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -92,25 +93,36 @@ class CounterexamplesTest {
 
   @Test
   void aPollGoesRoundAgainIfAMemberRestartsBetweenItsRounds() {
+    wires.blockPulses();
     b.losePower();
     b.start();
-    long first =
-        wires
-            .await(sent -> sent.from(b) && sent.message().hasPoll())
-            .message()
-            .getPoll()
-            .getNonce();
-    wires.block(sent -> sent.from(b) && sent.to(c) && sent.message().getPoll().getNonce() != first);
-    cluster.world.runFor(500);
+    // The first round tells it which incarnation to draw, and the second announces that.
+    List<Long> rounds = new ArrayList<>();
+    wires.block(
+        sent -> {
+          if (!sent.from(b) || !sent.message().hasPoll()) {
+            return false;
+          }
+          long nonce = sent.message().getPoll().getNonce();
+          if (!rounds.contains(nonce)) {
+            rounds.add(nonce);
+          }
+          return sent.to(c) && rounds.indexOf(nonce) > 1;
+        });
+    cluster.world.runFor(300);
+    assertThat(rounds).hasSize(3);
 
-    c.losePower();
+    c.kill();
     c.start();
     wires.open();
     wires.await(sent -> sent.from(b) && sent.isRaft());
 
-    assertThat(wires.seen.stream().filter(sent -> sent.from(b) && sent.message().hasPoll()))
+    // A poll that only seeks a lower floor asks for no entry.
+    assertThat(
+            wires.seen.stream()
+                .filter(sent -> sent.from(b) && sent.message().getPoll().getEntryAfter() > 0))
         .extracting(sent -> sent.message().getPoll().getNonce())
-        .doesNotContain(first)
+        .doesNotContain(rounds.get(0), rounds.get(1))
         .satisfies(nonces -> assertThat(nonces.stream().distinct()).hasSize(2));
   }
 
@@ -275,19 +287,55 @@ class CounterexamplesTest {
   }
 
   @Test
-  void anAnswerCountsOnlyOnceItsSenderCannotResumeElsewhere() {
-    b.losePower();
-    c.losePower();
+  void aMemberThatAnsweredFromAnotherMachineVouchesForNoOldMarkOnceItIsBack() {
+    Runnable rollBackB = moveAway(b);
+    Runnable rollBackC = moveAway(c);
     wires.block(sent -> sent.from(c) && sent.message().hasPoll());
     b.start();
     c.start();
-    wires.seen.clear();
-
+    cluster.within(10_000, b.node()::caughtUp);
+    cluster.write(a, 1);
+    b.kill();
+    wires.open();
+    rollBackC.run();
     cluster.world.runFor(3000);
 
-    assertThat(wires.seen).noneMatch(sent -> sent.from(b) && sent.isRaft());
+    a.losePower();
+    rollBackB.run();
+
+    assertSilentAndWaitingFor(b, a, a::start);
+  }
+
+  @Test
+  void anOldCopyOfATrustedDiskHeedsOneServerThatKnowsItToBeOld() {
+    Runnable rollBack = moveAwayAndTrustWithout(a);
+    b.kill();
+    cluster.world.network().heal();
+    cluster.world.network().cut(c.host, a.host);
+    wires.block(sent -> sent.from(c) && sent.isRaft());
+
+    rollBack.run();
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.leaders(0)).doesNotContain(a, b);
     wires.open();
+    cluster.world.network().heal();
     cluster.settle();
+  }
+
+  @Test
+  void aServerThatMissedATrustVouchesForNoOldMarkOnceItHasHeardAnother() {
+    Runnable rollBack = moveAwayAndTrustWithout(a);
+    b.kill();
+    wires.block(Sent::isRaft);
+    cluster.world.network().heal();
+    cluster.world.runFor(300);
+
+    c.losePower();
+    wires.open();
+    rollBack.run();
+
+    assertSilentAndWaitingFor(b, c, c::start);
   }
 
   @Test
@@ -367,6 +415,21 @@ class CounterexamplesTest {
       box.host.disk().restore(asItLeft);
       box.start();
     };
+  }
+
+  /** The third reboots as well, so that only the absent one remembers the first machine. */
+  private Runnable moveAwayAndTrustWithout(Box absent) {
+    cluster.world.network().isolate(absent.host);
+    Runnable rollBack = moveAway(b);
+    c.losePower();
+    b.start();
+    c.start();
+    cluster.world.runFor(3000);
+    cluster.trust(b, b);
+    cluster.trust(b, c);
+    cluster.within(10_000, b.node()::caughtUp);
+    cluster.write(b, 1);
+    return rollBack;
   }
 
   private int currentTerm() {

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.Job;
 import squall.api.JobState;
+import squall.api.Limits;
 import squall.api.Outcome;
 import squall.core.model.Entry;
 import squall.core.proto.Commands;
@@ -36,6 +38,7 @@ public final class Simulation {
 
   private static final int POLL_MS = 100;
   private static final int KEPT_ATTEMPTS = 20;
+  private static final int JOB_FRAMING_BYTES = 4;
 
   private final Stage stage;
   private final Trace trace;
@@ -111,6 +114,13 @@ public final class Simulation {
     var _ = this.<Boolean>awaitAnswer(done -> servers.whenHealthy(() -> done.accept(true)));
   }
 
+  /** Runs until the very step in which all servers are ready. */
+  public void awaitServing() {
+    if (!runUntil(servers::allServe, PATIENCE_MS)) {
+      giveUp("all servers to be ready");
+    }
+  }
+
   /** Makes a call, again if need be, and runs until it has a certain answer. */
   public <T> Reply<T> ask(Wire.Call<T> call) {
     return awaitAnswer(done -> wire.insist(call, done));
@@ -134,9 +144,7 @@ public final class Simulation {
   public void verify() {
     awaitHealthy();
     submitter.repeatAll();
-    Reply<GetJobsReply> jobs = readAll();
-    int accepted = jobs.value().getJobsCount();
-    jobs.value().getJobsList().forEach(job -> readBack(job, jobs.sentMs()));
+    int accepted = readAll(this::readBack);
     stage.history().finish();
     long exist = truth().submitted();
     trace.require(exist == accepted, Check.KEYS, "%d jobs exist, of %d accepted.", exist, accepted);
@@ -146,17 +154,39 @@ public final class Simulation {
   /** Every job has been deleted, and must now be gone from every replica. */
   public void verifyEmpty() {
     awaitHealthy();
-    for (Job job : readAll().value().getJobsList()) {
-      boolean gone = job.getState() == JobState.JOB_STATE_UNSPECIFIED;
-      trace.require(gone, Check.FORWARD_ONLY, "%s outlived its deletion.", job.getId());
-    }
+    readAll(
+        (job, _) -> {
+          boolean gone = job.getState() == JobState.JOB_STATE_UNSPECIFIED;
+          trace.require(gone, Check.FORWARD_ONLY, "%s outlived its deletion.", job.getId());
+        });
     compareReplicas();
   }
 
-  private Reply<GetJobsReply> readAll() {
+  /** In calls that are as large as the limits allow. Returns how many jobs it read. */
+  private int readAll(ObjLongConsumer<Job> withTimeSent) {
+    List<String> ids = submitter.receipts().stream().flatMap(r -> r.ids().stream()).toList();
+    int read = 0;
+    for (int next = 0; next < ids.size(); ) {
+      GetJobsRequest request = fullCall(ids.subList(next, ids.size()));
+      Reply<GetJobsReply> reply = ask((front, caller) -> front.jobs().getJobs(request, caller));
+      reply.value().getJobsList().forEach(job -> withTimeSent.accept(job, reply.sentMs()));
+      read += reply.value().getJobsCount();
+      next += request.getIdsCount();
+    }
+    return read;
+  }
+
+  private GetJobsRequest fullCall(List<String> ids) {
     GetJobsRequest.Builder request = GetJobsRequest.newBuilder();
-    submitter.receipts().forEach(receipt -> request.addAllIds(receipt.ids()));
-    return ask((front, caller) -> front.jobs().getJobs(request.build(), caller));
+    long bytes = 0;
+    for (String id : ids) {
+      bytes += truth().job(id).getSerializedSize() + JOB_FRAMING_BYTES;
+      if (bytes > Limits.REPLY_BYTES || request.getIdsCount() == Limits.ITEMS_IN_CALL) {
+        break;
+      }
+      request.addIds(id);
+    }
+    return request.build();
   }
 
   private void giveUp(String what) {

@@ -176,6 +176,10 @@ final class Trial {
     simulation.awaitHealthy();
     simulation.runFor(3 * Tuning.PULSE_MS);
     simulation.awaitHealthy();
+    if (stage.oneIn(2)) {
+      nemesis.rebootAny();
+      simulation.awaitServing();
+    }
     nemesis.breakOneServerForGood();
     long untilMs = stage.nowMs() + LAST_SUBMISSIONS_MS;
     stage.repeat(LAST_SUBMISSIONS_MS / 5, () -> stage.nowMs() < untilMs, campaign::submitAny);

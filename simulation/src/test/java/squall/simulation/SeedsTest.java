@@ -35,6 +35,7 @@ final class SeedsTest {
             "sweeps with settings by row",
             "large settings",
             "leases that ran out",
+            "reboots just before a lasting fault",
             "refusals for the memory of running jobs",
             "refusals for the memory of waiting jobs",
             "snapshots installed",

@@ -2,6 +2,7 @@ package squall.replication.replica;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import squall.replication.log.Rank;
 import squall.replication.wire.Membership;
 import squall.replication.wire.PollAnswer;
@@ -10,6 +11,10 @@ import squall.replication.wire.PollAnswer;
 record Heard(String server, long start, int term, PollAnswer answer) {
   static final Comparator<Heard> BY_LOG =
       Comparator.comparing(Heard::rank).thenComparingLong(Heard::settled);
+
+  static List<String> servers(Collection<Heard> answers) {
+    return answers.stream().map(Heard::server).toList();
+  }
 
   Rank rank() {
     int era = blank() ? 0 : latest().getEra();
@@ -26,34 +31,27 @@ record Heard(String server, long start, int term, PollAnswer answer) {
 
   /** Whether these are a majority of each of its memberships, from the last committed one on. */
   boolean isMajority(Collection<Heard> servers) {
-    return answer.getMembershipsList().stream()
-        .allMatch(
-            membership ->
-                2 * servers.stream().filter(s -> Memberships.votes(membership, s.server)).count()
-                    > membership.getVotersCount());
+    return Memberships.isMajority(servers(servers), answer.getMembershipsList());
   }
 
-  /** Whether its log has the last membership that another knows to be committed. */
-  boolean knowsMembersOf(Heard other) {
-    return rank().era() == other.rank().era()
-        && (other.settled() <= settled()
-            || answer.getMembershipsList().contains(other.answer.getMemberships(0)));
+  long incarnation() {
+    return incarnationOf(server);
   }
 
-  /** Whether no mark that it left on another machine can be resumed with the help of these. */
-  boolean hasAnnouncedItselfTo(Collection<Heard> members) {
-    return answer.getJoined()
-        || members.stream()
-            .allMatch(
-                m -> m.server.equals(server) || answer.getWithdrawnByList().contains(m.start));
+  /** Whether it has recorded the very incarnation that another answered under. */
+  boolean knows(Heard other) {
+    return incarnationOf(other.server) == other.incarnation();
   }
 
-  /** Whether it takes part already, or else holds the ticket that another now issues to it. */
-  boolean isAcceptedBy(Heard other) {
-    long held = answer.getTickets().getHeldOrDefault(other.server, 0);
-    return answer.getJoined()
-        || server.equals(other.server)
-        || (held != 0 && held == other.answer.getTickets().getIssuedOrDefault(server, 0));
+  /** Whether another takes part already, or else this one knows no other incarnation of it. */
+  boolean accepts(Heard other) {
+    return other.answer.getJoined()
+        || knows(other)
+        || incarnationOf(other.server) == Incarnations.NONE;
+  }
+
+  private long incarnationOf(String name) {
+    return answer.getIncarnationsOrDefault(name, Incarnations.NONE);
   }
 
   private long settled() {

@@ -10,13 +10,13 @@ import squall.replication.store.Storage;
 
 /** A server's boot memory: a random ID of this boot, and then a {@link Mark} for each group. */
 public final class Marks {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private final List<Mark> marks;
 
   /**
-   * Blocks. If the disk last ran under another boot, it may have withdrawn tickets there that the
-   * marks here still hold. They are dropped before the disk is told that it runs here.
+   * Blocks. If the disk last ran under another boot, it may have made promises there that the marks
+   * here know nothing of. They are dropped before the disk is told that it runs here.
    */
   public Marks(Platform platform, Storage storage, int groups, RandomGenerator random)
       throws IOException {
@@ -29,7 +29,7 @@ public final class Marks {
       memory.putLong(0, random.nextLong());
     }
     if (storage.identity().getBoot() != memory.getLong(0)) {
-      marks.forEach(Mark::dropTickets);
+      marks.forEach(Mark::drop);
       marks.forEach(Mark::endContinuity);
       storage.noteBoot(memory.getLong(0));
     }

@@ -1,5 +1,6 @@
 package squall.replication.replica;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import squall.replication.log.Rank;
@@ -22,6 +23,13 @@ public final class Memberships {
 
   static boolean votes(Membership membership, String server) {
     return membership.getVotersList().contains(server);
+  }
+
+  /** Whether the servers are a majority of the voters of each of the memberships. */
+  static boolean isMajority(Collection<String> servers, List<Membership> memberships) {
+    return memberships.stream()
+        .map(Membership::getVotersList)
+        .allMatch(voters -> 2 * voters.stream().filter(servers::contains).count() > voters.size());
   }
 
   static Rank rank(Membership membership) {

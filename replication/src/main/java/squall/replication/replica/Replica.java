@@ -37,6 +37,7 @@ public final class Replica {
 
   private final Seat seat;
   private final GroupLog log;
+  private final Incarnations incarnations;
   private final LongSupplier clockMs;
   private final Runnable onNewLeader;
   private Phase phase = Phase.DORMANT;
@@ -45,9 +46,6 @@ public final class Replica {
   private Saved origin;
 
   private Rank floor = Rank.NONE;
-
-  /** Its poll has ended, so it may promise things, and its mark must follow its log. */
-  private boolean joined;
 
   // Both last until the log has reached its floor.
   private boolean diskIsOld;
@@ -73,6 +71,7 @@ public final class Replica {
       Runnable onNewLeader) {
     this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
     this.seat = new Seat(remains.group(), site, loop, turns, outbox, log);
+    this.incarnations = seat.incarnations;
     this.origin = remains.saved();
     this.clockMs = clockMs;
     this.onNewLeader = onNewLeader;
@@ -85,13 +84,15 @@ public final class Replica {
     if (diskIsOld) {
       seat.mark.endContinuity();
     }
-    if (diskIsOld || !seat.mark.holdsTickets()) {
-      seat.mark.dropTickets();
+    if (diskIsOld || !seat.mark.valid()) {
+      seat.mark.drop();
     }
     seat.drawStart();
     if (!log.blank()) {
       applier = new Applier(seat, origin);
       applier.wake();
+    }
+    if (!log.blank() || seat.mark.valid()) {
       beginPolling();
     }
   }
@@ -129,13 +130,14 @@ public final class Replica {
     if (poll != null) {
       poll.tick();
     }
-    if (phase != Phase.DORMANT) {
-      issueTickets();
-    }
+    incarnations.validateMark();
     publish();
   }
 
   public void receive(String from, Envelope message) {
+    if (message.getIncarnationsCount() > 0) {
+      incarnations.learn(message.getIncarnationsMap());
+    }
     if (message.hasPoll()) {
       answerPoll(from, message);
     } else if (message.hasPollAnswer() && poll != null) {
@@ -150,17 +152,17 @@ public final class Replica {
   /** A server's pulse has come, and is in the roster. */
   public void heardPulse(String from) {
     Report theirs = seat.reportOf(from);
+    if (phase != Phase.DORMANT) {
+      incarnations.learn(theirs.getIncarnationsMap());
+    }
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
       LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
-      joined = diskIsOld = trusted = false;
+      diskIsOld = trusted = false;
+      incarnations.end();
       seat.mark.erase();
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
       switchTo(Saved.newBuilder().setMembership(theirs.getMembership()), this::fallDormant);
     } else if (participant != null) {
-      // Until it has caught up, its mark must prove nothing.
-      if (floor().equals(Rank.NONE)) {
-        seat.mark.holdTicket(from, theirs.getTicketsOrDefault(seat.site.self, 0));
-      }
       participant.heardPulse(from, theirs);
     } else if (poll != null) {
       poll.noticed(from);
@@ -211,9 +213,8 @@ public final class Replica {
 
   private void beginPolling() {
     leave();
-    if (joined) {
-      joined = false;
-      seat.mark.dropTickets();
+    if (incarnations.joined()) {
+      incarnations.end();
     }
     phase = Phase.POLLING;
     poll = new RestartPoll(seat, this::describe, () -> trusted, this::polled);
@@ -224,7 +225,7 @@ public final class Replica {
     poll = null;
     switch (outcome) {
       case RestartPoll.Floor(int term, Rank rank) -> {
-        log.raiseTerm(term);
+        log.raiseTerm(Math.max(term, incarnations.term()));
         floor = rank;
         takePart();
       }
@@ -251,24 +252,17 @@ public final class Replica {
 
   private void takePart() {
     phase = Phase.TAKING_PART;
-    joined = true;
+    incarnations.join();
     keepMark();
     participant = new Participant(seat, applier, new Surroundings());
     participant.start();
   }
 
   private void keepMark() {
-    if (joined) {
-      seat.mark.follow(log);
+    if (incarnations.joined()) {
+      seat.mark.follow(log.syncedTerm(), log.syncedRank(), floor());
+      incarnations.validateMark();
     }
-  }
-
-  private void issueTickets() {
-    List<String> others =
-        Memberships.members(log.membershipsFrom(log.commit())).stream()
-            .filter(member -> !member.equals(seat.site.self))
-            .toList();
-    seat.mark.issueTickets(others, seat.loop.random());
   }
 
   /** The floor may be an unsynced tail that no log holds any more, so polls go on to lower it. */
@@ -288,6 +282,7 @@ public final class Replica {
     poll = null;
     if (outcome instanceof RestartPoll.Floor(_, Rank rank) && rank.below(floor)) {
       floor = rank;
+      keepMark();
     }
   }
 
@@ -300,12 +295,8 @@ public final class Replica {
 
   private void answerPoll(String from, Envelope message) {
     Poll asked = message.getPoll();
-    if ((asked.getFreeze() && phase == Phase.TAKING_PART)
-        || (asked.getWake() && phase == Phase.DORMANT)) {
+    if (asked.getFreeze() && phase == Phase.TAKING_PART) {
       beginPolling();
-    }
-    if (asked.getWithdrawTicket()) {
-      seat.mark.withdrawTicketOf(from);
     }
     Leader leader = leader();
     if (leader != null) {
@@ -318,8 +309,8 @@ public final class Replica {
   /** It counts entries that are not yet synced, since a leader sends those too. */
   private PollAnswer describe() {
     PollAnswer.Builder answer = PollAnswer.newBuilder().setStill(phase == Phase.POLLING);
-    answer.setJoined(joined).setTickets(seat.mark.tickets());
-    answer.addAllWithdrawnBy(poll == null ? List.of() : poll.withdrawnBy());
+    answer.setJoined(incarnations.joined()).setMarked(incarnations.marked());
+    answer.putAllIncarnations(seat.mark.incarnations());
     answer.setLeads(leader() != null).setCommit(log.commit());
     if (!log.blank()) {
       answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
@@ -415,7 +406,7 @@ public final class Replica {
             .setCommit(log.commit())
             .setHoldsData(!log.blank())
             .setDiskIsOld(diskIsOld)
-            .putAllTickets(seat.mark.tickets().getIssuedMap())
+            .putAllIncarnations(incarnations.toldInPulses())
             .setPolling(phase == Phase.POLLING);
     if (poll != null && (participant == null || participant.longLeaderless())) {
       next.addAllWaitsFor(poll.waitsFor()).addAllEmptied(poll.emptied());

@@ -6,7 +6,7 @@ import static squall.replication.Tuning.PULSE_MS;
 import static squall.replication.replica.Heard.BY_LOG;
 
 import com.google.common.collect.Sets;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,21 +31,23 @@ import squall.replication.wire.PollAnswer;
  * last committed membership onward.
  *
  * <ol>
- *   <li><b>Its disk reaches its {@link Mark}, and a majority accept each other's tickets.</b> Then
- *       it has forgotten nothing. Had it taken part on another machine since, it would have ended a
- *       poll there in one of the other two ways, and those withdraw its tickets at some member of
- *       every majority of the membership of that time. So its disk must have the last committed
- *       membership. Members that have not joined may be stale in the same way, so their tickets are
- *       checked too.
+ *   <li><b>Its disk reaches its {@link Mark}, and a majority accept each other's {@link
+ *       Incarnations}.</b> Then it has forgotten nothing, and resumes with the floor that it had.
+ *       Had it taken part on another machine since, it would have ended a poll there in one of the
+ *       other two ways, and those leave a later incarnation with some member of every majority.
+ *       Only members that have joined or are marked can tell. The marked ones may be stale too, so
+ *       all must accept each of those. As in an election, a majority of the latest membership among
+ *       them will do.
  *   <li><b>Every member has answered two successive rounds under unchanged start IDs.</b> Whoever
  *       holds one of its promises has then shown a term and a log at least as high. It takes the
- *       term as voted in, and the log as its floor. Members that have not joined must have had
- *       their own tickets withdrawn by those same starts. Otherwise one could go back to an earlier
- *       mark, in which this replica's ticket is still valid.
+ *       term as voted in, and the log as its floor. Both rounds must show its new incarnation, so
+ *       that a member which goes back to an earlier mark hears of it from the others. If those that
+ *       have joined are no majority, earlier incarnations may have been forgotten. It then draws
+ *       its own in a new term, and voids all earlier ones of the members that have not joined.
  *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
  *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
  *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
- *       takes part must have answered, to withdraw its tickets.
+ *       takes part in that leader's term must have recorded its new incarnation.
  * </ol>
  *
  * <p>An operator's trust stands in for the answers of absent members in the second way. Every
@@ -71,6 +73,7 @@ final class RestartPoll {
 
   private final Seat seat;
   private final Roster roster;
+  private final Incarnations incarnations;
   private final Supplier<PollAnswer> own;
   private final BooleanSupplier trusted;
   private final Consumer<Outcome> done;
@@ -78,9 +81,6 @@ final class RestartPoll {
 
   /** False if the replica takes part already, and polls on only to lower its floor. */
   private final boolean starting;
-
-  /** The start of each server that has withdrawn its ticket. */
-  private final Map<String, Long> withdrawnBy = new TreeMap<>();
 
   private Map<String, Heard> previous = Map.of();
   private Map<String, Heard> round = new TreeMap<>();
@@ -90,7 +90,6 @@ final class RestartPoll {
   /** The first answer of the latest leader. Any entry after its last was made after this start. */
   private @Nullable Heard leaderAtFirst;
 
-  private List<String> unannounced = List.of();
   private long nonce;
   private long askedAtMs;
   private boolean freeze;
@@ -100,11 +99,12 @@ final class RestartPoll {
       Seat seat, Supplier<PollAnswer> own, BooleanSupplier trusted, Consumer<Outcome> done) {
     this.seat = seat;
     this.roster = seat.site.roster;
+    this.incarnations = seat.incarnations;
     this.own = own;
     this.trusted = trusted;
     this.done = done;
     this.begunAtMs = seat.loop.nowMs();
-    this.starting = !own.get().getJoined();
+    this.starting = !incarnations.joined();
   }
 
   List<String> waitsFor() {
@@ -115,11 +115,10 @@ final class RestartPoll {
     return emptied;
   }
 
-  Collection<Long> withdrawnBy() {
-    return withdrawnBy.values();
-  }
-
   void begin() {
+    if (incarnations.own() == Incarnations.NONE) {
+      incarnations.drawAfter(Incarnations.NONE);
+    }
     previous = round;
     round = new TreeMap<>();
     nonce = seat.loop.random().nextLong();
@@ -152,9 +151,6 @@ final class RestartPoll {
     if (!resting && message.getPollAnswer().getNonce() == nonce) {
       Heard heard = new Heard(from, message.getStart(), message.getTerm(), message.getPollAnswer());
       round.put(from, heard);
-      if (withdrawing()) {
-        withdrawnBy.put(from, heard.start());
-      }
       if (heard.answer().getLeads()
           && (leaderAtFirst == null || heard.term() > leaderAtFirst.term())) {
         leaderAtFirst = heard;
@@ -180,9 +176,9 @@ final class RestartPoll {
     emptied = waitsFor.isEmpty() && !stranded ? emptiedMajority(best, needed) : List.of();
     boolean majorityWillDo = !needsAll && starting && (waitsFor.isEmpty() || overdue());
     Optional<Floor> committed =
-        majorityWillDo && overdue() ? committedSinceStart(best) : Optional.empty();
-    if (majorityWillDo && markHolds(self, best)) {
-      done.accept(new Floor(self.term(), Rank.NONE));
+        majorityWillDo && overdue() ? committedSinceStart(self, best) : Optional.empty();
+    if (majorityWillDo && markHolds(self)) {
+      done.accept(new Floor(self.term(), seat.mark.floor()));
     } else if (committed.isPresent()) {
       endWithoutMark(committed.get());
     } else if (waitsFor.isEmpty() && emptied.isEmpty() && !best.blank()) {
@@ -196,25 +192,30 @@ final class RestartPoll {
 
   /** Whether it has given every member time to answer. */
   private boolean overdue() {
-    long waitMs = seat.mark.holdsTickets() ? WAIT_WITH_A_MARK_MS : ASK_AGAIN_MS;
+    long waitMs = incarnations.marked() ? WAIT_WITH_A_MARK_MS : ASK_AGAIN_MS;
     return seat.loop.nowMs() - begunAtMs >= waitMs;
   }
 
-  private boolean markHolds(Heard self, Heard best) {
-    if (!seat.mark.holdsTickets()
-        || !roster.admitted(self.server())
-        || !self.knowsMembersOf(best)) {
+  private boolean markHolds(Heard self) {
+    if (!incarnations.marked() || !roster.admitted(self.server())) {
       return false;
     }
-    Set<Heard> others =
+    Set<Heard> witnesses =
         round.values().stream()
             .filter(other -> !other.equals(self) && roster.admitted(other.server()))
-            .filter(other -> self.isAcceptedBy(other) && other.isAcceptedBy(self))
+            .filter(other -> other.answer().getJoined() || other.answer().getMarked())
             .collect(toSet());
-    return Sets.powerSet(others).stream()
-        .map(some -> Sets.union(some, Set.of(self)))
-        .filter(best::isMajority)
-        .anyMatch(all -> all.stream().allMatch(one -> all.stream().allMatch(one::isAcceptedBy)));
+    return Sets.powerSet(witnesses).stream()
+        .anyMatch(some -> vouchForEachOther(Sets.union(some, Set.of(self))));
+  }
+
+  /** Below the floor, a log may name members that had left before this incarnation began. */
+  private boolean vouchForEachOther(Set<Heard> all) {
+    Heard best = Collections.max(all, BY_LOG);
+    return !best.blank()
+        && !best.rank().below(seat.mark.floor())
+        && Memberships.isMajority(Heard.servers(all), List.of(best.latest()))
+        && all.stream().allMatch(one -> all.stream().allMatch(one::accepts));
   }
 
   private void heardEveryone(Heard best, List<String> needed, boolean stranded) {
@@ -223,53 +224,65 @@ final class RestartPoll {
       begin();
     } else if (stranded) {
       chooseSurvivor(best, needed);
-    } else {
-      unannounced = unannounced(best, needed);
-      if (unannounced.isEmpty()) {
-        endWithoutMark(new Floor(highestTerm(best, needed), best.rank()));
-      }
+    } else if (!starting || incarnations.marked() || best.isMajority(joined())) {
+      endWithoutMark(new Floor(highestTerm(best, needed), best.rank()));
+    } else if (trusted.getAsBoolean()
+        || needed.stream().noneMatch(server -> heard(server).answer().getMarked())) {
+      endInANewTerm(best, needed);
     }
   }
 
-  /** Such a member could yet resume from a mark on another machine, with this one's old ticket. */
-  private List<String> unannounced(Heard best, List<String> needed) {
-    if (!withdrawing() || trusted.getAsBoolean()) {
-      return List.of();
+  /** It is called only once marked members have resumed or given up, since it voids their marks. */
+  private void endInANewTerm(Heard best, List<String> needed) {
+    List<String> joined =
+        round.values().stream().filter(h -> h.answer().getJoined()).map(Heard::server).toList();
+    int term =
+        needed.stream()
+            .filter(server -> !joined.contains(server))
+            .mapToInt(server -> heard(server).term())
+            .reduce(seat.log.term(), Math::max);
+    long first = Incarnations.firstOfTerm(term + 1);
+    if (Incarnations.isLater(incarnations.own(), first)) {
+      Memberships.members(best.answer().getMembershipsList()).stream()
+          .filter(member -> !joined.contains(member))
+          .forEach(member -> incarnations.raise(member, first));
+      endWithoutMark(new Floor(highestTerm(best, needed), best.rank()));
+    } else {
+      incarnations.drawAfter(first);
+      begin();
     }
-    List<Heard> members =
-        Memberships.members(best.answer().getMembershipsList()).stream()
-            .filter(needed::contains)
-            .map(this::heard)
-            .toList();
-    return members.stream()
-        .filter(member -> !member.server().equals(roster.self()))
-        .filter(member -> !member.hasAnnouncedItselfTo(members))
-        .map(Heard::server)
+  }
+
+  /** Those that take part. One that has since begun a later incarnation may have forgotten all. */
+  private List<Heard> joined() {
+    return round.values().stream()
+        .filter(one -> one.answer().getJoined())
+        .filter(one -> !Incarnations.isLater(incarnations.of(one.server()), one.incarnation()))
         .toList();
   }
 
-  private boolean withdrawing() {
-    return starting && !seat.mark.holdsTickets();
-  }
-
-  private Optional<Floor> committedSinceStart(Heard best) {
+  private Optional<Floor> committedSinceStart(Heard self, Heard best) {
     Heard first = leaderAtFirst;
-    List<Heard> joined = round.values().stream().filter(h -> h.answer().getJoined()).toList();
-    if (first == null || first.rank().era() != best.rank().era() || !best.isMajority(joined)) {
+    if (first == null || first.rank().era() != best.rank().era()) {
       return Optional.empty();
     }
-    return joined.stream()
-        .filter(now -> now.answer().getLeads() && now.term() == first.term())
+    List<Heard> following =
+        joined().stream()
+            .filter(one -> one.term() == first.term())
+            .filter(one -> incarnations.marked() || one.knows(self))
+            .toList();
+    return following.stream()
+        .filter(now -> now.answer().getLeads() && best.isMajority(following))
         .map(now -> new Rank(first.rank().era(), now.term(), now.answer().getCommit()))
         .filter(committed -> first.rank().below(committed))
         .map(committed -> new Floor(committed.term(), committed))
         .findAny();
   }
 
-  /** The answers that end it must have withdrawn its tickets, so one with a mark asks again. */
+  /** The answers that end it must show a new incarnation, so one with a mark asks again. */
   private void endWithoutMark(Outcome outcome) {
-    if (seat.mark.holdsTickets()) {
-      seat.mark.dropTickets();
+    if (incarnations.marked()) {
+      incarnations.end();
       begin();
     } else {
       done.accept(outcome);
@@ -292,7 +305,12 @@ final class RestartPoll {
 
   private boolean answeredTwice(String server) {
     Heard before = previous.get(server);
-    return before != null && before.start() == heard(server).start();
+    Heard now = heard(server);
+    Heard self = heard(roster.self());
+    boolean announcing = starting && !incarnations.marked();
+    return before != null
+        && before.start() == now.start()
+        && (!announcing || (before.knows(self) && now.knows(self)));
   }
 
   /** Logs that stand still rank the same for every survivor, so only one chooses itself. */
@@ -325,8 +343,6 @@ final class RestartPoll {
   private void ask(String server) {
     if (!server.equals(roster.self())) {
       Poll.Builder poll = Poll.newBuilder().setNonce(nonce).setFreeze(freeze);
-      poll.setWake(unannounced.contains(server));
-      poll.setWithdrawTicket(withdrawing());
       if (starting && overdue() && leaderAtFirst != null) {
         poll.setEntryAfter(leaderAtFirst.rank().index());
       }

@@ -6,6 +6,8 @@ import squall.platform.Loop;
 import squall.platform.Network.Traffic;
 import squall.replication.log.GroupLog;
 import squall.replication.peers.Outbox;
+import squall.replication.wire.Append;
+import squall.replication.wire.EntryKind;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Placement;
 import squall.replication.wire.Report;
@@ -20,6 +22,7 @@ final class Seat {
   final ApplyTurns turns;
   final GroupLog log;
   final Mark mark;
+  final Incarnations incarnations;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
   private long start;
@@ -32,6 +35,7 @@ final class Seat {
     this.outbox = outbox;
     this.log = log;
     this.mark = site.marks.of(group);
+    this.incarnations = new Incarnations(this);
   }
 
   /** The random ID of this start. */
@@ -84,7 +88,28 @@ final class Seat {
     return group < site.roster.directory().getPartitions() ? "partition " + group : "the directory";
   }
 
+  private static boolean carriesIncarnations(Envelope.Builder message) {
+    return switch (message.getBodyCase()) {
+      case POLL, POLL_ANSWER, VOTE -> true;
+      case CHUNK -> message.getChunk().hasSaved();
+      case APPEND -> changesMembers(message.getAppend());
+      default -> false;
+    };
+  }
+
+  private static boolean changesMembers(Append append) {
+    for (int i = 0; i < append.getEntriesCount(); i++) {
+      if (append.getEntries(i).getKind() == EntryKind.ENTRY_KIND_MEMBERSHIP) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Envelope seal(Envelope.Builder message) {
+    if (carriesIncarnations(message)) {
+      message.putAllIncarnations(incarnations.told());
+    }
     return message
         .setGroup(group)
         .setEra(log.era())

@@ -100,15 +100,11 @@ public final class Nemesis {
 
   /**
    * It lasts until the next {@link #heal}. The other servers are a majority of every partition, and
-   * one of them may restart meanwhile.
+   * their processes may restart meanwhile.
    */
   public void breakOneServerForGood() {
     SimServer server = target();
-    SimServer other = stage.any(othersThan(server));
-    if (stage.oneIn(2)) {
-      stage.after(
-          stage.anyScale(1, 3_000), () -> crash(other, Host.Crash.KILL, stage.between(0, 500)));
-    }
+    killAnotherSoon(othersThan(server));
     SimDisk disk = server.disk();
     switch (stage.between(1, 7)) {
       case 1 -> crash(server, anyCrash(), HOUR_MS);
@@ -124,6 +120,38 @@ public final class Nemesis {
         disk.setCapacity(0);
         spells.cast(
             "the disk of " + server + " is full", HOUR_MS, () -> disk.setCapacity(ROOMY_BYTES));
+      }
+    }
+  }
+
+  /** Its polls may arrive seconds late. */
+  public void rebootAny() {
+    SimServer server = servers.any();
+    if (stage.oneIn(2)) {
+      network.delaySomeMessages(stage.anyScale(50, 1_000));
+    }
+    server.crash(Host.Crash.POWER_LOSS, 0);
+    stage.trace().note("FAULT: %s reboots", server);
+    stage.trace().count("reboots just before a lasting fault", 1);
+  }
+
+  /** At any time, or just after a delicate step, such as the promotion of a successor. */
+  private void killAnotherSoon(List<SimServer> others) {
+    Runnable kill =
+        () -> {
+          crash(stage.any(others), Host.Crash.KILL, stage.between(0, 500));
+          if (stage.oneIn(3)) {
+            killAnotherSoon(others);
+          }
+        };
+    switch (stage.between(1, 4)) {
+      case 1 -> {}
+      case 2 -> stage.after(stage.anyScale(1, 3_000), kill);
+      case 3 -> stage.after(stage.between(0, 100), kill);
+      default -> {
+        Moment moment =
+            stage.oneIn(2) ? Moment.CHANGE_OF_MEMBERS : stage.any(List.of(Moment.values()));
+        lookout.atNext(moment, (_, _) -> stage.after(stage.anyScale(1, 600), kill));
       }
     }
   }

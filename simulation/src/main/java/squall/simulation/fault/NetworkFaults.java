@@ -80,6 +80,13 @@ final class NetworkFaults {
         });
   }
 
+  /** None is lost, and the rest are prompt. */
+  void delaySomeMessages(long forMs) {
+    SimNetwork network = stage.world().network();
+    network.setReordering(stage.between(5, 30) / 100.0, stage.anyScale(200, 4_000));
+    spells.cast("some messages are late", forMs, () -> network.setReordering(0, 0));
+  }
+
   private void cut(BiPredicate<SimServer, SimServer> chosen, long forMs) {
     SimNetwork network = stage.world().network();
     List<Link> links = new ArrayList<>();
