@@ -189,8 +189,13 @@ final class DisksTest {
     List<Long> logBytes = new ArrayList<>();
     for (int second = 0; second < 60; second++) {
       lab.submit(400, Script.lasting(50));
-      lab.sim.runFor(1_000);
-      logBytes.add(Lab.node(lab.servers().getFirst()).counters().logBytes());
+      // The log grows and is trimmed in turn, so one look a second could miss every peak.
+      long peak = 0;
+      for (int look = 0; look < 100; look++) {
+        lab.sim.runFor(10);
+        peak = Math.max(peak, Lab.node(lab.servers().getFirst()).counters().logBytes());
+      }
+      logBytes.add(peak);
     }
 
     long early = logBytes.subList(0, 20).stream().reduce(0L, Math::max);
