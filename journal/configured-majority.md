@@ -36,6 +36,8 @@ call that was taken in the 400 ms before the third was missed.
 
 ## What the model checker broke
 
+This section is about tickets, which [incarnations have since replaced](incarnations.md).
+
 We extended the bounded model (its source is in commit d56bfa8) with marks, two machines for each replica, and the new ways to end a poll. `CounterexamplesTest` and
 `MajorityTest` play these traces on the real code, all but the last. Each clause has a test or a planted bug that fails without it.
 
@@ -68,7 +70,5 @@ It is a thousand dense lines and is not kept here. The argument is in `RestartPo
 
 ## What is left
 
-- Trust withdraws tickets only at the servers that are running. A trusted disk that then goes back to an old copy on a former
-  machine, which has not rebooted, could be vouched for by the server that was absent.
 - Two servers that were declared lost, and are started against that advice, are a majority of three with valid marks. So a replica
   gives absent members a second to be heard before it resumes. If they stay cut off, it cannot know.

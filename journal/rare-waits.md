@@ -6,9 +6,7 @@ The short simulation passed. Of 32,657 further seeds 15 failed, all in `RECOVERS
 |---|---|---|
 | 12, such as 35000192 | The test. With 40 to 80 KiB for waiting jobs, the pipelines' builds filled it, and each waited to submit its test before it ended its build | A pipeline that is refused for memory ends its build first. Skipping those seeds, as is done for a limited backlog, would have tested less |
 | 34012471 | The product. During a move a leader heard one of its three other voters, and they all heard it. The library keeps a leader in office with two of four, but we commit only with three | `Quorum` stops vouching for a leader that has lacked a true majority for 5 s |
-| 33009977 and 34013130; later 40000371 and 40011743 | The product. One server is cut off or paused, another's process is killed and restarted, and the partition waits for the first | **Not mended** |
-
-The guess for the last row, which is not confirmed: a replica takes tickets only once it has caught up, and a new member has exchanged none, so a mark that is written in such a window proves
-nothing. Accepting it anyway would trade safety, so the rule needs the model checker again.
+| 33009977 and 34013130; later 40000371 and 40011743 | The product. One server is cut off or paused, another's process is killed and restarted, and the partition waits for the first | [Incarnations replaced tickets](incarnations.md) |
+| Later 29505912 and 34507397 | Both. The last read asked for over 32 MiB of jobs, and was refused as documented. But a caller cannot know the size beforehand | The Java client halves such a read. The simulation fills each call up to the limit, and still takes any refusal for an error |
 
 The planted bug `lease-clock-runs-in-outage` is first caught by seed 43,170, past the 20,000 that `plant-bugs` tried by default. It now tries 100,000.

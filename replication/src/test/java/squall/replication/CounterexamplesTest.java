@@ -307,6 +307,37 @@ class CounterexamplesTest {
   }
 
   @Test
+  void aServerThatWasRemovedUnawaresVouchesForNoMarkBelowItsFloor() {
+    SimDisk.Backup whileItWasAMember = b.host.disk().backup();
+    cluster.world.network().isolate(c.host);
+    Box heir = cluster.newBox("");
+    wires.block(sent -> sent.to(c));
+    heir.start();
+    cluster.add(a, heir);
+    cluster.within(40_000, () -> !a.view().partitions().getFirst().voters().contains(c.name));
+    cluster.world.runFor(500);
+    wires.block(sent -> sent.to(b) && (sent.message().hasAppend() || sent.message().hasChunk()));
+    b.kill();
+    b.host.disk().restore(whileItWasAMember);
+    b.start();
+    cluster.world.runFor(1000);
+    Runnable rollBack = moveAway(b);
+    wires.open();
+    b.start();
+    cluster.within(10_000, b.node()::caughtUp);
+
+    b.kill();
+    List.of(a, heir).forEach(box -> box.host.pause());
+    cluster.world.runFor(500);
+    cluster.world.network().heal();
+    rollBack.run();
+    wires.seen.clear();
+    cluster.world.runFor(5000);
+
+    assertThat(wires.seen).noneMatch(sent -> sent.from(b) && sent.isRaft());
+  }
+
+  @Test
   void anOldCopyOfATrustedDiskHeedsOneServerThatKnowsItToBeOld() {
     Runnable rollBack = moveAwayAndTrustWithout(a);
     b.kill();
