@@ -1,4 +1,5 @@
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -6,38 +7,120 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
+/** @import { ChildProcess } from "node:child_process" */
+
 const LAUNCHER = fileURLToPath(new URL("../../squall", import.meta.url));
 const BLOCK = 20;
 
 /** Three real servers and a worker, as `squall up` starts them. */
 export class Cluster {
   dir = mkdtempSync(join(tmpdir(), "squall-dashboard-"));
+  work = mkdtempSync(join(tmpdir(), "squall-dashboard-work-"));
+  url = "";
+
+  /** @type {Record<string, string>} */
+  variables = { SQUALL_CLUSTER: this.dir };
+
+  /** @type {ChildProcess[]} */
+  started = [];
 
   async up() {
-    this.squall(
-      "up",
-      `--dir=${this.dir}`,
-      `--port=${await freePorts()}`,
-      "--workers=1",
-      "--slots=4",
-    );
+    const port = await freePorts();
+    this.squall("up", `--dir=${this.dir}`, `--port=${port}`, "--workers=1", "--slots=4");
+    this.url = this.server(0).url;
   }
 
   down() {
     this.squall("down", `--dir=${this.dir}`);
-    rmSync(this.dir, { recursive: true });
+    this.remove();
+  }
+
+  remove() {
+    for (const child of this.started) {
+      child.kill("SIGKILL");
+    }
+    for (const folder of [this.dir, this.work]) {
+      rmSync(folder, { recursive: true, maxRetries: 5 });
+    }
+  }
+
+  /** @returns {string[]} */
+  browserFlags() {
+    return [];
   }
 
   /** @param {number} index @returns {{ url: string, pid: number }} */
   server(index) {
-    return JSON.parse(readFileSync(join(this.dir, "cluster.json"), "utf8")).servers[index];
+    return JSON.parse(this.read("cluster.json")).servers[index];
   }
 
   /** What a command prints. It throws if the command fails. @param {string[]} words */
   squall(...words) {
-    const { SQUALL_SERVERS, SQUALL_TOKEN, ...others } = process.env;
-    const env = { ...others, SQUALL_CLUSTER: this.dir };
+    const env = this.environment();
     return execFileSync(LAUNCHER, words, { env, encoding: "utf8", stdio: "pipe" }).trim();
+  }
+
+  /** @param {string} script @param {string[]} options */
+  submit(script, ...options) {
+    return this.squall("submit", ...options, "--", "sh", "-c", script);
+  }
+
+  /** Submits, and waits until all have ended in any way. @param {string} script @param {string[]} options */
+  run(script, ...options) {
+    const id = this.submit(script, ...options);
+    try {
+      this.squall("wait", id);
+    } catch (failure) {
+      if (/** @type {{ status?: number }} */ (failure).status !== 1) {
+        throw failure;
+      }
+    }
+    return id;
+  }
+
+  /** Runs a command in the background, until the cluster is removed. @param {string[]} words */
+  start(...words) {
+    const child = spawn(LAUNCHER, words, { env: this.environment(), stdio: "ignore" });
+    this.started.push(child);
+    return child;
+  }
+
+  environment() {
+    const { SQUALL_SERVERS, SQUALL_TOKEN, SQUALL_CLUSTER, ...others } = process.env;
+    return { ...others, ...this.variables };
+  }
+
+  /** @param {string} name */
+  read(name) {
+    return readFileSync(join(this.dir, name), "utf8").trim();
+  }
+}
+
+/** One server with TLS, under the cluster's own authority, and a worker. */
+export class TlsCluster extends Cluster {
+  /** @override */
+  async up() {
+    const address = `127.0.0.1:${await freePorts()}`;
+    this.squall("cluster", "init", `--dir=${this.dir}/c`, `--server=a=${address}`, "--tls");
+    this.url = `https://${address}`;
+    this.variables = { SQUALL_SERVERS: this.url, SQUALL_TOKEN: this.read("c/admin.token") };
+    this.start("server", `--config=${this.dir}/c/a/server.toml`);
+    this.start("worker", "--slots=4", `--work-dir=${this.work}/only`);
+    this.run("true");
+  }
+
+  /** @override */
+  down() {
+    this.remove();
+  }
+
+  /** The browser accepts the server's certificate, and no other. @override */
+  browserFlags() {
+    const { publicKey } = new X509Certificate(this.read("c/a/server.pem"));
+    const key = publicKey.export({ type: "spki", format: "der" });
+    return [
+      `--ignore-certificate-errors-spki-list=${createHash("sha256").update(key).digest("base64")}`,
+    ];
   }
 }
 

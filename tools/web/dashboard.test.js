@@ -1,60 +1,12 @@
-// The dashboard of a real cluster, in the Chromium on the PATH. The last test kills servers.
+// The dashboard of three real servers. The last tests freeze and kill some.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
-import { after, afterEach, before, beforeEach, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { browse, card, enter, page, row, sees, signIn, token } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
-/** @import { Browser, Locator, Page } from "playwright-core" */
-
 const cluster = new Cluster();
-/** @type {Browser} */
-let browser;
-/** @type {Page} */
-let page;
-/** @type {string} */
-let token;
-/** What no page may ever do. @type {string[]} */
-let offences;
-
-before(async () => {
-  await cluster.up();
-  token = cluster.squall("token", "create", "viewer", "--role=read-only");
-  const executablePath = execSync("command -v chromium", { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath });
-});
-
-after(async () => {
-  cluster.down();
-  await browser.close();
-});
-
-beforeEach(async () => {
-  const baseURL = cluster.server(0).url;
-  page = await browser.newPage({ baseURL });
-  page.setDefaultTimeout(60_000);
-  offences = [];
-  page.on("pageerror", (error) => offences.push(`threw ${error}`));
-  page.on("request", (request) => {
-    if (new URL(request.url()).origin !== baseURL) {
-      offences.push(`fetched ${request.url()}`);
-    }
-  });
-  // What the browser refused to fetch or run, the page still tried.
-  page.on("console", (message) => {
-    if (message.text().includes("Content Security Policy")) {
-      offences.push(message.text());
-    }
-  });
-});
-
-afterEach(async () => {
-  await page.close();
-  assert.deepEqual(offences, []);
-});
-
-const signIn = () => page.goto(`/#token=${token}`);
+browse(cluster);
 
 /** Shows a made-up history, all of one instant. @param {object[]} history */
 async function signInTo(...history) {
@@ -66,20 +18,6 @@ async function signInTo(...history) {
   });
   await signIn();
 }
-
-/** @param {string} title */
-const card = (title) =>
-  page.locator("section", { has: page.getByRole("heading", { name: title, exact: true }) });
-
-/** @param {string} title @param {string} hasText */
-const row = (title, hasText) => card(title).locator("tr", { hasText });
-
-/** @param {Locator} within @param {string} text */
-const sees = (within, text) => within.getByText(text).first().waitFor();
-
-/** @param {string} script @param {string[]} options */
-const submit = (script, ...options) =>
-  cluster.squall("submit", ...options, "--", "sh", "-c", script);
 
 test("only a good token signs in", async () => {
   await page.goto("/");
@@ -107,7 +45,7 @@ test("a token in the address signs in, and leaves the address", async () => {
 
 test("a campaign's progress shows without a reload", async () => {
   cluster.squall("hold", "--queue=nightly");
-  submit("true", "--array=1-40", "--name=regression", "--queue=nightly");
+  cluster.submit("true", "--array=1-40", "--name=regression", "--queue=nightly");
   await signIn();
   const campaign = row("Campaigns", "regression");
   await sees(campaign, "waiting");
@@ -120,7 +58,12 @@ test("a campaign's progress shows without a reload", async () => {
 });
 
 test("a campaign that cannot meet its deadline says so", async () => {
-  const sweep = submit("sleep 0.2", "--array=1-3000000", "--name=hopeless", "--deadline=1h");
+  const sweep = cluster.submit(
+    "sleep 0.2",
+    "--array=1-3000000",
+    "--name=hopeless",
+    "--deadline=1h",
+  );
   await signIn();
 
   await sees(row("Campaigns", "hopeless"), "short by about");
@@ -140,7 +83,7 @@ test("a verdict that the forecast's range leaves open is only probable", async (
 test("a failure group leads to a job, its attempts and its output", async () => {
   const script = '[ {firmware} = 4.1 ] || { echo "watchdog fired at {seed}"; exit 3; }';
   const axes = ["--product=firmware=4.1,4.2", "--product=seed=1..6"];
-  const sweep = submit(script, ...axes, "--name=usb", "--retries=1");
+  const sweep = cluster.submit(script, ...axes, "--name=usb", "--retries=1");
   assert.throws(() => cluster.squall("wait", sweep), { status: 1 });
   await signIn();
 
@@ -156,7 +99,7 @@ test("a failure group leads to a job, its attempts and its output", async () => 
 });
 
 test("failures beyond the groups listed are counted", async () => {
-  const sweep = submit("exit {index}", "--array=1-23", "--name=various");
+  const sweep = cluster.submit("exit {index}", "--array=1-23", "--name=various");
   assert.throws(() => cluster.squall("wait", sweep), { status: 1 });
   await signIn();
 
@@ -168,7 +111,7 @@ test("failures beyond the groups listed are counted", async () => {
 test("names, parameters and output stay text", async () => {
   const markup = "<img src=x onerror=alert(1)><script>alert(2)</script>";
   const script = 'printf "\\033[31m%s\\033[0m\\n" "$SQUALL_PARAM_CASE"; exit 1';
-  const sweep = submit(script, `--product=case=${markup}`, `--name=${markup}`);
+  const sweep = cluster.submit(script, `--product=case=${markup}`, `--name=${markup}`);
   assert.throws(() => cluster.squall("wait", sweep), { status: 1 });
   const madeElements = () => page.locator("main :is(img, script)").count();
   await signIn();
@@ -210,10 +153,98 @@ test("ordinary losses raise no banner while a new fleet grows", async () => {
 test("an ID that does not exist is said not to", async () => {
   await signIn();
 
-  await page.getByLabel("Job or sweep ID").fill("<b>100%</b>");
-  await page.getByLabel("Job or sweep ID").press("Enter");
+  await enter("Find", "<b>100%</b>");
+  await sees(page.locator("main"), "No sweep matches <b>100%</b>");
 
+  await page.goto("/#/<b>100%</b>");
   await sees(card("Not found"), "<b>100%</b>");
+});
+
+test("signing out forgets the token and the page", async () => {
+  await signIn();
+  await row("Servers", "server-3").waitFor();
+
+  await page.getByRole("button", { name: "Sign out" }).click();
+
+  await page.getByLabel("Token").waitFor();
+  assert.equal(await card("Servers").count(), 0);
+  await page.reload();
+  await page.getByLabel("Token").waitFor();
+});
+
+test("a sweep that passed after its deadline is not green", async () => {
+  await signIn(cluster.run("sleep 2", "--array=1-2", "--deadline=1s"));
+
+  await sees(page.locator(".badge.bad"), /ended .* late/);
+  assert.equal(await page.locator(".badge.good").count(), 0);
+});
+
+test("while failures are being grouped, the page does not say that there are none", async () => {
+  cluster.squall("hold", "--queue=later");
+  await signIn(cluster.submit("exit 1", "--array=1-3", "--queue=later", "--finally=false"));
+  await sees(card("Failures, by cause"), "No job has failed");
+  await page.route("**/query/failures", () => {});
+
+  cluster.squall("release", "--queue=later");
+
+  await page.locator(".tile", { hasText: /^Failed[123]/ }).waitFor();
+  assert.equal(await page.getByText("No job has failed").count(), 0);
+  await sees(page.locator(".alert"), "The finally script failed for 3 jobs");
+});
+
+test("a browser whose clock is wrong shows the cluster's times", async () => {
+  const sweep = cluster.submit("sleep 600", "--array=1", "--deadline=10m");
+  await page.clock.setSystemTime(Date.now() + 15 * 60_000);
+  await signIn();
+
+  await page.locator(".tile", { hasText: /^Running1/ }).waitFor();
+  await page.goto(`/#/${sweep}`);
+  await sees(card("Running longest"), /^[\d.]+ m?s$/);
+  assert.equal(await page.getByText("overdue").count(), 0);
+  cluster.squall("cancel", sweep);
+});
+
+test("output is shown as a terminal would leave it", async () => {
+  const printed = [
+    "10%%\\r55%%\\r100%%\\r\\n",
+    "\\033]0;title\\007\\033(B\\033[38:5:1mred\\033[m\\n",
+    "\\033]8;;http://x\\033\\\\link\\033]8;;\\007 oj\\bk\\n",
+    "working\\033[2K\\033[1Gdone",
+  ];
+  await signIn(cluster.run(`printf '${printed.join("")}'`));
+
+  const output = card("The end of its output").locator("pre");
+  await sees(output, "done");
+  assert.equal(await output.textContent(), "100%\nred\nlink ok\ndone");
+});
+
+test("a machine that is killed is lost, and one that is sent away is not", async () => {
+  const [killed] = ["killed", "sent-away"].map((name) =>
+    cluster.start("worker", `--name=${name}`, "--slots=1", `--work-dir=${cluster.work}/${name}`),
+  );
+  await signIn();
+  await page.locator(".tile", { hasText: /^Machines3/ }).waitFor();
+
+  killed?.kill("SIGKILL");
+  cluster.squall("fleet", "drain", "sent-away", "--now");
+
+  await sees(page.locator(".tiles"), "−1 in a minute, and 1 retired");
+});
+
+test("a server that hangs is said not to answer, with the way to the others", async () => {
+  await signIn();
+  await sees(row("Servers", "server-3"), "up");
+  const warning = page.locator("#trouble");
+
+  process.kill(cluster.server(0).pid, "SIGSTOP");
+  try {
+    // Long before any call gives up.
+    await warning.getByText("this server does not answer").waitFor({ timeout: 18_000 });
+    await warning.getByRole("link", { name: "server-2" }).waitFor();
+  } finally {
+    process.kill(cluster.server(0).pid, "SIGCONT");
+  }
+  await warning.waitFor({ state: "hidden" });
 });
 
 test("a dead server is shown as unreachable, and a page whose own server dies says so", async () => {
@@ -225,5 +256,5 @@ test("a dead server is shown as unreachable, and a page whose own server dies sa
   await sees(page.locator(".alert"), "server-3 cannot be reached");
 
   process.kill(cluster.server(0).pid, "SIGKILL");
-  await sees(page.locator("header"), "this server does not answer");
+  await sees(page.locator("#trouble"), "this server does not answer");
 });

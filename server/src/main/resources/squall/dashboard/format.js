@@ -1,3 +1,5 @@
+import { now } from "./clock.js";
+
 /** @import { Numeric } from "./types.js" */
 
 const GROUPED = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
@@ -8,6 +10,9 @@ export const number = (value) => Number(value ?? 0);
 
 /** @param {Numeric} value */
 export const count = (value) => GROUPED.format(number(value));
+
+/** @param {Numeric} value @param {string} noun */
+export const counted = (value, noun) => `${count(value)} ${noun}${number(value) === 1 ? "" : "s"}`;
 
 /** @param {Numeric} value */
 export const hours = (value) => (number(value) < 100 ? number(value).toFixed(2) : count(value));
@@ -41,7 +46,7 @@ export function duration(ms) {
  */
 export function time(unixMs, timeStyle = "medium") {
   const at = new Date(number(unixMs));
-  const today = at.toDateString() === new Date().toDateString();
+  const today = at.toDateString() === new Date(now()).toDateString();
   return at.toLocaleString([], {
     timeStyle,
     hourCycle: "h23",
@@ -55,10 +60,6 @@ export const word = (name) =>
     .replace(/^(JOB_STATE|OUTCOME)_(UNSPECIFIED)?/, "")
     .toLowerCase()
     .replaceAll("_", " ");
-
-/** Drops the sequences that would have coloured it on a terminal. @param {string} output */
-// biome-ignore lint/suspicious/noControlCharactersInRegex: such a sequence starts with one
-export const plain = (output) => output.replace(/\x1b\[[\d;?]*[A-Za-z]/g, "");
 
 /** Quoted as for a shell, so that it shows where each argument ends. @param {string[]} words */
 export const commandLine = (words = []) =>

@@ -1,5 +1,6 @@
 import { call } from "./api.js";
 import { Chart, usual } from "./chart.js";
+import { now } from "./clock.js";
 import { alerts, element, fill, tile } from "./dom.js";
 import { compact, count, hours, number, percent } from "./format.js";
 
@@ -30,6 +31,7 @@ export class History {
     new Chart("Churn, a second", [
       { label: "joins", field: "joins", colour: "green", perSecond: true },
       { label: "losses", field: "losses", colour: "red", perSecond: true, filled: true },
+      { label: "retired", field: "retirements", colour: "grey", perSecond: true },
       { label: "requeues", field: "requeues", colour: "amber", perSecond: true, ownAxis: true },
     ]),
     new Chart(
@@ -59,7 +61,7 @@ export class History {
   async update() {
     const windowMs = Number(this.window.value);
     const before = this.samples;
-    const afterMs = this.latest().atMs ?? Date.now() - windowMs;
+    const afterMs = this.latest().atMs ?? now() - windowMs;
     /** @type {{ samples?: Sample[] }} */
     const { samples = [] } = await call(`timeline?afterMs=${afterMs}`);
     if (this.samples !== before) {
@@ -84,19 +86,21 @@ export class History {
   }
 
   showTiles() {
-    const now = this.latest();
+    const latest = this.latest();
+    const retired = this.lastMinute("retirements");
     fill(
       this.tiles,
       tile(
         "Machines",
-        now.machines,
-        `+${count(this.lastMinute("joins"))} −${count(this.lastMinute("losses"))} in a minute`,
+        latest.machines,
+        `+${count(this.lastMinute("joins"))} −${count(this.lastMinute("losses"))} in a minute` +
+          (retired ? `, and ${count(retired)} retired` : ""),
       ),
-      tile("Machine-hours", now.machineHours, "so far", hours),
-      tile("Slots alive", now.slots, `${percent(now.busySlots, now.slots)} busy`),
-      tile("Slots wanted", now.wantedSlots),
-      tile("Running", now.running, `${compact(this.lastMinute("ended"))} ended in a minute`),
-      tile("Queued", now.queued, `+${compact(this.lastMinute("submitted"))} in a minute`),
+      tile("Machine-hours", latest.machineHours, "so far", hours),
+      tile("Slots alive", latest.slots, `${percent(latest.busySlots, latest.slots)} busy`),
+      tile("Slots wanted", latest.wantedSlots),
+      tile("Running", latest.running, `${compact(this.lastMinute("ended"))} ended in a minute`),
+      tile("Queued", latest.queued, `+${compact(this.lastMinute("submitted"))} in a minute`),
       tile("Requeued", this.lastMinute("requeues"), "in a minute"),
     );
   }

@@ -1,6 +1,8 @@
 import { call } from "./api.js";
+import { now } from "./clock.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
-import { commandLine, count, duration, number, plain, time, word } from "./format.js";
+import { commandLine, count, duration, number, time, word } from "./format.js";
+import { plain } from "./terminal.js";
 
 /** @import { Tone } from "./dom.js" */
 /** @import { Attempt, Job, Page } from "./types.js" */
@@ -18,6 +20,19 @@ const TONES = {
 /** @param {string} state */
 const stateBadge = (state) => badge(state, TONES[state] ?? "bad");
 
+/** A waived job is still shown as failed. @param {Job} job */
+export const stateBadges = (job) => [
+  job.result?.skipped ? badge("skipped", "plain") : stateBadge(word(job.state)),
+  job.held ? badge("held", "warn") : "",
+  job.flaky ? badge("flaky", "warn") : "",
+  job.waiver ? badge("waived", "warn") : "",
+  job.result?.finallyFailed ? badge("finally failed", "warn") : "",
+];
+
+/** @param {Attempt} attempt */
+export const took = (attempt) =>
+  duration((number(attempt.endedMs) || now()) - number(attempt.startedMs));
+
 /** @param {string} id @returns {Page} */
 export function jobPage(id) {
   const path = `jobs/${encodeURIComponent(id)}`;
@@ -33,21 +48,30 @@ export function jobPage(id) {
     fill(output, logs.output ? plain(logs.output) : muted("None."));
   }
   return {
-    elements: [summary, card("The end of its output", element("div.tail", output))],
+    elements: [summary, card("The end of its output", tail(output))],
     updates: [[3000, update]],
   };
 }
 
+/** It scrolls, so the keyboard must reach it. @param {HTMLElement} output */
+const tail = (output) => Object.assign(element("div.tail", output), { tabIndex: 0 });
+
 /** @param {Job} job @param {string} why */
 function describe(job, why) {
   const [sweep = "", index] = job.id.split(":");
-  const { checkpoint } = job;
+  const { checkpoint, waiver } = job;
   const facts = Object.entries({
+    waived: waiver && `by ${waiver.by} at ${time(waiver.atMs)}: ${waiver.reason}`,
     name: job.spec?.name,
     command: commandLine(job.spec?.command),
     queue: job.spec?.queue,
     priority: String(number(job.spec?.priority)),
     slots: count(job.spec?.slots),
+    uses: Object.entries(job.spec?.use ?? {})
+      .map(([name, amount]) => `${name}=${amount}`)
+      .join(" "),
+    pool: job.spec?.pool,
+    submitted: `${time(job.submittedMs)} by ${job.submittedBy}`,
     checkpoint:
       checkpoint &&
       `number ${checkpoint.sequence}, ${count(checkpoint.size)} bytes, at ${time(checkpoint.savedMs)}`,
@@ -57,8 +81,7 @@ function describe(job, why) {
     element(
       "div.row",
       element("h1", job.id),
-      stateBadge(word(job.state)),
-      job.flaky ? badge("flaky", "warn") : "",
+      ...stateBadges(job),
       index ? link(sweep, `sweep ${sweep}`) : "",
       muted(why),
     ),
@@ -86,14 +109,13 @@ const pairs = (entries) =>
 /** @param {Attempt[] | undefined} attempts */
 const attemptTable = (attempts) =>
   table(attempts, "It has not started.", {
-    Epoch: (attempt) => count(attempt.epoch),
-    Machine: (attempt) => attempt.worker ?? "",
-    Started: (attempt) => time(attempt.startedMs),
-    ">Took": (attempt) =>
-      duration((number(attempt.endedMs) || Date.now()) - number(attempt.startedMs)),
-    Outcome: (attempt) => stateBadge(word(attempt.outcome) || "running"),
+    "<Epoch": (attempt) => count(attempt.epoch),
+    "<Machine": (attempt) => attempt.worker ?? "",
+    "<Started": (attempt) => time(attempt.startedMs),
+    ">Took": took,
+    "<Outcome": (attempt) => stateBadge(word(attempt.outcome) || "running"),
     ">Exit code": (attempt) => String(attempt.exitCode || ""),
     ">CPU": (attempt) => (number(attempt.cpuMs) ? duration(attempt.cpuMs) : ""),
     ">Memory": (attempt) => (attempt.peakMemoryMib ? `${count(attempt.peakMemoryMib)} MiB` : ""),
-    Detail: (attempt) => element("div.tail", element("pre", plain(attempt.detail ?? ""))),
+    Detail: (attempt) => (attempt.detail ? tail(element("pre", plain(attempt.detail))) : ""),
   });

@@ -1,16 +1,28 @@
 import { call } from "./api.js";
-import { alerts, badge, bar, card, element, fill, link, muted, table } from "./dom.js";
-import { count, number } from "./format.js";
+import {
+  alerts,
+  anchor,
+  badge,
+  bar,
+  card,
+  element,
+  fill,
+  listAddress,
+  muted,
+  table,
+} from "./dom.js";
+import { count, counted, number } from "./format.js";
 import { History } from "./history.js";
-import { outlook, progress } from "./sweep.js";
+import { NO_QUEUES, queueTable } from "./queues.js";
+import { NO_SWEEPS, readSweeps, sweepTable } from "./sweeps.js";
 
-/** @import { Cluster, Fleet, Page, Queue, Sample, Sweep } from "./types.js" */
+/** @import { Cluster, Fleet, Numeric, Page, Pool, Queues } from "./types.js" */
 
-const CAMPAIGNS_SHOWN = 12;
+const ROWS = 12;
 
 /** @returns {Page} */
 export function overview() {
-  const [problems, fleetProblems] = [element("div.stack"), element("div.stack")];
+  const [problems, pools] = [element("div.stack"), element("div.stack")];
   const [campaigns, queues, labels, servers] = [
     element("div"),
     element("div"),
@@ -21,7 +33,6 @@ export function overview() {
   return {
     elements: [
       problems,
-      fleetProblems,
       history.warnings,
       history.tiles,
       card("Campaigns", campaigns),
@@ -29,84 +40,88 @@ export function overview() {
       element("div.charts", ...history.charts.map((chart) => chart.element)),
       element(
         "div.columns",
-        card("Queues", queues),
+        element("div.stack", card("Queues", queues), pools),
         element("div.stack", card("Servers", servers), card("Machines", labels)),
       ),
     ],
     updates: [
       [2000, () => history.update()],
-      [3000, async () => fill(campaigns, campaignTable(await readCampaigns()))],
-      [3000, async () => fill(queues, queueTable(await call("queues?limit=12"), history.latest()))],
-      [3000, async () => showCluster(await call("cluster"), servers, problems)],
+      [3000, () => showCampaigns(campaigns)],
       [
         3000,
-        async () => showFleet(await call("query/fleet", { machines: 5 }), labels, fleetProblems),
+        async () => {
+          showQueues(await call(`queues?limit=${ROWS}`), history.latest().busySlots, queues);
+          showPools(await call("pools"), pools);
+        },
       ],
+      [3000, async () => showFleet(await call("query/fleet", { machines: 5 }), labels, problems)],
     ],
+    onCluster: (cluster) => fill(servers, serverTable(cluster)),
   };
 }
 
-/** Those that are unfinished come first, so that a stream of small sweeps cannot hide a long one. */
-async function readCampaigns() {
-  const path = `sweeps?pageSize=${CAMPAIGNS_SHOWN}&detail=true`;
-  /** @type {{ sweeps?: Sweep[] }[]} */
-  const replies = await Promise.all([call(`${path}&unfinishedOnly=true`), call(path)]);
-  const byId = new Map(replies.flatMap(({ sweeps = [] }) => sweeps).map((one) => [one.id, one]));
-  return [...byId.values()].slice(0, CAMPAIGNS_SHOWN);
-}
-
-/** @param {Sweep[]} sweeps */
-const campaignTable = (sweeps) =>
-  table(sweeps, "No sweeps yet. Try: squall submit --array 1-100 -- echo {index}", {
-    Sweep: (sweep) =>
-      element(
-        "span.row",
-        link(sweep.id, sweep.job?.name || sweep.id),
-        muted(sweep.rerunOf ? `rerun of ${sweep.rerunOf}` : sweep.job?.name ? sweep.id : ""),
-      ),
-    Queue: (sweep) => sweep.job?.queue ?? "",
-    Progress: progress,
-    ">Jobs": (sweep) => count(sweep.total),
-    ">Running": (sweep) => count(sweep.running),
-    ">Succeeded": (sweep) => count(sweep.succeeded),
-    ">Failed": (sweep) => (sweep.failed ? link(sweep.id, count(sweep.failed)) : "0"),
-    Forecast: outlook,
-  });
-
-/** @param {{ queues?: Queue[] }} reply @param {Sample} now */
-function queueTable({ queues = [] }, now) {
-  const slots = Math.max(
-    number(now.busySlots),
-    queues.reduce((sum, queue) => sum + number(queue.runningSlots), 0),
+/** Late ones come first, and then the unfinished, so that newer sweeps hide neither. @param {HTMLElement} slot */
+async function showCampaigns(slot) {
+  const late = await readSweeps({ lateOnly: true }, ROWS);
+  const unfinished = await readSweeps({ unfinishedOnly: true }, ROWS);
+  const newest = await readSweeps({}, ROWS);
+  const byId = new Map(
+    [late, unfinished, newest].flatMap((page) => page.items).map((one) => [one.id, one]),
   );
-  return table(queues, "No queue has unfinished jobs.", {
-    Queue: (queue) => element("span.row", queue.name, queue.held ? badge("held", "warn") : ""),
-    ">Weight": (queue) => count(queue.weight),
-    "Share of busy slots": (queue) => bar(slots, ["busy", queue.runningSlots]),
-    ">Running": (queue) =>
-      count(queue.running) + (queue.maxRunning ? ` of ${count(queue.maxRunning)}` : ""),
-    ">Queued": (queue) => count(queue.queued),
-  });
-}
-
-/** @param {Cluster} cluster @param {HTMLElement} slot @param {HTMLElement} problems */
-function showCluster(cluster, slot, problems) {
-  const behind = cluster.partitions?.flatMap((partition) => partition.catchingUp ?? []) ?? [];
-  fill(problems, ...alerts(cluster.problems ?? []));
+  const more = [
+    late.next ? anchor(listAddress("sweeps", { show: "late" }), "All late sweeps") : "",
+    unfinished.next
+      ? anchor(listAddress("sweeps", { show: "unfinished" }), "All unfinished sweeps")
+      : "",
+    newest.next ? anchor(listAddress("sweeps"), "All sweeps") : "",
+  ];
   fill(
     slot,
-    table(cluster.servers, "No servers are known.", {
-      Server: (server) => element("span.row", server.name, muted(server.zone ?? "")),
-      State: ({ state = "" }) =>
-        badge(state, state === "up" ? "good" : state === "unreachable" ? "bad" : "warn"),
-      ">Leads": (server) => count(server.leaders),
-      ">Replicas": (server) => count(server.replicas),
-      ">Catching up": (server) => count(behind.filter((name) => name === server.name).length),
-      ">Workers": (server) => count(server.workers),
-      ">Free disk": ({ state, freeDiskBytes }) =>
-        state === "unreachable" ? "" : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
-    }),
+    sweepTable([...byId.values()].slice(0, ROWS), NO_SWEEPS),
+    element("div.row.pager", newest.next ? muted("There are more.") : "", ...more),
   );
+  return Math.max(late.calls, unfinished.calls);
+}
+
+/** @param {Queues} reply @param {Numeric} busySlots @param {HTMLElement} slot */
+function showQueues({ queues, total, nextPageToken }, busySlots, slot) {
+  const more = nextPageToken ? anchor(listAddress("queues"), `All ${counted(total, "queue")}`) : "";
+  fill(slot, queueTable(queues, NO_QUEUES, busySlots), element("div.row.pager", more));
+}
+
+/** Those that most jobs wait for come first. @param {{ pools?: Pool[] }} reply @param {HTMLElement} slot */
+function showPools({ pools = [] }, slot) {
+  const busiest = pools.toSorted((a, b) => number(b.waiting) - number(a.waiting)).slice(0, ROWS);
+  const shown = table(busiest, "", {
+    Pool: (pool) => element("span.row", pool.name, pool.size ? "" : badge("no size", "bad")),
+    "In use": (pool) => bar(pool.size, ["busy", pool.running]),
+    ">Running": (pool) => `${count(pool.running)} of ${count(pool.size)}`,
+    ">Waiting": (pool) => count(pool.waiting),
+  });
+  fill(slot, pools.length ? card("Pools", shown, unlisted(pools.length, "pool")) : "");
+}
+
+/** @param {number} all @param {string} command */
+const unlisted = (all, command) =>
+  all > ROWS
+    ? element("p.muted", `${count(all - ROWS)} more: see `, element("code", `squall ${command}`))
+    : "";
+
+/** @param {Cluster} cluster */
+function serverTable(cluster) {
+  const behind = cluster.partitions?.flatMap((partition) => partition.catchingUp ?? []) ?? [];
+  return table(cluster.servers, "No servers are known.", {
+    Server: (server) => element("span.row", server.name, muted(server.zone ?? "")),
+    "<State": ({ state = "" }) =>
+      badge(state, state === "up" ? "good" : state === "unreachable" ? "bad" : "warn"),
+    "<Version": (server) => server.version ?? "",
+    ">Leads": (server) => count(server.leaders),
+    ">Replicas": (server) => count(server.replicas),
+    ">Behind": (server) => count(behind.filter((name) => name === server.name).length),
+    ">Workers": (server) => count(server.workers),
+    ">Free disk": ({ state, freeDiskBytes }) =>
+      state === "unreachable" ? "" : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
+  });
 }
 
 /** @param {Fleet} fleet @param {HTMLElement} slot @param {HTMLElement} problems */
@@ -122,8 +137,15 @@ function showFleet(fleet, slot, problems) {
   );
   const labels = Object.entries(fleet.byLabel ?? {}).sort(([a], [b]) => a.localeCompare(b));
   const groups = fleet.total?.machines
-    ? [...Object.entries({ all: fleet.total }), ...labels.slice(0, 12)]
+    ? [...Object.entries({ all: fleet.total }), ...labels.slice(0, ROWS)]
     : [];
+  const resources = Object.entries(fleet.total?.resources ?? {}).map(
+    ([name, all]) =>
+      `${name}: ${count(fleet.total?.busyResources?.[name])} of ${count(all)} in use`,
+  );
+  const versions = Object.entries(fleet.byVersion ?? {}).map(
+    ([version, machines]) => `version ${version || "unknown"} on ${count(machines)}`,
+  );
   fill(
     slot,
     table(groups, "No machine is connected.", {
@@ -133,5 +155,7 @@ function showFleet(fleet, slot, problems) {
       ">Slots": ([, counts]) => count(counts.slots),
       Busy: ([, counts]) => bar(counts.slots, ["busy", counts.busySlots]),
     }),
+    unlisted(labels.length, "fleet"),
+    element("p.muted", [...resources, ...versions].join(" · ")),
   );
 }

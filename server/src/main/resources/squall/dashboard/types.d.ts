@@ -15,6 +15,7 @@ export type Sample = Numbers<
   | "running"
   | "joins"
   | "losses"
+  | "retirements"
   | "requeues"
   | "submitted"
   | "ended"
@@ -26,28 +27,40 @@ export interface JobSpec {
   command?: string[];
   priority?: number;
   slots?: number;
+  use?: Record<string, number>;
+  pool?: string;
 }
 
 export type Spread = Numbers<"p50" | "p90" | "p99" | "max">;
 
-export interface Sweep
-  extends Numbers<
-    | "total"
-    | "queued"
-    | "running"
-    | "succeeded"
-    | "failed"
-    | "cancelled"
-    | "held"
-    | "flaky"
-    | "submittedMs"
-  > {
+export type Counts = Numbers<
+  | "total"
+  | "queued"
+  | "running"
+  | "succeeded"
+  | "failed"
+  | "cancelled"
+  | "held"
+  | "flaky"
+  | "skipped"
+  | "waived"
+>;
+
+export interface Usage extends Numbers<"lastResultMs" | "finallyFailed"> {
+  runMs?: Spread;
+  heldMs?: Spread;
+  cpuMs?: Spread;
+  peakMemoryMib?: Spread;
+  finallyFailedExample?: string;
+}
+
+export interface Sweep extends Counts, Numbers<"submittedMs"> {
   id: string;
   job?: JobSpec;
   submittedBy?: string;
   options?: Numbers<"deadlineMs">;
   forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & { onTrack?: boolean };
-  usage?: { runMs?: Spread; cpuMs?: Spread; peakMemoryMib?: Spread };
+  usage?: Usage;
   notes?: string[];
   rerunOf?: string;
   reruns?: string[];
@@ -60,19 +73,22 @@ export interface Attempt
   detail?: string;
 }
 
-export interface Job {
+export interface Job extends Numbers<"index" | "submittedMs"> {
   id: string;
   state: string;
   spec?: JobSpec;
   params?: Record<string, string>;
   attempts?: Attempt[];
   checkpoint?: Numbers<"sequence" | "size" | "savedMs">;
-  result?: { data?: object };
+  result?: { data?: object; exitCode?: number; skipped?: boolean; finallyFailed?: boolean };
+  waiver?: { by?: string; reason?: string; atMs?: Numeric };
+  submittedBy?: string;
+  held?: boolean;
   cancelReason?: string;
   flaky?: boolean;
 }
 
-export interface FailureGroup extends Numbers<"count" | "exitCode"> {
+export interface FailureGroup extends Numbers<"count" | "exitCode" | "waived"> {
   example: string;
   outcome?: string;
   message?: string;
@@ -85,31 +101,49 @@ export interface Queue
   held?: boolean;
 }
 
+export interface Queues {
+  queues?: Queue[];
+  nextPageToken?: string;
+  total?: number;
+}
+
+export interface Pool extends Numbers<"size" | "running" | "waiting"> {
+  name: string;
+}
+
 export type FleetCounts = Numbers<
   "machines" | "idleMachines" | "slots" | "busySlots" | "quarantined" | "draining"
->;
+> & { resources?: Record<string, Numeric>; busyResources?: Record<string, Numeric> };
 
 export interface Fleet {
   total?: FleetCounts;
   byLabel?: Record<string, FleetCounts>;
+  byVersion?: Record<string, number>;
   braked?: boolean;
   machines?: { hello?: { worker?: string }; status?: { quarantine?: string } }[];
 }
 
 export interface Server extends Numbers<"replicas" | "leaders" | "workers" | "freeDiskBytes"> {
   name: string;
+  url?: string;
+  version?: string;
   zone?: string;
   state?: string;
 }
 
-export interface Cluster {
+export interface Cluster extends Numbers<"nowMs"> {
   servers?: Server[];
   partitions?: { catchingUp?: string[] }[];
   problems?: string[];
 }
 
+/** After costly work it gives the number of periods to wait. */
+// biome-ignore lint/suspicious/noConfusingVoidType: most updates give nothing
+export type Update = () => Promise<number | void>;
+
 /** A page's elements, and the tasks that keep them current, each with its period. */
 export interface Page {
   elements: HTMLElement[];
-  updates: [everyMs: number, update: () => Promise<void>][];
+  updates: [everyMs: number, update: Update][];
+  onCluster?: (cluster: Cluster) => void;
 }

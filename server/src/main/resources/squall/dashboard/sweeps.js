@@ -1,0 +1,83 @@
+import { call, readPage, withQuery } from "./api.js";
+import { choiceField, filters, pager, textField } from "./controls.js";
+import {
+  anchor,
+  element,
+  fill,
+  link,
+  listAddress,
+  listing,
+  muted,
+  showRefusal,
+  table,
+} from "./dom.js";
+import { count, time } from "./format.js";
+import { outlook, progress } from "./outlook.js";
+
+/** @import { Choices } from "./controls.js" */
+/** @import { Page, Sweep } from "./types.js" */
+
+const PAGE_SIZE = 25;
+
+export const NO_SWEEPS = "No sweeps yet. Try: squall submit --array 1-100 -- echo {index}";
+
+/** @param {Choices} choices @returns {Page} */
+export function sweepsPage(choices) {
+  const { search, queue, show, page = "" } = choices;
+  const found = element("div");
+  const form = filters(choices, "Search", {
+    Search: textField("search", "name, queue, submitter or ID"),
+    Queue: textField("queue", "any"),
+    Show: choiceField("show", { "": "all", unfinished: "unfinished", late: "late" }),
+  });
+  async function update() {
+    const fields = {
+      search,
+      queue,
+      unfinishedOnly: show === "unfinished",
+      lateOnly: show === "late",
+    };
+    const { items, next, calls } = await readSweeps(fields, PAGE_SIZE, page);
+    const none =
+      search || queue || show ? `No sweep matches${search ? ` ${search}` : ""}.` : NO_SWEEPS;
+    fill(
+      found,
+      sweepTable(items, next ? "None so far." : none),
+      pager(choices, next, "Newest first."),
+    );
+    // A search reads every sweep's name, so it is repeated less often.
+    return calls * (search ? 6 : 1);
+  }
+  return {
+    elements: listing("Sweeps", form, found),
+    updates: [[5000, showRefusal(found, update)]],
+  };
+}
+
+/** @param {Record<string, unknown>} fields @param {number} size */
+export const readSweeps = (fields, size, token = "") =>
+  readPage(size, token, async (pageSize, pageToken) => {
+    /** @type {{ sweeps?: Sweep[], nextPageToken?: string }} */
+    const reply = await call(withQuery("sweeps", { ...fields, detail: true, pageSize, pageToken }));
+    return [reply.sweeps, reply.nextPageToken];
+  });
+
+/** @param {Sweep[]} sweeps @param {string} ifEmpty */
+export const sweepTable = (sweeps, ifEmpty) =>
+  table(sweeps, ifEmpty, {
+    Sweep: (sweep) =>
+      element(
+        "span.row",
+        link(sweep.id, sweep.job?.name || sweep.id),
+        muted(sweep.rerunOf ? `rerun of ${sweep.rerunOf}` : sweep.job?.name ? sweep.id : ""),
+      ),
+    Outlook: outlook,
+    Progress: progress,
+    "<Queue": ({ job }) => anchor(listAddress("sweeps", { queue: job?.queue }), job?.queue ?? ""),
+    "<Submitted": (sweep) => time(sweep.submittedMs, "short"),
+    ">Jobs": (sweep) => count(sweep.total),
+    ">Running": (sweep) => count(sweep.running),
+    ">Succeeded": (sweep) => count(sweep.succeeded),
+    ">Failed": ({ id, failed }) =>
+      failed ? anchor(listAddress("jobs", { id, state: "failed" }), count(failed)) : "0",
+  });
