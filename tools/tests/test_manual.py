@@ -79,6 +79,25 @@ class PagesTest(InAFolder):
             kinds = {kind for line in export for kind in json.loads(line)}
         self.assertEqual(kinds, {"export", "sweep", "files", "job", "action", "end"})
 
+    def test_skips_waivers_and_a_pipeline(self) -> None:
+        (self.folder / "tests.csv").write_text("test\nboot\nusb\nflaky\n")
+        for step in ("build", "test", "post", "report"):
+            flaky = '[ "$1" != flaky ] || ! mkdir failed-once' if step == "test" else "true"
+            script = self.folder / f"{step}.sh"
+            script.write_text(f'#!/bin/sh\n[ "$0 $1" != "./test.sh usb" ] && {{ {flaky}; }}\n')
+            script.chmod(0o755)
+        pipeline, _, mending = examples("campaigns.md", "Pipelines").partition("\n\n")
+        self.shell(
+            'squall() { command squall "$1" $([ "$1" != submit ] || echo "--cwd=$PWD") "${@:2}"; }',
+            pipeline,
+            "if squall wait $report; then exit 1; fi",
+            mending,
+            "squall wait $report",
+            examples("campaigns.md", "Skips and waivers"),
+            "squall wait $sweep",
+            **self.address,
+        )
+
     def test_a_first_sweep_from_python(self) -> None:
         (self.folder / "first.py").write_text(
             examples("python-client.md", "A first sweep", "python")

@@ -161,6 +161,23 @@ class CampaignTest(unittest.TestCase):
         counts = self.client.wait(family, timeout_s=60)
         self.assertEqual((counts.succeeded, counts.failed, counts.all_succeeded), (6, 3, False))
 
+    def test_a_pipeline_goes_on_past_a_skip_and_a_waived_failure(self) -> None:
+        codes = JobSpec(["sh", "-c", "exit {code}"], skip_on=[77])
+        tests = self.client.sweep(codes, product={"code": [0, 77, 1]})
+        self.assertFalse(self.client.wait(tests, timeout_s=60).all_succeeded)
+        others = Selection(tests, where_not={"code": ["0", "77"]})
+        self.assertEqual(self.client.waive(others, "known"), 1)
+
+        post = self.client.sweep(JobSpec(["true"], after_each=tests), array="1-3")
+        report = self.run_job(JobSpec(["true"], after=[tests, post]))
+
+        self.assertEqual(report.state, State.SUCCEEDED)
+        counts = self.client.status(tests)
+        self.assertEqual((counts.skipped, counts.waived, counts.all_succeeded), (1, 1, True))
+        _, skipped, waived = self.client.results(tests)
+        self.assertTrue(skipped.result and skipped.result.skipped)
+        self.assertEqual(waived.waiver and waived.waiver.reason, "known")
+
     def test_a_filter_on_state_passes_no_gate(self) -> None:
         sweep = self.client.sweep(JobSpec(["test", "{index}", "=", "1"]), array="1-2")
         self.client.wait(sweep, timeout_s=60)

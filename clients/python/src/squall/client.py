@@ -153,7 +153,9 @@ class Client:
 
     def wait(self, target: Target, *, timeout_s: float | None = None) -> Counts:
         """Returns once every job has ended. A `TimeoutError` leaves the jobs alone."""
-        if isinstance(target, Selection) and "state" in map(str.lower, target.where or {}):
+        if isinstance(target, Selection) and "state" in map(
+            str.lower, [*(target.where or {}), *(target.where_not or {})]
+        ):
             raise ValueError(
                 "wait takes no filter on state, which would leave out jobs that did not pass."
                 " Leave it out, or count by state with status."
@@ -211,7 +213,11 @@ class Client:
 
     def prioritize(self, target: Target, priority: int) -> int:
         """Gives jobs another priority, and returns how many this changed."""
-        return self._act("VERB_PRIORITIZE", target, priority)
+        return self._act("VERB_PRIORITIZE", target, priority=priority)
+
+    def waive(self, target: Target, reason: str) -> int:
+        """Lets jobs that have already failed pass a gate or a dependency, and returns how many."""
+        return self._act("VERB_WAIVE", target, reason=reason)
 
     def set_pool(self, name: str, size: int) -> None:
         """Makes or resizes a pool, whose size binds once this returns. 0 removes it."""
@@ -271,8 +277,8 @@ class Client:
         reply = self._post("/v1/query/follow", request, _BULK_S)
         return Page([Job.from_json(job) for job in reply.get("jobs", [])], reply["cursor"])
 
-    def _act(self, verb: str, target: Target, priority: int = 0) -> int:
-        request = {"verb": verb, "selector": _selector(target), "priority": priority}
+    def _act(self, verb: str, target: Target, **details: int | str) -> int:
+        request = {"verb": verb, "selector": _selector(target), **details}
         reply = self._post("/v1/actions", request | {"key": _new_key()}, _BULK_S)
         return int(reply.get("changed", 0))
 

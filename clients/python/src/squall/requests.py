@@ -45,8 +45,9 @@ class JobSpec:
         cwd: An existing folder to run in, instead of a fresh one.
         setup_script: For `sh -c`, run once on a machine before the first job that needs it.
         finally_script: For `sh -c`, run after every attempt.
-        after: A job or sweep that must succeed first.
-        after_any: With `after`, start once it has ended, however it ended.
+        after: A job or sweep, or a list of them, that must succeed first. Reruns and waivers count.
+        after_any: With `after`, start once they have ended, however they ended.
+        after_each: In a sweep, another sweep. Each job waits for the one with its index there.
     """
 
     command: Sequence[str]
@@ -75,8 +76,9 @@ class JobSpec:
     cwd: str = ""
     setup_script: str = ""
     finally_script: str = ""
-    after: str = ""
+    after: str | Sequence[str] = ""
     after_any: bool = False
+    after_each: str = ""
 
     def __post_init__(self) -> None:
         # A str is a sequence of str, so no type checker would object.
@@ -111,9 +113,14 @@ class JobSpec:
             cwd=self.cwd,
             setupScript=self.setup_script,
             finallyScript=self.finally_script,
-            after=self.after,
-            afterAny=self.after_any,
+            afterEach=self.after_each,
+            **self._after(),
         )
+
+    def _after(self) -> Json:
+        if isinstance(self.after, str):
+            return {"after": self.after, "afterAny": self.after_any}
+        return {"afterEnded" if self.after_any else "afterAll": list(self.after)}
 
 
 @dataclass(frozen=True, slots=True)

@@ -36,6 +36,9 @@ public final class Limits {
   /** Why a failure is waived. */
   public static final int REASON_BYTES = 1 << 10;
 
+  /** The jobs and sweeps that the jobs of one submission wait for, added up. */
+  public static final int DEPENDENCIES = 20_000;
+
   public static final int FILES_BYTES = 1 << 20;
   public static final int CHECKPOINT_BYTES = 1 << 20;
   public static final int OUTPUT_BYTES = 64 << 10;

@@ -13,6 +13,7 @@ import squall.simulation.client.Archivist;
 import squall.simulation.client.Campaign;
 import squall.simulation.client.Flooder;
 import squall.simulation.client.Follower;
+import squall.simulation.client.Pipeline;
 import squall.simulation.client.Reader;
 import squall.simulation.client.SimWorker;
 import squall.simulation.client.Steerer;
@@ -115,6 +116,21 @@ final class Trial {
     if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
       deleteWhileOthersRun(nemesis);
     }
+    // Its steps wait side by side, and would fill a small memory for waiting jobs.
+    if (plan.setup().backlogLimit() == 0 && plan.setup().hasRoomForLanes() && stage.oneIn(4)) {
+      runPipelinesUnderFaults(nemesis);
+    }
+  }
+
+  private void runPipelinesUnderFaults(Nemesis nemesis) {
+    wire.setMishapChance(plan.mishapChance() / 10);
+    List<Pipeline> pipelines = Stream.of("p", "q").map(n -> new Pipeline(stage, wire, n)).toList();
+    BooleanSupplier done = () -> pipelines.stream().allMatch(Pipeline::isDone);
+    for (int i = 0; i < 6 && !done.getAsBoolean(); i++) {
+      simulation.runFor(stage.between(0, 2_000));
+      nemesis.cause(stage.any(List.of(Fault.CRASH_MID_WRITE, Fault.ISOLATED_SERVER)));
+    }
+    simulation.await("the reports", done);
   }
 
   /** Whatever was on its way at the cut must still arrive, or some job would never end. */

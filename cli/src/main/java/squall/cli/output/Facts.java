@@ -1,6 +1,7 @@
 package squall.cli.output;
 
 import com.google.common.base.Joiner;
+import squall.api.After;
 import squall.api.CountedThings;
 import squall.api.JobSpec;
 import squall.api.SweepOptions;
@@ -47,7 +48,9 @@ public final class Facts {
         .add("Folder", spec.getCwd())
         .add("Setup", spec.getSetupScript())
         .add("Finally", spec.getFinallyScript())
-        .add(spec.getAfterAny() ? "After the end of" : "After", spec.getAfter());
+        .add("After", String.join(" ", After.ids(spec, false)))
+        .add("After the end of", String.join(" ", After.ids(spec, true)))
+        .add("After each of", spec.getAfterEach());
   }
 
   /** The columns from which a sweep's jobs take settings. */

@@ -1,5 +1,6 @@
 package squall.cli.submit;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.CountedThings;
@@ -46,15 +48,24 @@ final class JobOptions {
       names = "--after",
       paramLabel = "ID",
       order = 104,
-      description = "Start once this job or sweep has succeeded; be cancelled if it does not.")
-  private @Nullable String after;
+      description =
+          "Start once this job or sweep has succeeded, counting reruns and waivers; be cancelled if"
+              + " it does not. Repeat it to wait for several.")
+  private List<String> after = new ArrayList<>();
 
   @Option(
       names = "--after-any",
       paramLabel = "ID",
       order = 105,
       description = "Start once this job or sweep has ended, however it ended.")
-  private @Nullable String afterAny;
+  private List<String> afterAny = new ArrayList<>();
+
+  @Option(
+      names = "--after-each",
+      paramLabel = "SWEEP",
+      order = 106,
+      description = "As --after, but each job waits only for the one with its index in this sweep.")
+  private @Nullable String afterEach;
 
   @Option(
       names = "--slots",
@@ -335,15 +346,14 @@ final class JobOptions {
   }
 
   private void addAfter(JobSpec.Builder spec) {
-    if (after != null && afterAny != null) {
-      throw CliException.usage("Give --after or --after-any, not both.");
-    }
-    String id = after != null ? after : afterAny;
-    if ("".equals(id)) {
+    if (after.contains("") || afterAny.contains("") || "".equals(afterEach)) {
       throw CliException.usage("The ID of --after is empty. Is a shell variable unset?");
     }
-    if (id != null) {
-      spec.setAfter(id).setAfterAny(afterAny != null);
+    if (after.size() + afterAny.size() == 1) {
+      spec.setAfter((after.isEmpty() ? afterAny : after).getFirst()).setAfterAny(after.isEmpty());
+    } else {
+      spec.addAllAfterAll(new TreeSet<>(after)).addAllAfterEnded(new TreeSet<>(afterAny));
     }
+    spec.setAfterEach(Strings.nullToEmpty(afterEach));
   }
 }

@@ -4,13 +4,17 @@ import java.util.List;
 import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.Delivered;
+import squall.core.proto.Filter;
 import squall.core.proto.Notice;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
+import squall.core.query.Family;
 import squall.core.query.RowFilters;
+import squall.core.query.Selection;
 import squall.core.state.Batch;
+import squall.core.state.Prerequisites;
 import squall.core.state.State;
 
 /** Carries out every command that is not about a lease, at most once for each key. */
@@ -19,11 +23,14 @@ public final class Orders {
   private final Leases leases;
   private final Submissions submissions;
   private final Actions actions;
+  private final Prerequisites.Gate gate;
 
   public Orders(State state, Leases leases, RowFilters rowFilters) {
     this.leases = leases;
     this.state = state;
-    submissions = new Submissions(state);
+    Selection all = rowFilters.selection(Filter.getDefaultInstance());
+    gate = (family, ended) -> new Family(family).notPassed(ended, all);
+    submissions = new Submissions(state, gate);
     actions = new Actions(state, submissions, rowFilters);
   }
 
@@ -53,7 +60,7 @@ public final class Orders {
     }
     state.dependants.settleSome(inTick, this::settle);
     state.dependants.ask();
-    state.prerequisites.announce();
+    state.prerequisites.announce(gate);
   }
 
   /** A sweep's part that was released may have waited for room by itself. */
@@ -123,9 +130,8 @@ public final class Orders {
       case PERMITS -> state.policies.receive(notice.getPermits());
       case AWAIT ->
           state.prerequisites.await(
-              notice.getSweep(), Codecs.bitmap(notice.getAwait()), notice.getFrom());
-      case ENDINGS ->
-          state.dependants.hear(notice.getSweep(), notice.getEndings(), notice.getFrom());
+              notice.getSweep(), Codecs.bitmap(notice.getAwait()), notice.getFrom(), gate);
+      case ENDINGS -> state.dependants.hear(notice.getSweep(), notice.getEndings());
       case FAILURES ->
           state.failureLimits.hear(notice.getSweep(), notice.getFailures(), notice.getFrom());
       case RECOUNT -> state.failureLimits.enforce(notice.getSweep());

@@ -2,6 +2,7 @@ package squall.core.command;
 
 import com.google.protobuf.ByteString;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.After;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.IndexRanges;
@@ -18,6 +19,7 @@ import squall.core.proto.SweepDefinition;
 import squall.core.state.Batch;
 import squall.core.state.Branches;
 import squall.core.state.Now;
+import squall.core.state.Prerequisites;
 import squall.core.state.State;
 import squall.core.state.SweepLists;
 
@@ -25,8 +27,10 @@ import squall.core.state.SweepLists;
 final class Submissions {
   private final State state;
   private final Now now;
+  private final Prerequisites.Gate gate;
 
-  Submissions(State state) {
+  Submissions(State state, Prerequisites.Gate gate) {
+    this.gate = gate;
     this.state = state;
     now = state.now;
   }
@@ -104,6 +108,7 @@ final class Submissions {
         create(
             id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
     state.families.add(batch);
+    state.dependants.addEach(batch);
     if (!hasRows && now.format() >= 3) {
       // Its notice was held up until they had expired. Without them a job would run wrongly.
       state.ledger.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
@@ -115,7 +120,7 @@ final class Submissions {
     BatchProgress progress =
         BatchProgress.newBuilder()
             .setTotal(jobs.getCardinality())
-            .setBlocked(!header.getSpec().getAfter().isEmpty())
+            .setBlocked(!After.of(header.getSpec()).isEmpty())
             .setJournalStart(state.journal.end())
             .build();
     int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
@@ -141,7 +146,7 @@ final class Submissions {
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }
-    state.prerequisites.deleted(batch);
+    state.prerequisites.deleted(batch, gate);
     state.failureLimits.deleted(batch);
     state.records.forget(batch);
     state.batches.delete(batch);

@@ -84,6 +84,22 @@ public record Family(List<Batch> members) {
     return runs;
   }
 
+  /** Of some indexes at which every run has ended, those that would fail a gate. */
+  public RoaringBitmap notPassed(RoaringBitmap ended, Selection selection) {
+    RoaringBitmap inDoubt = new RoaringBitmap();
+    members.forEach(member -> inDoubt.or(notPassed(member, ended)));
+    RoaringBitmap found = new RoaringBitmap();
+    fold(inDoubt, selection).forEach(share -> found.or(notPassed(share.batch, share.jobs)));
+    return found;
+  }
+
+  private static RoaringBitmap notPassed(Batch member, RoaringBitmap among) {
+    RoaringBitmap found = RoaringBitmap.and(among, member.failed());
+    found.andNot(member.waived());
+    found.or(member.cancelledAmong(among));
+    return found;
+  }
+
   static RoaringBitmap indexes(List<Share> shares) {
     return RoaringBitmap.or(shares.stream().map(Share::jobs).iterator());
   }

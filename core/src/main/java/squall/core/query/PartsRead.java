@@ -59,6 +59,7 @@ final class PartsRead extends Read {
     if (batch == null) {
       return;
     }
+    part.setAwaiting(batch.awaitingCount());
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
     List<Pool.Kind> startable =
         batch.pools().stream().map(Pool::kind).filter(batch::isStartable).toList();

@@ -129,6 +129,7 @@ public final class Queries {
     }
     Place.Builder place = reply.getPlaceBuilder().setBlocked(batch.blocked());
     Pool pool = batch.poolOf(ref.getIndex());
+    place.setAwaiting(pool != null && pool.kind().awaiting());
     if (pool != null && batch.isStartable(pool.kind())) {
       place.setLane(batch.laneKey(pool.kind()));
     }

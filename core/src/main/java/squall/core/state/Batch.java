@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
@@ -197,6 +198,7 @@ public final class Batch {
               .setPriority(pool.kind().priority())
               .setHeld(pool.kind().held())
               .setSuspect(pool.kind().suspect())
+              .setAwaiting(pool.kind().awaiting())
               .setSlots(pool.kind().slots())
               .setMemoryMib(pool.kind().memoryMib())
               .setJobs(Codecs.encode(pool.jobs())));
@@ -276,10 +278,28 @@ public final class Batch {
 
   /** Whether its jobs of this kind wait in a lane. */
   public boolean isStartable(Pool.Kind kind) {
-    return !blocked && !kind.held();
+    return !blocked && !kind.held() && !kind.awaiting();
   }
 
-  /** Whether any of its jobs are in a pool but in no lane, being held or blocked. */
+  /** How many of its jobs wait for their own in its {@code after_each}. */
+  public int awaitingCount() {
+    return awaitingPools().mapToInt(pool -> pool.jobs().getCardinality()).sum();
+  }
+
+  boolean hasAwaiting() {
+    return awaitingPools().findAny().isPresent();
+  }
+
+  RoaringBitmap awaitingAmong(RoaringBitmap indexes) {
+    return RoaringBitmap.or(
+        awaitingPools().map(pool -> RoaringBitmap.and(indexes, pool.jobs())).iterator());
+  }
+
+  private Stream<Pool> awaitingPools() {
+    return pools.stream().filter(pool -> pool.kind().awaiting());
+  }
+
+  /** Whether any of its jobs are in a pool but in no lane, being held, blocked or awaiting. */
   boolean hasSetAside() {
     return pools.stream().anyMatch(pool -> !isStartable(pool.kind()));
   }
@@ -515,7 +535,8 @@ public final class Batch {
             stored.getHeld(),
             stored.getSuspect(),
             stored.getSlots(),
-            stored.getMemoryMib());
+            stored.getMemoryMib(),
+            stored.getAwaiting());
     return new Pool(kind, Codecs.bitmap(stored.getJobs()));
   }
 

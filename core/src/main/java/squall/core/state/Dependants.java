@@ -1,19 +1,16 @@
 package squall.core.state;
 
-import static squall.core.state.Prerequisites.ALL_END;
-import static squall.core.state.Prerequisites.ALL_SUCCEED;
+import static squall.core.state.Prerequisites.ALL;
 
-import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
-import squall.api.JobSpec;
+import squall.api.After;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
@@ -23,12 +20,12 @@ import squall.core.proto.Act;
 import squall.core.proto.DueEvents;
 import squall.core.proto.Endings;
 import squall.core.proto.LaneRoom;
-import squall.core.proto.Notice;
+import squall.core.proto.Waiting;
 
 /**
- * The batches at home here that wait for their {@code after}. Each is stored under the event that
- * it waits for, and costs nothing until the {@link Prerequisites} of that event's partition say
- * that it has happened. All that they say is final, so hearing it twice is harmless.
+ * The batches here that wait for other jobs. Each is stored under the events that it waits for, and
+ * costs nothing until the answer to its {@link Questions} comes. A waiver or a rerun can change an
+ * answer, so a batch goes only by one that was given after it came.
  *
  * <p>A batch that is freed or released while there is no room for its lanes waits in the same way,
  * for the event that there is.
@@ -39,8 +36,8 @@ public final class Dependants {
 
   private static final int SETTLED_IN_ENTRY = 16;
 
-  /** In place of a dependant: the partitions in which a spread sweep's event has happened. */
-  private static final long PARTS_HEARD = 0;
+  /** In place of an event: each job of the dependant waits for the one with its index. */
+  private static final int EACH = -2;
 
   /** In place of a prerequisite: its events are the numbers of {@link LaneRoom}. */
   private static final long ROOM = 0;
@@ -51,19 +48,24 @@ public final class Dependants {
   private final Now now;
   private final Batches batches;
   private final Queues queues;
-  private final Outbox outbox;
+  private final Ledger ledger;
+  private final Questions questions;
   private final ArrayDeque<DueEvents> due;
 
-  /** The events that this entry is to ask about, by partition and batch. */
-  private final Map<Integer, Map<Long, RoaringBitmap>> questions = new TreeMap<>();
-
   Dependants(
-      Store store, Now now, Batches batches, Queues queues, Outbox outbox, List<DueEvents> due) {
+      Store store,
+      Now now,
+      Batches batches,
+      Queues queues,
+      Ledger ledger,
+      Questions questions,
+      List<DueEvents> due) {
     this.store = store;
     this.now = now;
     this.batches = batches;
     this.queues = queues;
-    this.outbox = outbox;
+    this.ledger = ledger;
+    this.questions = questions;
     this.due = new ArrayDeque<>(due);
   }
 
@@ -71,92 +73,54 @@ public final class Dependants {
     return due;
   }
 
-  /** Has a batch wait, if it is blocked. What it names has been seen in all its partitions. */
+  /**
+   * Has a batch at home here wait, if it is blocked. What it names has been seen in all its
+   * partitions.
+   */
   public void add(Batch dependant) {
-    if (!dependant.blocked) {
-      return;
+    List<After> afters = dependant.blocked ? After.of(dependant.spec()) : List.of();
+    if (afters.size() > 1) {
+      store.put(Keys.unmet(dependant.id), Ints.toByteArray(afters.size()));
     }
-    JobSpec spec = dependant.spec();
-    JobId job = JobId.parse(spec.getAfter(), now.partitions);
-    if (job != null) {
-      store.put(Keys.dependant(job.batch(), job.index(), dependant.id), NOTHING);
-      ask(job.partition(now.partitions), job.batch(), job.index());
-    } else {
-      BatchIds.parseSweep(spec.getAfter(), now.partitions)
-          .ifPresent(sweep -> add(dependant, sweep, spec.getAfterAny() ? ALL_END : ALL_SUCCEED));
-    }
-  }
-
-  private void add(Batch dependant, long sweep, int event) {
-    store.put(Keys.dependant(sweep, event, dependant.id), NOTHING);
-    byte[] partsHeard = Keys.dependant(sweep, event, PARTS_HEARD);
-    if (!BatchIds.isSpread(sweep)) {
-      ask(BatchIds.home(sweep), sweep, event);
-    } else if (store.get(partsHeard) == null) {
-      store.put(partsHeard, NOTHING);
-      for (int partition = 0; partition < now.partitions; partition++) {
-        ask(partition, sweep, event);
+    for (After after : afters) {
+      JobId job = JobId.parse(after.id(), now.partitions);
+      if (job != null) {
+        enlist(job.batch(), job.index(), dependant, after.anyEnd());
+        questions.askAboutJobs(job.batch(), RoaringBitmap.bitmapOf(job.index()));
+      }
+      for (long sweep : BatchIds.parseSweep(after.id(), now.partitions).stream().toArray()) {
+        enlist(sweep, ALL, dependant, after.anyEnd());
+        questions.askAboutAll(sweep);
       }
     }
   }
 
-  private void ask(int partition, long batch, int event) {
-    questions
-        .computeIfAbsent(partition, _ -> new TreeMap<>())
-        .computeIfAbsent(batch, _ -> new RoaringBitmap())
-        .add(event);
+  /** Has each job of a sweep's part wait, if the sweep has an {@code after_each}. */
+  public void addEach(Batch part) {
+    if (part.hasAwaiting()) {
+      long sweep = BatchIds.parseSweep(part.spec().getAfterEach(), now.partitions).orElseThrow();
+      enlist(sweep, EACH, part, false);
+      questions.askAboutJobs(sweep, part.all());
+    }
+  }
+
+  private void enlist(long prerequisite, int event, Batch dependant, boolean anyEnd) {
+    Waiting waiting = Waiting.newBuilder().setAsked(questions.next()).setAnyEnd(anyEnd).build();
+    store.put(Keys.dependant(prerequisite, event, dependant.id), waiting.toByteArray());
   }
 
   /** Posts this entry's questions. */
   public void ask() {
-    questions.forEach(
-        (partition, byBatch) ->
-            byBatch.forEach(
-                (batch, events) ->
-                    outbox.post(
-                        Notice.newBuilder()
-                            .setTo(partition)
-                            .setSweep(batch)
-                            .setAwait(Codecs.encode(events)))));
-    questions.clear();
+    questions.send();
   }
 
-  public void hear(long batch, Endings endings, int from) {
-    RoaringBitmap succeeded = Codecs.bitmap(endings.getSucceeded());
-    RoaringBitmap unsuccessful = Codecs.bitmap(endings.getUnsuccessful());
-    if (BatchIds.isSpread(batch)) {
-      if (succeeded.contains(ALL_SUCCEED) && !isLastPart(batch, ALL_SUCCEED, from)) {
-        succeeded.remove(ALL_SUCCEED);
-      }
-      if (unsuccessful.contains(ALL_SUCCEED)) {
-        store.delete(Keys.dependant(batch, ALL_SUCCEED, PARTS_HEARD));
-      }
-      boolean partEnded = succeeded.checkedRemove(ALL_END) || unsuccessful.checkedRemove(ALL_END);
-      if (partEnded && isLastPart(batch, ALL_END, from)) {
-        succeeded.add(ALL_END);
+  public void hear(long batch, Endings endings) {
+    for (DueEvents events : questions.hear(batch, endings)) {
+      due.add(events);
+      if (BatchIds.isSweep(batch) && Codecs.bitmap(events.getEvents()).first() != ALL) {
+        makeDue(events.toBuilder().setJobs(events.getEvents()), RoaringBitmap.bitmapOf(EACH));
       }
     }
-    DueEvents.Builder events = DueEvents.newBuilder().setBatch(batch);
-    makeDue(events, succeeded);
-    makeDue(
-        events.setProblem(endings.getForgotten() ? "was deleted" : "did not succeed"),
-        unsuccessful);
-  }
-
-  private boolean isLastPart(long sweep, int event, int partition) {
-    byte[] key = Keys.dependant(sweep, event, PARTS_HEARD);
-    byte[] stored = store.get(key);
-    if (stored == null) {
-      return false;
-    }
-    RoaringBitmap heard = Codecs.bitmap(ByteString.copyFrom(stored));
-    heard.add(partition);
-    if (heard.getCardinality() < now.partitions) {
-      store.put(key, Codecs.encode(heard).toByteArray());
-      return false;
-    }
-    store.delete(key);
-    return true;
   }
 
   private void makeDue(DueEvents.Builder batch, RoaringBitmap events) {
@@ -173,29 +137,122 @@ public final class Dependants {
       RoaringBitmap events = Codecs.bitmap(first.getEvents());
       while (room > 0 && !events.isEmpty()) {
         int event = events.first();
-        LongList found = waitingFor(first, event, room);
-        boolean stillNoRoom = false;
-        for (long id : found.toLongArray()) {
-          store.delete(Keys.dependant(first.getBatch(), event, id));
-          Batch dependant = batches.find(id);
-          if (dependant != null && dependant.blocked) {
-            Act verdict = verdict(dependant.spec(), first.getProblem());
-            if (verdict.getVerb() == Verb.VERB_CANCEL || !waitForRoom(dependant)) {
-              act.accept(dependant, verdict);
-            } else if (first.getBatch() == ROOM) {
-              stillNoRoom |= queues.roomNeeded(dependant).getNumber() == event;
-            }
+        Slice found = new Slice(first, events, room);
+        boolean more = found.dependants.size() == room;
+        for (var dependant : found.dependants.entrySet()) {
+          first.setLastDependant(dependant.getKey());
+          if (first.getBatch() == ROOM) {
+            more &= tryForRoom(event, dependant.getKey(), act);
+          } else if (dependant.getValue().getAsked() <= first.getHeard()) {
+            settle(first, event, dependant.getKey(), dependant.getValue(), act);
           }
-          first.setLastDependant(id);
         }
-        if (found.size() < room || stillNoRoom) {
-          events.remove(event);
+        if (!more) {
+          events.remove(0L, found.nextEvent);
           first.clearLastDependant();
         }
-        room -= Math.max(1, found.size());
+        room -= Math.max(1, found.dependants.size());
       }
       makeDue(first, events);
     }
+  }
+
+  /** The next few dependants of the first of some events. */
+  private final class Slice {
+    final Map<Long, Waiting> dependants = new LinkedHashMap<>();
+
+    /** No later event below this has a dependant, so millions of events may take one step. */
+    long nextEvent = 1L << Integer.SIZE;
+
+    Slice(DueEvents.Builder due, RoaringBitmap events, int limit) {
+      int event = events.first();
+      store.scan(
+          Keys.dependant(due.getBatch(), event, due.getLastDependant() + 1),
+          Keys.dependant(due.getBatch(), events.last(), Long.MAX_VALUE),
+          (key, value) -> {
+            if (Keys.dependantsEvent(key) != event) {
+              nextEvent = Integer.toUnsignedLong(Keys.dependantsEvent(key));
+              return false;
+            }
+            dependants.put(Keys.lastNumber(key), Codecs.parse(Waiting.parser(), value));
+            return dependants.size() < limit;
+          });
+      if (dependants.size() == limit) {
+        nextEvent = Integer.toUnsignedLong(event) + 1;
+      }
+    }
+  }
+
+  private void settle(
+      DueEvents.Builder events, int event, long id, Waiting how, BiConsumer<Batch, Act> act) {
+    Batch dependant = batches.find(id);
+    if (event == EACH && dependant != null) {
+      settleEach(events, dependant);
+      if (dependant.hasAwaiting()) {
+        return;
+      }
+    }
+    store.delete(Keys.dependant(events.getBatch(), event, id));
+    if (event == EACH) {
+      return;
+    }
+    boolean last = countDown(id);
+    if (dependant == null || !dependant.blocked) {
+      return;
+    }
+    Act.Builder verdict = Act.newBuilder().setUnblock(true);
+    if (!events.getProblem().isEmpty() && !how.getAnyEnd()) {
+      long batch = events.getBatch();
+      String what = event == ALL ? BatchIds.sweepText(batch) : new JobId(batch, event).toString();
+      act.accept(
+          dependant, verdict.setVerb(Verb.VERB_CANCEL).setReason(reason(what, events)).build());
+    } else if (last && !waitForRoom(dependant)) {
+      act.accept(dependant, verdict.build());
+    }
+  }
+
+  private void settleEach(DueEvents.Builder events, Batch part) {
+    RoaringBitmap jobs = part.awaitingAmong(Codecs.bitmap(events.getJobs()));
+    if (jobs.isEmpty()) {
+      return;
+    }
+    if (events.getProblem().isEmpty()) {
+      beforeRelease(part);
+      ledger.reclassify(part, jobs, kind -> kind.withAwaiting(false));
+    } else {
+      String what = "the job with its index in " + BatchIds.sweepText(events.getBatch());
+      ledger.cancel(part, jobs, reason(what, events));
+    }
+  }
+
+  private static String reason(String prerequisite, DueEvents.Builder events) {
+    return "it was to run after " + prerequisite + ", which " + events.getProblem();
+  }
+
+  /** One of a batch's prerequisites has ended. Returns whether it was the last. */
+  private boolean countDown(long dependant) {
+    byte[] stored = store.get(Keys.unmet(dependant));
+    int left = stored == null ? 0 : Ints.fromByteArray(stored) - 1;
+    if (left > 1) {
+      store.put(Keys.unmet(dependant), Ints.toByteArray(left));
+    } else if (left == 1) {
+      store.delete(Keys.unmet(dependant));
+    }
+    return left == 0;
+  }
+
+  /** Returns false if it waits again for the same room, as those behind it would. */
+  private boolean tryForRoom(int event, long id, BiConsumer<Batch, Act> act) {
+    store.delete(Keys.dependant(ROOM, event, id));
+    Batch dependant = batches.find(id);
+    if (dependant == null || !dependant.blocked) {
+      return true;
+    }
+    if (waitForRoom(dependant)) {
+      return queues.roomNeeded(dependant).getNumber() != event;
+    }
+    act.accept(dependant, Act.newBuilder().setUnblock(true).build());
+    return true;
   }
 
   /** Those that wait for room try again, in order, until one still finds none. */
@@ -207,10 +264,10 @@ public final class Dependants {
         RoaringBitmap.bitmapOfRange(0, LaneRoom.LANE_ROOM_NONE_VALUE));
   }
 
-  /** Blocks a batch whose queued jobs are all held, if there is no room for their lanes. */
+  /** Blocks a batch that has no job in a lane, if there is no room for its lanes. */
   public void beforeRelease(Batch batch) {
     if (!batch.blocked
-        && batch.pools.stream().allMatch(pool -> pool.kind().held())
+        && batch.pools.stream().noneMatch(pool -> batch.isStartable(pool.kind()))
         && waitForRoom(batch)) {
       batch.blocked = true;
       batches.changed(batch);
@@ -226,23 +283,5 @@ public final class Dependants {
       store.put(Keys.dependant(ROOM, needed, batch.id), NOTHING);
     }
     return room > needed;
-  }
-
-  private LongList waitingFor(DueEvents.Builder events, int event, int limit) {
-    LongList found = new LongArrayList();
-    store.scan(
-        Keys.dependant(events.getBatch(), event, events.getLastDependant() + 1),
-        Keys.dependant(events.getBatch(), event, Long.MAX_VALUE),
-        (key, _) -> found.add(Keys.lastNumber(key)) && found.size() < limit);
-    return found;
-  }
-
-  private static Act verdict(JobSpec dependant, String problem) {
-    Act.Builder act = Act.newBuilder().setUnblock(true);
-    if (!problem.isEmpty() && !dependant.getAfterAny()) {
-      act.setVerb(Verb.VERB_CANCEL)
-          .setReason("it was to run after " + dependant.getAfter() + ", which " + problem);
-    }
-    return act.build();
   }
 }

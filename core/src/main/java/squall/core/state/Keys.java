@@ -105,6 +105,21 @@ final class Keys {
     return table('D', 20).putLong(prerequisite).putInt(event).putLong(batch).array();
   }
 
+  /** The event in such a key. */
+  static int dependantsEvent(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1 + Long.BYTES);
+  }
+
+  /** How many prerequisites a batch still waits for, if that is more than one. */
+  static byte[] unmet(long batch) {
+    return numbered('u', batch);
+  }
+
+  /** The round of questions about a spread sweep that is under way. */
+  static byte[] round(long sweep) {
+    return numbered('r', sweep);
+  }
+
   /** How a deleted batch had ended. */
   static byte[] deleted(long batch) {
     return numbered('G', batch);

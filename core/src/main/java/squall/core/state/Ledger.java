@@ -1,6 +1,7 @@
 package squall.core.state;
 
 import com.google.common.base.Preconditions;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -105,12 +106,12 @@ public final class Ledger {
       queues.change(batch.queue()).unfinished += batch.total;
       Totals.Builder totals = queues.changeTotals();
       totals.setSubmitted(totals.getSubmitted() + batch.total);
-      if (batch.hasRowSettings()) {
-        rowGroups.split(batch, jobs).forEach((kind, alike) -> addToPool(batch, kind, alike, false));
-      } else {
-        addToPool(
-            batch, new Pool.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs, false);
-      }
+      boolean awaiting = !batch.spec().getAfterEach().isEmpty();
+      Map<Pool.Kind, RoaringBitmap> byKind =
+          batch.hasRowSettings()
+              ? rowGroups.split(batch, jobs)
+              : Map.of(new Pool.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs);
+      byKind.forEach((kind, alike) -> addToPool(batch, kind.withAwaiting(awaiting), alike, false));
       batches.recount(batch);
     }
   }
@@ -237,6 +238,7 @@ public final class Ledger {
     }
     retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
     journal.add(batch.id, job.index);
+    prerequisites.ended(batch, job.index);
     countEnded(batch, 1);
   }
 
@@ -254,6 +256,7 @@ public final class Ledger {
     if (count > 0) {
       batch.addCancelled(reason, cancelled);
       journal.addAll(batch.id, cancelled);
+      prerequisites.ended(batch, cancelled);
       countEnded(batch, count);
     }
     return count;
@@ -325,7 +328,6 @@ public final class Ledger {
   private void countEnded(Batch batch, int jobs) {
     batch.ended += jobs;
     batches.changed(batch);
-    prerequisites.ended(batch);
     if (batch.hasEnded()) {
       batches.allEnded(batch);
     }

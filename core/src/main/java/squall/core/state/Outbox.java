@@ -90,6 +90,11 @@ public final class Outbox {
     last = Math.max(last, now.wallMs * NUMBERS_IN_MS) + LEAST_SKIPPED;
   }
 
+  /** The number of the last notice from a partition that has been heeded, or is being so. */
+  long heard(int from) {
+    return heard[from];
+  }
+
   long nextSequence() {
     return last + 1;
   }

@@ -8,18 +8,25 @@ import squall.api.JobSpecOrBuilder;
 /** The queued jobs of one batch that are alike in where they wait. */
 public final class Pool {
   /**
-   * Unless they are held, jobs of one kind wait in one lane.
+   * Unless they are held or awaiting, jobs of one kind wait in one lane.
    *
    * @param slots 0 unless its sweep has settings by row, and so is {@code memoryMib}
+   * @param awaiting each waits for the job with its index in another sweep
    */
-  public record Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
+  public record Kind(
+      int priority, boolean held, boolean suspect, int slots, int memoryMib, boolean awaiting) {
     /** Those of one size are neighbours. */
     static final Comparator<Kind> ORDER =
         Comparator.comparingInt(Kind::slots)
             .thenComparingInt(Kind::memoryMib)
             .thenComparingInt(Kind::priority)
             .thenComparing(Kind::held)
-            .thenComparing(Kind::suspect);
+            .thenComparing(Kind::suspect)
+            .thenComparing(Kind::awaiting);
+
+    public Kind(int priority, boolean held, boolean suspect, int slots, int memoryMib) {
+      this(priority, held, suspect, slots, memoryMib, false);
+    }
 
     /** Of a new job that has the settings of its row. */
     public static Kind ofRow(JobSpecOrBuilder job) {
@@ -27,11 +34,15 @@ public final class Pool {
     }
 
     public Kind withPriority(int other) {
-      return new Kind(other, held, suspect, slots, memoryMib);
+      return new Kind(other, held, suspect, slots, memoryMib, awaiting);
     }
 
     public Kind withHeld(boolean other) {
-      return new Kind(priority, other, suspect, slots, memoryMib);
+      return new Kind(priority, other, suspect, slots, memoryMib, awaiting);
+    }
+
+    Kind withAwaiting(boolean other) {
+      return new Kind(priority, held, suspect, slots, memoryMib, other);
     }
   }
 

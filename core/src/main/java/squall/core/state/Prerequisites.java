@@ -1,6 +1,7 @@
 package squall.core.state;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
@@ -10,105 +11,158 @@ import squall.core.proto.Endings;
 import squall.core.proto.Notice;
 
 /**
- * Tells partitions how the jobs that their {@link Dependants} wait for have ended. A notice leaves
- * with the entry that ends the job. A deleted batch leaves a record of how it ended, so a question
- * gets the same answer however late it comes.
+ * Tells partitions how the jobs that their {@link Dependants} wait for have ended, counting reruns
+ * and waivers. A notice leaves with the entry that ends the job. A deleted batch leaves a record of
+ * how it ended, so a question gets the same answer however late it comes.
  *
- * <p>What is awaited is an <i>event</i>: the end of the job with some index, or one of the two
- * below.
+ * <p>What is awaited is an <i>event</i>: the end of every run at some index, or {@link #ALL}.
  */
 public final class Prerequisites {
-  /** All of a batch's jobs in one partition have succeeded, or one has ended otherwise. */
-  static final int ALL_SUCCEED = -1;
+  /** The end of all of a batch's jobs in one partition, and of those of its reruns. */
+  static final int ALL = -1;
 
-  /** They have all ended. */
-  static final int ALL_END = -2;
+  /** Judges a batch and its reruns as a gate does. */
+  public interface Gate {
+    /** A new set of the indexes that do not pass, of some at which every run has ended. */
+    RoaringBitmap notPassed(List<Batch> family, RoaringBitmap ended);
+  }
 
   private final Store store;
   private final Now now;
   private final Batches batches;
+  private final Families families;
   private final Outbox outbox;
 
-  /** Awaited batches that this entry has changed, and thereby keeps in memory. */
-  private final Map<Long, Batch> changed = new TreeMap<>();
+  /** By batch: the jobs that this entry has ended, and that somebody may wait for. */
+  private final Map<Long, RoaringBitmap> ended = new TreeMap<>();
 
-  Prerequisites(Store store, Now now, Batches batches, Outbox outbox) {
+  Prerequisites(Store store, Now now, Batches batches, Families families, Outbox outbox) {
     this.store = store;
     this.now = now;
     this.batches = batches;
+    this.families = families;
     this.outbox = outbox;
   }
 
-  /** Takes a partition's question about some events. */
-  public void await(long id, RoaringBitmap events, int partition) {
+  /** Takes a partition's question about some events, and answers for those that have happened. */
+  public void await(long id, RoaringBitmap events, int partition, Gate gate) {
     Batch batch = batches.find(id);
-    if (batch != null) {
-      batch.addAwaited(partition, events);
-      batches.changed(batch);
-      changed.put(id, batch);
+    if (batch == null) {
+      byte[] record = store.get(Keys.deleted(id));
+      RoaringBitmap bad = record == null ? events : Codecs.bitmap(ByteString.copyFrom(record));
+      tell(partition, id, events, bad, Endings.newBuilder().setForgotten(record == null));
       return;
     }
-    byte[] record = store.get(Keys.deleted(id));
-    RoaringBitmap unsuccessful =
-        record == null
-            ? events
-            : RoaringBitmap.and(events, Codecs.bitmap(ByteString.copyFrom(record)));
-    Endings.Builder endings = endings(RoaringBitmap.andNot(events, unsuccessful), unsuccessful);
-    tell(partition, id, endings.setForgotten(record == null));
+    batches.changed(batch);
+    events.andNot(answer(batch, partition, events, gate, false));
+    if (!events.isEmpty()) {
+      batch.addAwaited(partition, events);
+    }
   }
 
-  /** Some of the batch's jobs have ended. */
-  void ended(Batch batch) {
+  void ended(Batch batch, int index) {
+    if (mayBeAwaited(batch)) {
+      ended.computeIfAbsent(batch.id, _ -> RoaringBitmap.bitmapOf(ALL)).add(index);
+    }
+  }
+
+  void ended(Batch batch, RoaringBitmap jobs) {
+    if (mayBeAwaited(batch)) {
+      ended.computeIfAbsent(batch.id, _ -> RoaringBitmap.bitmapOf(ALL)).or(jobs);
+    }
+  }
+
+  private boolean mayBeAwaited(Batch batch) {
+    return !batch.awaited.isEmpty() || (batch.isRerun() && now.format >= 3);
+  }
+
+  /**
+   * Keeps which of its events were unsuccessful, as are those that still wait for a rerun. Usually
+   * that is an empty value.
+   */
+  public void deleted(Batch batch, Gate gate) {
+    if (now.format < 3) {
+      return;
+    }
+    batches.changed(batch);
+    announce(gate);
+    List<Batch> family = families.members(batch);
+    RoaringBitmap bad = batch.all().clone();
+    bad.add(ALL);
+    RoaringBitmap over = happened(family, bad);
+    bad.andNot(over);
+    bad.or(unsuccessful(family, over, gate));
+    store.put(Keys.deleted(batch.id), Codecs.encode(bad).toByteArray());
+    batch.awaited.forEach(
+        (to, events) -> tell(to, batch.id, events, bad, Endings.newBuilder().setWaited(true)));
+  }
+
+  /** Posts what has happened in this entry. A rerun's jobs concern all that it descends from. */
+  public void announce(Gate gate) {
+    ended.forEach(
+        (id, events) -> {
+          for (Batch batch = batches.find(id); batch != null; batch = families.original(batch)) {
+            announce(batch, events, gate);
+          }
+        });
+    ended.clear();
+  }
+
+  private void announce(Batch batch, RoaringBitmap events, Gate gate) {
     if (!batch.awaited.isEmpty()) {
-      changed.put(batch.id, batch);
-    }
-  }
-
-  /** Keeps which of its events were unsuccessful. Usually that is an empty value. */
-  public void deleted(Batch batch) {
-    if (now.format >= 3) {
-      RoaringBitmap events = batch.all().clone();
-      events.add(ALL_SUCCEED);
-      store.put(Keys.deleted(batch.id), Codecs.encode(unsuccessful(batch, events)).toByteArray());
-    }
-  }
-
-  /** Posts what has happened in this entry, in one notice for each batch and partition. */
-  public void announce() {
-    for (Batch batch : changed.values()) {
-      batch.awaited.forEach((partition, events) -> announce(batch, partition, events));
+      batches.changed(batch);
+      batch.awaited.forEach(
+          (to, awaited) ->
+              awaited.andNot(answer(batch, to, RoaringBitmap.and(awaited, events), gate, true)));
       batch.awaited.values().removeIf(RoaringBitmap::isEmpty);
     }
-    changed.clear();
   }
 
-  private void announce(Batch batch, int partition, RoaringBitmap awaited) {
-    RoaringBitmap unsuccessful = unsuccessful(batch, awaited);
-    awaited.andNot(unsuccessful);
-    RoaringBitmap succeeded =
-        batch.hasEnded() ? awaited.clone() : RoaringBitmap.and(awaited, batch.succeeded);
-    awaited.andNot(succeeded);
-    if (!succeeded.isEmpty() || !unsuccessful.isEmpty()) {
-      tell(partition, batch.id, endings(succeeded, unsuccessful));
+  /** Tells of those of some events that have happened, and returns them. */
+  private RoaringBitmap answer(
+      Batch batch, int partition, RoaringBitmap events, Gate gate, boolean waited) {
+    List<Batch> family = families.members(batch);
+    RoaringBitmap over = happened(family, events);
+    if (!over.isEmpty()) {
+      RoaringBitmap bad = unsuccessful(family, over, gate);
+      tell(partition, batch.id, over, bad, Endings.newBuilder().setWaited(waited));
     }
+    return over;
   }
 
-  private static RoaringBitmap unsuccessful(Batch batch, RoaringBitmap events) {
-    RoaringBitmap found = RoaringBitmap.and(events, batch.failed);
-    found.or(RoaringBitmap.and(events, batch.cancelled()));
-    if (events.contains(ALL_SUCCEED) && batch.ended > batch.succeeded.getCardinality()) {
-      found.add(ALL_SUCCEED);
+  private static RoaringBitmap happened(List<Batch> family, RoaringBitmap events) {
+    RoaringBitmap over = events.clone();
+    for (Batch member : family) {
+      if (!member.hasEnded()) {
+        RoaringBitmap open = RoaringBitmap.and(over, member.all());
+        open.andNot(member.succeeded);
+        open.andNot(member.failed);
+        open.andNot(member.cancelledAmong(open));
+        over.andNot(open);
+        over.remove(ALL);
+      }
     }
-    return found;
+    return over;
   }
 
-  private static Endings.Builder endings(RoaringBitmap succeeded, RoaringBitmap unsuccessful) {
-    return Endings.newBuilder()
-        .setSucceeded(Codecs.encode(succeeded))
-        .setUnsuccessful(Codecs.encode(unsuccessful));
+  private static RoaringBitmap unsuccessful(List<Batch> family, RoaringBitmap over, Gate gate) {
+    if (family.stream().allMatch(member -> member.ended == member.succeeded.getCardinality())) {
+      return new RoaringBitmap();
+    }
+    boolean whole = over.contains(ALL);
+    RoaringBitmap bad = gate.notPassed(family, whole ? family.getFirst().all() : over);
+    if (whole && !bad.isEmpty()) {
+      bad.add(ALL);
+    }
+    return bad;
   }
 
-  private void tell(int partition, long batch, Endings.Builder endings) {
+  private void tell(
+      int partition, long batch, RoaringBitmap events, RoaringBitmap bad, Endings.Builder endings) {
+    endings
+        .setSucceeded(Codecs.encode(RoaringBitmap.andNot(events, bad)))
+        .setUnsuccessful(Codecs.encode(RoaringBitmap.and(events, bad)))
+        .setHeard(outbox.heard(partition));
     outbox.post(Notice.newBuilder().setTo(partition).setSweep(batch).setEndings(endings));
   }
 }

@@ -80,8 +80,7 @@ public final class State {
     attempts = new Attempts(store);
     provisionalResults = new ProvisionalResults(store);
     outbox = new Outbox(store, now, queues, image.getOutbox());
-    prerequisites = new Prerequisites(store, now, batches, outbox);
-    dependants = new Dependants(store, now, batches, queues, outbox, image.getDueList());
+    prerequisites = new Prerequisites(store, now, batches, families, outbox);
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     ledger =
@@ -98,6 +97,8 @@ public final class State {
             prerequisites,
             new StartOrder(lengths),
             rowGroups);
+    Questions questions = new Questions(store, now, outbox);
+    dependants = new Dependants(store, now, batches, queues, ledger, questions, image.getDueList());
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now, lengths, rowGroups);

@@ -85,9 +85,9 @@ public final class WholeQueues {
   public void list(Batch batch) {
     if (batch.unlisted != null) {
       journal.addLate(batch.id, batch.unlisted, Math.max(1, batch.unlistedSince));
+      prerequisites.ended(batch, batch.unlisted);
       batch.unlisted = null;
       batches.allEnded(batch);
-      prerequisites.ended(batch);
     }
   }
 

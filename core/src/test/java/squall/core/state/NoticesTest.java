@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
@@ -31,6 +32,7 @@ import squall.core.model.Codecs;
 import squall.core.model.Entry;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
+import squall.core.proto.BatchProgress;
 import squall.core.proto.Commands;
 import squall.core.proto.Delivered;
 import squall.core.proto.Image;
@@ -70,7 +72,7 @@ class NoticesTest {
   }
 
   @Test
-  void aSpreadSweepFreesItsDependantsWhenTheLastPartEndsAndCancelsThemAtTheFirstFailure() {
+  void aSpreadSweepFreesOrCancelsItsDependantsWhenTheLastPartEnds() {
     String sweep = BatchIds.sweepText(spread(first, spec(), 0));
     deliverAll();
     JobId ship = second.submitOne(spec().setAfter(sweep));
@@ -84,12 +86,57 @@ class NoticesTest {
     third.complete(last.get(0), 1, "");
     third.complete(last.get(1), 0, "");
     deliverAll();
-    assertThat(second.job(ship).getState()).isEqualTo(JOB_STATE_CANCELLED);
+    assertThat(second.job(ship).getState()).isEqualTo(JobState.JOB_STATE_QUEUED);
     assertThat(second.lease(9)).isEmpty();
 
     third.complete(last.get(2), 0, "");
     deliverAll();
+    assertThat(second.job(ship).getState()).isEqualTo(JOB_STATE_CANCELLED);
     assertThat(second.lease(9)).map(second::id).containsExactly(tidy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ":1"})
+  void anAnswerFromBeforeAWaiverCancelsNobodyWhoCameAfterIt(String job) {
+    long sweep = spread(first, spec(), 0);
+    deliverAll();
+    first.lease(3).forEach(lease -> first.complete(lease, 1, ""));
+    runAll(second);
+    runAll(third);
+    JobSpec.Builder after = spec().setAfter(BatchIds.sweepText(sweep) + job);
+    JobId early = second.submitOne(after);
+    deliverAll(second, first);
+
+    first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_WAIVE));
+    JobId late = second.submitOne(after);
+    deliverAll();
+
+    assertThat(second.job(early).getState()).isEqualTo(JOB_STATE_CANCELLED);
+    assertThat(second.lease(9)).map(second::id).containsExactly(late);
+  }
+
+  @Test
+  void aRerunInAnImageOfFormat3CountsInEveryPartition() {
+    long sweep = spread(first, spec(), 0);
+    deliverAll();
+    shards.forEach(NoticesTest::runAll);
+    SweepDefinition.Builder rerun = SweepDefinition.newBuilder().setIndexes("65").setSpread(true);
+    first.submit(Shard.sweep(spec(), rerun.setRerunOf(sweep)));
+    deliverAll();
+    second.complete(second.lease(), 1, "");
+    second.restless.restart(0);
+    MemoryStore store = second.restless.store;
+    byte[] stored = Objects.requireNonNull(store.get(Keys.progress(sweep)));
+    BatchProgress.Builder part = Codecs.parse(BatchProgress.parser(), stored).toBuilder();
+    store.put(Keys.progress(sweep), part.clearReruns().build().toByteArray());
+    Image image = Codecs.parse(Image.parser(), Objects.requireNonNull(store.get(Keys.IMAGE)));
+    store.put(Keys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
+    second.restless.reopen();
+
+    JobId ship = third.submitOne(spec().setAfter(BatchIds.sweepText(sweep)));
+    deliverAll();
+
+    assertThat(third.job(ship).getState()).isEqualTo(JOB_STATE_CANCELLED);
   }
 
   @Test
@@ -262,7 +309,7 @@ class NoticesTest {
     }
     deliverAll();
     for (Shard shard : shards) {
-      assertThat(shard.steady.store.keys.keySet()).noneMatch(k -> k[0] == 'D' || k[0] == 'O');
+      assertThat(shard.steady.store.keys.keySet()).noneMatch(k -> "DOru".indexOf(k[0]) >= 0);
     }
   }
 

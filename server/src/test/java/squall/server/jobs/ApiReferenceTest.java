@@ -100,6 +100,8 @@ class ApiReferenceTest {
         + row("A job's command and settings", bytes(Limits.JOB_BYTES))
         + row("A row", bytes(Limits.ROW_BYTES))
         + row("A key, name, queue, label or tag", number(Limits.NAME_BYTES) + " bytes")
+        + row("A waiver's reason", bytes(Limits.REASON_BYTES))
+        + row("Dependencies in one submission", number(Limits.DEPENDENCIES))
         + row("The files of a submission", bytes(Limits.FILES_BYTES))
         + row("A checkpoint", bytes(Limits.CHECKPOINT_BYTES))
         + row("A result's output", bytes(Limits.OUTPUT_BYTES))

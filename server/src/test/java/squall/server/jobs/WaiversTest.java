@@ -193,5 +193,7 @@ class WaiversTest {
     String job = desk.submit(job("test"));
 
     assertRefused(400, () -> desk.waive(id(job), " ")).contains("needs a `reason`");
+    assertRefused(400, () -> desk.submit(job("x").addSkipOn(0))).contains("success");
+    assertRefused(400, () -> desk.submit(job("x").addSkipOn(4).addRetryOn(4))).contains("both");
   }
 }

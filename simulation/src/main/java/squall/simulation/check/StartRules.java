@@ -6,8 +6,10 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Set;
+import squall.api.After;
 import squall.api.Counts;
-import squall.api.JobSpec;
+import squall.api.Ids;
+import squall.api.JobCounts;
 import squall.api.JobState;
 import squall.api.Lease;
 import squall.core.model.BatchIds;
@@ -58,8 +60,10 @@ public final class StartRules {
       if (BatchIds.isSweep(job.batch())) {
         checkSweepCap(job.batch());
       }
-      if (!lease.getSpec().getAfter().isEmpty()) {
-        checkAfter(job, lease.getSpec());
+      After.of(lease.getSpec()).forEach(after -> checkAfter(job, after));
+      String each = lease.getSpec().getAfterEach();
+      if (!each.isEmpty()) {
+        checkAfter(job, new After(Ids.ofSweepJob(each, job.index()), false));
       }
     }
   }
@@ -129,12 +133,12 @@ public final class StartRules {
         running <= cap, Check.MAY_START, "%s runs %d with a cap of %d.", what, running, cap);
   }
 
-  private void checkAfter(JobId job, JobSpec spec) {
-    Counts before = truth.counts(spec.getAfter());
+  /** A rerun that came later may be running by now, so a run that passed at any time will do. */
+  private void checkAfter(JobId job, After after) {
+    Counts before = truth.counts(after.id());
     boolean ready =
-        spec.getAfterAny()
-            ? before.getQueued() + before.getRunning() == 0
-            : before.getSucceeded() == before.getTotal();
-    trace.require(ready, Check.MAY_START, "%s did not wait for %s.", job, spec.getAfter());
+        JobCounts.allEnded(before)
+            && (after.anyEnd() || truth.everPassed(after.id()) == before.getTotal());
+    trace.require(ready, Check.MAY_START, "%s did not wait for %s.", job, after.id());
   }
 }

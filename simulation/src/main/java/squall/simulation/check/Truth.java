@@ -4,13 +4,16 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobState;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.PoolKeys;
+import squall.core.proto.Filter;
 import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.JobsQuery;
@@ -18,6 +21,8 @@ import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.QueueHint;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.Scope;
 
 /** The jobs as they are after every entry that any replica has applied. No server sees this. */
 public final class Truth {
@@ -76,6 +81,29 @@ public final class Truth {
     askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))
         .forEach(reply -> JobCounts.add(sum, reply.getParts(0).getCounts()));
     return sum.build();
+  }
+
+  /** At how many indexes of a sweep, or of one job, some run has succeeded or been waived. */
+  long everPassed(String id) {
+    OptionalLong sweep = BatchIds.parseSweep(id, partitions.size());
+    Filter.Builder filter = Filter.newBuilder().putWhere("state", "succeeded,waived");
+    if (sweep.isEmpty()) {
+      filter.setIndexes(Integer.toString(parse(id).index()));
+    }
+    return selectWithReruns(sweep.orElseGet(() -> parse(id).batch()), filter).getCardinality();
+  }
+
+  private RoaringBitmap selectWithReruns(long batch, Filter.Builder filter) {
+    RoaringBitmap found = new RoaringBitmap();
+    Scope.Builder scope = Scope.newBuilder().setBatch(batch).setFilter(filter);
+    askAll(Query.newBuilder().setSelect(ScanQuery.newBuilder().setScope(scope)))
+        .forEach(reply -> found.or(Codecs.bitmap(reply.getBitmap())));
+    partition(BatchIds.home(batch))
+        .query(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))
+        .getParts(0)
+        .getRerunsList()
+        .forEach(rerun -> found.or(selectWithReruns(rerun, filter)));
+    return found;
   }
 
   /** A queue's part in each partition. */

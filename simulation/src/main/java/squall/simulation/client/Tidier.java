@@ -2,16 +2,12 @@ package squall.simulation.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import squall.api.ActReply;
 import squall.api.ActRequest;
-import squall.api.CompleteRequest;
 import squall.api.Counts;
-import squall.api.Done;
+import squall.api.JobCounts;
 import squall.api.JobSpec;
-import squall.api.Lease;
-import squall.api.LeaseReply;
-import squall.api.LeaseRequest;
 import squall.api.Selector;
 import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
@@ -33,15 +29,16 @@ public final class Tidier {
   private final Stage stage;
   private final Wire wire;
   private final String name;
+  private final OwnJobs own;
   private final List<Answered> answered = new ArrayList<>();
   private int roundsLeft;
-  private int keys;
 
   /** It starts at once, in a queue of this name. */
   public Tidier(Stage stage, Wire wire, String name, int rounds) {
     this.stage = stage;
     this.wire = wire;
     this.name = name;
+    own = new OwnJobs(stage, wire, name);
     roundsLeft = rounds;
     round();
   }
@@ -52,8 +49,8 @@ public final class Tidier {
 
   private void round() {
     boolean large = stage.oneIn(3);
-    submit(
-        sweep(job(name), large ? SPREAD : stage.between(1, 3)),
+    own.submit(
+        own.sweep(job(name), "1-" + (large ? SPREAD : stage.between(1, 3))),
         build -> repeatAny(build, () -> addTestAndEnd(build, large)));
   }
 
@@ -61,9 +58,9 @@ public final class Tidier {
   private void addTestAndEnd(String build, boolean cancel) {
     boolean afterAny = stage.oneIn(3);
     JobSpec.Builder job = job(name + " tests").setAfter(build).setAfterAny(afterAny);
-    SubmitSweepRequest request = sweep(job, 1);
+    SubmitSweepRequest request = own.sweep(job, "1");
     Runnable testLast =
-        () -> end(build, cancel, () -> submit(request, test -> tidy(build, test, afterAny)));
+        () -> end(build, cancel, () -> own.submit(request, test -> tidy(build, test, afterAny)));
     if (stage.oneIn(2)) {
       // Builds can fill the memory for waiting jobs, and then only their end makes room.
       offer(request, test -> end(build, cancel, () -> tidy(build, test, afterAny)), testLast);
@@ -99,18 +96,21 @@ public final class Tidier {
   }
 
   private void tidy(String build, String test, boolean afterAny) {
-    Counts built = counts(build);
+    Counts built = own.counts(build);
     boolean mayRun = afterAny || built.getSucceeded() == built.getTotal();
     Runnable judge =
         () -> {
-          boolean ran = counts(test).getCancelled() == 0;
+          boolean ran = own.counts(test).getCancelled() == 0;
           stage
               .trace()
               .require(ran == mayRun, Check.MAY_START, "%s ran: %s, after %s", test, ran, built);
           stage
               .trace()
               .require(
-                  counts(build).getTotal() == 0, Check.FORWARD_ONLY, "%s is not deleted.", build);
+                  own.counts(build).getTotal() == 0,
+                  Check.FORWARD_ONLY,
+                  "%s is not deleted.",
+                  build);
           stage.trace().count("builds deleted before their tests", 1);
           if (--roundsLeft > 0) {
             round();
@@ -132,11 +132,11 @@ public final class Tidier {
       return;
     }
     Answered first = stage.any(answered);
-    Counts before = counts(build);
-    send(
+    Counts before = own.counts(build);
+    own.act(
         first.request,
         changed -> {
-          Counts after = counts(build);
+          Counts after = own.counts(build);
           boolean spared =
               after.getTotal() == before.getTotal()
                   && after.getCancelled() == before.getCancelled();
@@ -158,9 +158,8 @@ public final class Tidier {
   }
 
   private void act(Verb verb, Selector.Builder target, Runnable done) {
-    ActRequest request =
-        ActRequest.newBuilder().setVerb(verb).setSelector(target).setKey(nextKey()).build();
-    send(
+    ActRequest request = own.request(verb, target).build();
+    own.act(
         request,
         changed -> {
           answered.add(new Answered(request, changed));
@@ -168,70 +167,18 @@ public final class Tidier {
         });
   }
 
-  private void send(ActRequest request, Consumer<Long> done) {
-    wire.<ActReply>demand(
-        "An action",
-        Check.KEYS,
-        (front, caller) -> front.jobs().act(request, caller),
-        reply -> done.accept(reply.value().getChanged()));
-  }
-
-  private static JobSpec.Builder job(String queue) {
-    return JobSpec.newBuilder().addCommand("step").setQueue(queue);
-  }
-
-  /** A label keeps its jobs from other workers, and from this one in other rounds. */
-  private SubmitSweepRequest sweep(JobSpec.Builder job, int total) {
-    return SubmitSweepRequest.newBuilder()
-        .setKey(nextKey())
-        .setJob(job.putRequire(name, "" + roundsLeft))
-        .setIndexes("1-" + total)
-        .build();
-  }
-
-  private void submit(SubmitSweepRequest request, Consumer<String> done) {
-    wire.<SubmitSweepReply>demand(
-        "A submission",
-        Check.KEYS,
-        (front, caller) -> front.jobs().submitSweep(request, caller),
-        reply -> done.accept(reply.value().getId()));
+  /** Its label differs in each round. */
+  private JobSpec.Builder job(String queue) {
+    return own.job("" + roundsLeft).setQueue(queue);
   }
 
   /** Runs jobs until a sweep has ended. One in five fails. */
   private void work(String sweep, Runnable done) {
-    Counts counts = counts(sweep);
-    if (counts.getQueued() + counts.getRunning() == 0) {
+    BooleanSupplier ended = () -> JobCounts.allEnded(own.counts(sweep));
+    if (ended.getAsBoolean()) {
       done.run();
-      return;
+    } else {
+      own.work("" + roundsLeft, ended, _ -> stage.oneIn(5) ? 1 : 0, done);
     }
-    LeaseRequest.Builder request = LeaseRequest.newBuilder().setWorker(name).setSlots(1);
-    LeaseRequest pull = request.putLabels(name, "" + roundsLeft).setWaitMs(500).build();
-    wire.<LeaseReply>call(
-        (front, caller) -> front.leases().acquire(pull, caller),
-        reply -> {
-          if (reply.isOk() && reply.value().getLeasesCount() > 0) {
-            complete(reply.value().getLeases(0), () -> work(sweep, done));
-          } else {
-            stage.after(100, () -> work(sweep, done));
-          }
-        });
-  }
-
-  private void complete(Lease lease, Runnable done) {
-    CompleteRequest result =
-        CompleteRequest.newBuilder()
-            .setId(lease.getJobId())
-            .setEpoch(lease.getEpoch())
-            .setExitCode(stage.oneIn(5) ? 1 : 0)
-            .build();
-    wire.<Done>insist((front, caller) -> front.leases().complete(result, caller), _ -> done.run());
-  }
-
-  private String nextKey() {
-    return name + " " + ++keys;
-  }
-
-  private Counts counts(String sweep) {
-    return stage.audit().truth().counts(sweep);
   }
 }

@@ -2,6 +2,7 @@ package squall.simulation.cluster;
 
 import squall.replication.Tuning;
 import squall.server.FrontConfig;
+import squall.server.Thresholds;
 
 /** How a simulated cluster is founded. */
 public record Setup(int servers, int replicas, int partitions, FrontConfig front, Tuning tuning) {
@@ -26,6 +27,10 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
   /** Whether acts on any queue take the path that is meant for large ones. */
   public boolean smallQueuesAtOnce() {
     return front.thresholds().smallQueueSlices() == 0;
+  }
+
+  public boolean hasRoomForLanes() {
+    return front.thresholds().lanesShare() >= Thresholds.DEFAULT.lanesShare();
   }
 
   public Setup withServers(int count) {

@@ -129,6 +129,14 @@ class ScriptsTest extends Bench {
   }
 
   @Test
+  void finallyIsToldOfASkip() throws Exception {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setFinallyScript("echo $SQUALL_OUTCOME > $DIR/told");
+    run(script("exit 77").setSpec(spec.addSkipOn(77)));
+    assertThat(read("told")).isEqualTo("skipped\n");
+  }
+
+  @Test
   void aFinallyThatHangsIsStoppedAndChangesNoVerdict() throws Exception {
     Ending ending =
         run(script("echo fine").setSpec(JobSpec.newBuilder().setFinallyScript("sleep 60")));

@@ -103,6 +103,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                         List.of(Shapes.of(job.getSpec())),
                         held,
                         place.getBlocked(),
+                        place.getAwaiting() ? 1 : 0,
                         capped)))
         .thenCompose(found -> found.isEmpty() ? unhindered(job.getSpec(), place) : together(found));
   }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import squall.api.After;
 import squall.api.CountedThings;
 import squall.api.Counts;
 import squall.api.ExplainReply;
@@ -20,12 +21,14 @@ import squall.core.model.BatchIds;
 import squall.core.model.Shapes;
 import squall.core.proto.LaneKey;
 import squall.core.proto.LaneRoom;
+import squall.core.proto.Part;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.fleet.Machines;
 import squall.server.jobs.find.Standing;
+import squall.server.jobs.input.Checks;
 
 /** What keeps queued jobs from starting, other than their turn. It runs on the front's loop. */
 public record Obstacles(FrontParts parts, Machines machines) {
@@ -39,10 +42,17 @@ public record Obstacles(FrontParts parts, Machines machines) {
    * @param shapes what they need: one shape, or with settings by row the largest
    * @param held how many of them are held, by themselves or with their queue
    * @param blocked they wait for their {@code after}, or for room for their lanes
+   * @param awaiting how many of them wait for their own job in their {@code after_each}
    * @param atCap their sweep runs as many as it may
    */
   record Waiting(
-      String id, JobSpec spec, List<Shape> shapes, long held, boolean blocked, boolean atCap) {}
+      String id,
+      JobSpec spec,
+      List<Shape> shapes,
+      long held,
+      boolean blocked,
+      long awaiting,
+      boolean atCap) {}
 
   public CompletableFuture<List<ExplainReply>> of(Standing sweep) {
     Counts counts = sweep.counts();
@@ -53,7 +63,13 @@ public record Obstacles(FrontParts parts, Machines machines) {
     JobSpec spec = sweep.header().getSpec();
     return of(
         new Waiting(
-            id, spec, shapes(sweep), counts.getHeld(), sweep.home().getBlocked(), isAtCap(sweep)));
+            id,
+            spec,
+            shapes(sweep),
+            counts.getHeld(),
+            sweep.home().getBlocked(),
+            sweep.parts().stream().mapToLong(Part::getAwaiting).sum(),
+            isAtCap(sweep)));
   }
 
   /** All that apply, with the one to deal with first at the front. */
@@ -120,14 +136,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
               "A server is short of memory for so many queues, priorities, needs and setups. Jobs"
                   + " that are freed or released may wait until some have run or are cancelled."));
     }
-    if (jobs.blocked && !jobs.spec.getAfter().isEmpty()) {
-      String event = jobs.spec.getAfterAny() ? "end" : "succeed";
-      found.add(
-          because(
-              "after",
-              "It waits for %s to %s. `squall status %1$s` shows how that is going."
-                  .formatted(jobs.spec.getAfter(), event)));
-    }
+    addDependencies(jobs, found);
     String shortage = parts.memory().startedShortage();
     if (shortage != null) {
       found.add(because("server_memory", shortage));
@@ -136,6 +145,31 @@ public record Obstacles(FrontParts parts, Machines machines) {
       found.add(
           because(
               "braked", "The brake is on, so no job starts. `squall fleet brake off` lifts it."));
+    }
+  }
+
+  private static void addDependencies(Waiting jobs, List<ExplainReply> found) {
+    for (boolean anyEnd : new boolean[] {false, true}) {
+      List<String> ids = After.ids(jobs.spec, anyEnd);
+      if (jobs.blocked && !ids.isEmpty()) {
+        found.add(
+            because(
+                "after",
+                "It waits for %s to %s. `squall status %s` shows how that is going."
+                    .formatted(
+                        Checks.abridge(String.join(", ", ids)),
+                        anyEnd ? "end" : "succeed",
+                        ids.size() == 1 ? ids.getFirst() : "ID")));
+      }
+    }
+    if (jobs.awaiting > 0) {
+      String which = jobs.awaiting == 1 ? "1 job waits" : count(jobs.awaiting, "job") + " wait";
+      found.add(
+          because(
+              "after",
+              ("%s for the job with the same index in %s. `squall status %2$s --with-reruns` shows"
+                      + " how that is going.")
+                  .formatted(which, jobs.spec.getAfterEach())));
     }
   }
 

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import squall.api.Counts;
 import squall.api.Job;
+import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.core.model.BatchIds;
@@ -113,6 +115,24 @@ public final class Finder {
                 target.withReruns()
                     ? descendants(List.of(target.batch())).thenApply(target::folding)
                     : completedFuture(target));
+  }
+
+  /** Checks a target, and counts its jobs by state. */
+  public CompletableFuture<Counts> count(Target named) {
+    Counts.Builder sum = Counts.newBuilder().setFilteredByState(named.isByState());
+    Scan scan =
+        new Scan(
+            page -> Query.newBuilder().setCount(page),
+            reply -> JobCounts.add(sum, reply.getCounts()));
+    return resolve(named)
+        .thenCompose(
+            target -> {
+              if (target.withReruns()) {
+                sum.setReruns(target.scope().getRerunsCount());
+              }
+              return scan(target, scan);
+            })
+        .thenApply(_ -> sum.build());
   }
 
   /** The reruns of some sweeps that share a home, and theirs. */

@@ -3,8 +3,10 @@ package squall.server.jobs.input;
 import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.jobs.input.Checks.quote;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import squall.api.CountedThings;
@@ -126,6 +128,13 @@ public final class Specs {
     Checks.atMost("Secrets", job.getSecretsCount(), MAX_NEEDS);
     if (job.getRetryOnList().contains(0)) {
       throw INVALID.because("`retry_on` cannot hold 0, which means success.");
+    }
+    if (job.getSkipOnList().contains(0)) {
+      throw INVALID.because("`skip_on` cannot hold 0, which means success.");
+    }
+    if (job.getSkipOnCount() > 0
+        && !Collections.disjoint(Set.copyOf(job.getSkipOnList()), job.getRetryOnList())) {
+      throw INVALID.because("An exit code is in both `skip_on` and `retry_on`. Keep it in one.");
     }
   }
 

@@ -3,13 +3,10 @@ package squall.server.jobs.read;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.Counts;
-import squall.api.JobCounts;
 import squall.api.Selector;
-import squall.core.proto.Query;
 import squall.platform.Loop;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.ReadLimit;
-import squall.server.jobs.find.Scan;
 import squall.server.jobs.find.SharedReads;
 import squall.server.jobs.find.Target;
 
@@ -34,19 +31,7 @@ public final class Counting {
 
   /** Whole sweeps and queues have counters, so those counts never wait behind a scan. */
   private CompletableFuture<Counts> readInTurn(Target target) {
-    Supplier<CompletableFuture<Counts>> read = () -> finder.resolve(target).thenCompose(this::read);
+    Supplier<CompletableFuture<Counts>> read = () -> finder.count(target);
     return target.isWhole() && !target.withReruns() ? read.get() : scans.run(read);
-  }
-
-  private CompletableFuture<Counts> read(Target target) {
-    Counts.Builder sum = Counts.newBuilder().setFilteredByState(target.isByState());
-    Scan scan =
-        new Scan(
-            page -> Query.newBuilder().setCount(page),
-            reply -> JobCounts.add(sum, reply.getCounts()));
-    if (target.withReruns()) {
-      sum.setReruns(target.scope().getRerunsCount());
-    }
-    return finder.scan(target, scan).thenApply(_ -> sum.build());
   }
 }

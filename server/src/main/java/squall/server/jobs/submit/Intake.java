@@ -1,12 +1,9 @@
 package squall.server.jobs.submit;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static squall.server.call.Refusal.Kind.INVALID;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import squall.api.SubmitSweepReply;
@@ -19,9 +16,7 @@ import squall.server.FrontParts;
 import squall.server.call.Refusal;
 import squall.server.chores.Courier;
 import squall.server.jobs.find.Finder;
-import squall.server.jobs.find.Outcomes;
 import squall.server.jobs.find.Repeats;
-import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Keys;
 
 /** The way into a partition that every kind of submission takes. The front's loop owns it. */
@@ -91,36 +86,12 @@ final class Intake {
     }
     return contents
         .get()
-        .thenCompose(this::checkAfters)
+        .thenCompose(new Dependencies(finder)::check)
         .thenCompose(
             submit -> {
               ByteString key = Keys.orDraw(order.getKey(), parts.loop());
               return admission.submit(
                   home, order.toBuilder().setKey(key).setSubmit(submit).build());
-            });
-  }
-
-  private CompletableFuture<Submit> checkAfters(Submit submit) {
-    List<String> afters =
-        submit.getBatchesList().stream()
-            .map(batch -> batch.getHeader().getSpec().getAfter())
-            .filter(after -> !after.isEmpty())
-            .distinct()
-            .toList();
-    if (afters.isEmpty()) {
-      return completedFuture(submit);
-    }
-    return Outcomes.read(finder, afters)
-        .thenApply(
-            outcomes -> {
-              for (String after : afters) {
-                if (!outcomes.containsKey(after)) {
-                  throw INVALID.because(
-                      "`after` is %s, but no job or sweep has that ID."
-                          .formatted(Checks.quote(after)));
-                }
-              }
-              return submit;
             });
   }
 

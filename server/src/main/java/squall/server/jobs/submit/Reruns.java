@@ -60,15 +60,21 @@ record Reruns(Finder finder, Intake intake) {
                 finder
                     .header(target)
                     .thenApply(original -> derive(original, request, token))
+                    .thenCompose(this::withDependencies)
                     .thenCompose(
                         header ->
                             Indexes.select(finder, target)
                                 .thenApply(indexes -> submit(header, target, indexes))));
   }
 
-  /** What the original waited for is over, so the rerun waits for nothing. */
+  private CompletableFuture<BatchHeader> withDependencies(BatchHeader header) {
+    return new Dependencies(finder)
+        .forRerun(header.getSpec())
+        .thenApply(spec -> header.toBuilder().setSpec(spec).build());
+  }
+
   private static BatchHeader derive(BatchHeader original, RerunRequest request, Token token) {
-    JobSpec.Builder spec = original.getSpec().toBuilder().clearAfter().clearAfterAny();
+    JobSpec.Builder spec = original.getSpec().toBuilder();
     SweepDefinition.Builder sweep = original.getSweep().toBuilder();
     replaceSettings(request, spec, sweep);
     Rights.checkQueue(token, spec.getQueue());

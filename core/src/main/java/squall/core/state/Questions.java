@@ -1,0 +1,149 @@
+package squall.core.state;
+
+import static squall.core.state.Prerequisites.ALL;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.IndexRanges;
+import squall.core.model.Store;
+import squall.core.proto.DueEvents;
+import squall.core.proto.Endings;
+import squall.core.proto.Notice;
+import squall.core.proto.Round;
+
+/**
+ * Asks the {@link Prerequisites} of other partitions about events, and puts their answers together.
+ *
+ * <p>A waiver or a rerun can change how a spread sweep's part stands while other parts still run.
+ * So all parts are asked in <i>rounds</i>, and only a round in which none had to wait decides.
+ */
+final class Questions {
+  private final Store store;
+  private final Now now;
+  private final Outbox outbox;
+
+  /** The events that this entry is to ask about, by partition and batch. */
+  private final Map<Integer, Map<Long, RoaringBitmap>> unsent = new TreeMap<>();
+
+  Questions(Store store, Now now, Outbox outbox) {
+    this.store = store;
+    this.now = now;
+    this.outbox = outbox;
+  }
+
+  /** A partition that has heard a notice from this number on answers later than now. */
+  long next() {
+    return outbox.nextSequence();
+  }
+
+  void askAboutJobs(long batch, RoaringBitmap indexes) {
+    int home = BatchIds.home(batch);
+    if (!BatchIds.isSpread(batch)) {
+      ask(home, batch, indexes);
+      return;
+    }
+    for (int partition = 0; partition < now.partitions; partition++) {
+      ask(partition, batch, IndexRanges.share(indexes, home, partition, now.partitions));
+    }
+  }
+
+  void askAboutAll(long sweep) {
+    if (!BatchIds.isSpread(sweep)) {
+      ask(BatchIds.home(sweep), sweep, RoaringBitmap.bitmapOf(ALL));
+      return;
+    }
+    byte[] stored = store.get(Keys.round(sweep));
+    if (stored == null) {
+      beginRound(sweep);
+      return;
+    }
+    Round round = Codecs.parse(Round.parser(), stored);
+    if (!round.getJoined() && next() > round.getAsked()) {
+      store.put(Keys.round(sweep), round.toBuilder().setJoined(true).build().toByteArray());
+    }
+  }
+
+  private void beginRound(long sweep) {
+    store.put(Keys.round(sweep), Round.newBuilder().setAsked(next()).build().toByteArray());
+    for (int partition = 0; partition < now.partitions; partition++) {
+      ask(partition, sweep, RoaringBitmap.bitmapOf(ALL));
+    }
+  }
+
+  private void ask(int partition, long batch, RoaringBitmap events) {
+    if (!events.isEmpty()) {
+      unsent
+          .computeIfAbsent(partition, _ -> new TreeMap<>())
+          .computeIfAbsent(batch, _ -> new RoaringBitmap())
+          .or(events);
+    }
+  }
+
+  /** Posts this entry's questions. */
+  void send() {
+    unsent.forEach(
+        (partition, byBatch) ->
+            byBatch.forEach(
+                (batch, events) ->
+                    outbox.post(
+                        Notice.newBuilder()
+                            .setTo(partition)
+                            .setSweep(batch)
+                            .setAwait(Codecs.encode(events)))));
+    unsent.clear();
+  }
+
+  /** Returns the events that an answer decides. */
+  List<DueEvents> hear(long batch, Endings endings) {
+    RoaringBitmap good = Codecs.bitmap(endings.getSucceeded());
+    RoaringBitmap bad = Codecs.bitmap(endings.getUnsuccessful());
+    String problem = endings.getForgotten() ? "was deleted" : "did not succeed";
+    List<DueEvents> decided = new ArrayList<>();
+    if (BatchIds.isSpread(batch)) {
+      boolean partFailed = bad.checkedRemove(ALL);
+      if (partFailed || good.checkedRemove(ALL)) {
+        hearPart(batch, partFailed ? problem : "", endings.getWaited(), decided);
+      }
+    }
+    decide(batch, good, "", endings.getHeard(), decided);
+    decide(batch, bad, problem, endings.getHeard(), decided);
+    return decided;
+  }
+
+  /** Each partition answers a round once. */
+  private void hearPart(long sweep, String problem, boolean waited, List<DueEvents> decided) {
+    byte[] stored = store.get(Keys.round(sweep));
+    if (stored == null) {
+      return;
+    }
+    Round.Builder round = Codecs.parse(Round.parser(), stored).toBuilder();
+    round.setAnswers(round.getAnswers() + 1).setWaited(round.getWaited() || waited);
+    if (!problem.isEmpty()) {
+      round.setProblem(problem);
+    }
+    if (round.getAnswers() < now.partitions) {
+      store.put(Keys.round(sweep), round.build().toByteArray());
+      return;
+    }
+    store.delete(Keys.round(sweep));
+    if (!round.getWaited()) {
+      decide(sweep, RoaringBitmap.bitmapOf(ALL), round.getProblem(), round.getAsked(), decided);
+    }
+    if (round.getWaited() || round.getJoined()) {
+      beginRound(sweep);
+    }
+  }
+
+  private static void decide(
+      long batch, RoaringBitmap events, String problem, long heard, List<DueEvents> decided) {
+    if (!events.isEmpty()) {
+      DueEvents.Builder due = DueEvents.newBuilder().setBatch(batch).setProblem(problem);
+      decided.add(due.setHeard(heard).setEvents(Codecs.encode(events)).build());
+    }
+  }
+}

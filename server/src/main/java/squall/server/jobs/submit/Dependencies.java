@@ -1,0 +1,153 @@
+package squall.server.jobs.submit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.After;
+import squall.api.Counts;
+import squall.api.JobCounts;
+import squall.api.JobSpec;
+import squall.api.Limits;
+import squall.api.Selector;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.IndexRanges;
+import squall.core.model.JobId;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Submit;
+import squall.core.proto.SweepDefinition;
+import squall.server.call.Calls;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Indexes;
+import squall.server.jobs.find.Outcomes;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+
+/** Checks what a submission is to wait for. It runs on the front's loop. */
+record Dependencies(Finder finder) {
+  /** Refuses what does not exist. All that it accepts has been seen in all its partitions. */
+  CompletableFuture<Submit> check(Submit submit) {
+    List<String> ids = new ArrayList<>();
+    for (NewBatch batch : submit.getBatchesList()) {
+      checkEach(batch.getHeader());
+      ids.addAll(ids(batch.getHeader().getSpec()));
+    }
+    if (ids.isEmpty()) {
+      return completedFuture(submit);
+    }
+    Checks.atMost("Dependencies in a submission", ids.size(), Limits.DEPENDENCIES);
+    return Outcomes.read(finder, ids.stream().distinct().toList())
+        .thenCompose(
+            outcomes -> {
+              for (String id : ids) {
+                if (!outcomes.containsKey(id)) {
+                  throw INVALID.because(
+                      "It is to run after %s, but no job or sweep has that ID."
+                          .formatted(quote(id)));
+                }
+              }
+              return checkIndexes(submit.getBatches(0).getHeader());
+            })
+        .thenApply(_ -> submit);
+  }
+
+  private static List<String> ids(JobSpec job) {
+    List<String> ids = new ArrayList<>(0);
+    After.of(job).forEach(after -> ids.add(after.id()));
+    if (!job.getAfterEach().isEmpty()) {
+      ids.add(job.getAfterEach());
+    }
+    return ids;
+  }
+
+  private void checkEach(BatchHeader header) {
+    String other = header.getSpec().getAfterEach();
+    if (!other.isEmpty() && !header.hasSweep()) {
+      throw INVALID.because(
+          "`after_each` pairs jobs by index, so it is only for a sweep. Give it indexes or rows, or"
+              + " use `after`.");
+    }
+    if (!other.isEmpty() && BatchIds.parseSweep(other, finder.partitionCount()).isEmpty()) {
+      throw INVALID.because(
+          "`after_each` is %s, but no sweep has that ID. To wait for one job, use `after`."
+              .formatted(quote(other)));
+    }
+  }
+
+  /** A sweep's indexes never change, which makes a read enough. */
+  private CompletableFuture<?> checkIndexes(BatchHeader header) {
+    String other = header.getSpec().getAfterEach();
+    if (other.isEmpty()) {
+      return completedFuture(true);
+    }
+    SweepDefinition sweep = header.getSweep();
+    RoaringBitmap lacking =
+        sweep.getIndexes().isEmpty()
+            ? Codecs.bitmap(sweep.getIndexBitmap())
+            : IndexRanges.parse(sweep.getIndexes());
+    return Indexes.select(finder, Target.of(other, finder.partitionCount()))
+        .thenAccept(
+            theirs -> {
+              lacking.andNot(theirs);
+              if (!lacking.isEmpty()) {
+                throw INVALID.because(
+                    ("Each job is to run after the one with its index in %s, which lacks %d of"
+                            + " those indexes. The first is %d. Leave them out.")
+                        .formatted(other, lacking.getCardinality(), lacking.first()));
+              }
+            });
+  }
+
+  /**
+   * A rerun's settings, from its original's. It waits again for what has not ended, reruns
+   * included, and for the jobs of an {@code after_each} that still exists.
+   */
+  CompletableFuture<JobSpec> forRerun(JobSpec original) {
+    List<String> ids = ids(original).stream().distinct().toList();
+    if (ids.isEmpty()) {
+      return completedFuture(original);
+    }
+    return Outcomes.read(finder, ids).thenCompose(kept -> forRerun(original, kept));
+  }
+
+  private CompletableFuture<JobSpec> forRerun(JobSpec original, Map<String, Counts> kept) {
+    JobSpec.Builder job =
+        original.toBuilder().clearAfter().clearAfterAny().clearAfterAll().clearAfterEnded();
+    if (!kept.containsKey(original.getAfterEach())) {
+      job.clearAfterEach();
+    }
+    List<After> afters = After.of(original).stream().filter(a -> kept.containsKey(a.id())).toList();
+    return Calls.all(afters.stream().map(after -> countWithReruns(after.id())).toList())
+        .thenApply(
+            counts -> {
+              for (int i = 0; i < afters.size(); i++) {
+                if (JobCounts.allEnded(counts.get(i))) {
+                  continue;
+                }
+                if (afters.get(i).anyEnd()) {
+                  job.addAfterEnded(afters.get(i).id());
+                } else {
+                  job.addAfterAll(afters.get(i).id());
+                }
+              }
+              return job.build();
+            });
+  }
+
+  private CompletableFuture<Counts> countWithReruns(String id) {
+    Selector.Builder selector = Selector.newBuilder().setId(id);
+    JobId job = JobId.parse(id, finder.partitionCount());
+    if (job != null && BatchIds.isSweep(job.batch())) {
+      selector.setId(BatchIds.sweepText(job.batch())).setIndexes(Integer.toString(job.index()));
+    }
+    selector.setWithReruns(job == null || BatchIds.isSweep(job.batch()));
+    return finder.count(Target.foldable(selector.build(), finder.partitionCount()));
+  }
+}
