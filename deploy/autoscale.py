@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from autoscaler.budget import Budget
+from autoscaler.budget import Budget, default_file
 from autoscaler.cloud import Cloud, CloudError
 from autoscaler.cluster import Cluster
 from autoscaler.scaler import Scaler, Settings
@@ -37,7 +37,12 @@ def parse() -> argparse.Namespace:
         metavar="N",
         help="before it has used so many, hand all jobs back, empty the group and exit",
     )
-    add("--hours-file", type=Path, metavar="FILE", help="keeps the hours used across restarts")
+    add(
+        "--hours-file",
+        type=Path,
+        metavar="FILE",
+        help="keeps the hours used across restarts; default: one in ~/.local/state/squall",
+    )
     add(
         "--boot-time",
         type=float,
@@ -65,14 +70,40 @@ def parse() -> argparse.Namespace:
     return options
 
 
-def scale(options: argparse.Namespace, budget: Budget, client: Client) -> None:
+def open_budget(options: argparse.Namespace, client: Client) -> Budget:
+    """A limit always has a file, or every restart would allow it all again."""
+    file = options.hours_file
+    try:
+        if not file and options.max_machine_hours < math.inf:
+            file = default_file(options.group, cluster_id(client))
+        budget = Budget(options.max_machine_hours, file)
+    except (OSError, RuntimeError, ValueError) as error:
+        raise ValueError(
+            f"The hours cannot be kept in {file or 'the default folder'}: {error}."
+            " Name another with --hours-file."
+        ) from error
+    if file:
+        logging.info("%.3f machine-hours so far. Delete %s to count from 0.", budget.hours, file)
+    return budget
+
+
+def cluster_id(client: Client) -> str | None:
+    try:
+        return str(client.call("/v1/cluster")["clusterId"])
+    except DeniedError:
+        raise
+    except SquallError:
+        return None
+
+
+def scale(options: argparse.Namespace, client: Client) -> None:
     cloud = Cloud(options.script, options.group)
     cluster = Cluster(client, options.group)
     # Only at the start is a failure taken for a mistake. Later ones are outlasted.
     cloud.size()
     cloud.names()
     settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
-    scaler = Scaler(cloud, cluster, settings, budget, time)
+    scaler = Scaler(cloud, cluster, settings, open_budget(options, client), time)
     if options.tear_down:
         scaler.empty()
         cloud.destroy()
@@ -91,13 +122,8 @@ def main() -> int:
     options = parse()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     try:
-        budget = Budget(options.max_machine_hours, options.hours_file)
-    except (OSError, ValueError) as error:
-        logging.error("--hours-file %s cannot be used: %s", options.hours_file, error)
-        return 2
-    try:
         with Client(give_up_after_s=GIVE_UP_AFTER_S) as client:
-            scale(options, budget, client)
+            scale(options, client)
     except (CloudError, SquallError, ValueError) as error:
         logging.error("%s", error)
         return 3 if isinstance(error, DeniedError) else 2

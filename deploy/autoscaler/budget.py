@@ -2,25 +2,56 @@
 
 import logging
 import math
+import os
+import time
 from pathlib import Path
+from urllib.parse import quote
+
+_UNKNOWN_CLUSTER = "unknown"
+
+
+def default_file(group: str, cluster_id: str | None) -> Path:
+    """Each cluster has its own count. While it cannot be asked, the group's latest goes on."""
+    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
+    folder = state / "squall" / "machine-hours" / f"group-{quote(group, safe='')}"
+    folder.mkdir(parents=True, exist_ok=True)
+    unknown = folder / f"{_UNKNOWN_CLUSTER}.txt"
+    if cluster_id is None:
+        return max(folder.glob("*.txt"), key=lambda file: file.stat().st_mtime, default=unknown)
+    own = folder / f"{quote(cluster_id, safe='')}.txt"
+    if unknown.exists() and not own.exists():
+        unknown.rename(own)
+    return own
 
 
 class Budget:
     def __init__(self, limit_hours: float = math.inf, file: Path | None = None) -> None:
         """Raises OSError or ValueError if the file cannot be used."""
         self.limit_hours = limit_hours
-        self.hours = float(file.read_text()) if file and file.exists() else 0.0
-        if not 0 <= self.hours < math.inf:
-            raise ValueError(f"{self.hours} is no number of hours")
-        self._file = file
+        self.file = file
+        self.hours = 0.0
         self._machines = 0
         self._counted_s: float | None = None
-        self._save()
+        # The machines at the last save, and the time for which nobody has counted them since.
+        self._left_running, self._unwatched_s = 0, 0.0
+        if file and file.exists():
+            hours, _, machines = file.read_text().strip().partition(" ")
+            self.hours, self._left_running = float(hours), int(machines or 0)
+            self._unwatched_s = max(0.0, time.time() - file.stat().st_mtime)
+        elif file:
+            self._save()
+        if not 0 <= self.hours < math.inf or self._left_running < 0:
+            raise ValueError("it must hold a number of hours")
 
     def count(self, now_s: float, machines: int | None) -> None:
         """With None, the cloud did not answer, and the last number stands."""
         before = self._machines
         self._machines = before if machines is None else machines
+        if machines is not None:
+            self.hours += min(self._left_running, machines) * self._unwatched_s / 3600
+            self._unwatched_s = 0
+        elif self._unwatched_s:
+            return
         if self._counted_s is not None:
             self.hours += max(before, self._machines) * (now_s - self._counted_s) / 3600
         self._counted_s = now_s
@@ -33,7 +64,7 @@ class Budget:
         return self.hours + self._machines * seconds / 3600 >= self.limit_hours
 
     def _save(self) -> None:
-        if self._file:
-            fresh = self._file.with_name(self._file.name + ".new")
-            fresh.write_text(f"{self.hours:.6f}\n")
-            fresh.replace(self._file)
+        if self.file:
+            fresh = self.file.with_name(self.file.name + ".new")
+            fresh.write_text(f"{self.hours:.6f} {self._machines}\n")
+            fresh.replace(self.file)

@@ -60,6 +60,7 @@ class AutoscaleTest(unittest.TestCase):
             "SQUALL_TOKEN": made["secret"],
             "WORKER_TOKEN": self.cluster.worker_token,
             "LAUNCHER": str(LAUNCHER),
+            "XDG_STATE_HOME": str(self.cluster.folder),
         }
 
     def kill_workers(self) -> None:
@@ -106,6 +107,16 @@ class AutoscaleTest(unittest.TestCase):
         self.client.cancel(sweep)
         self.until(lambda: not self.size())
         self.assertGreater(self.client.call("/v1/query/fleet", {})["machineHours"], 0)
+
+    def test_a_restart_does_not_renew_its_machine_hours(self) -> None:
+        self.start_cluster(servers=1)
+        self.client.sweep(JobSpec(["sleep", "600"]), array="1-4")
+        for _ in range(2):
+            self.assertEqual(self.autoscale("--max-machine-hours=0.002").wait(), 0)
+        self.assertRegex(
+            self.log.read_text(),
+            r"(?s)0\.000 machine-hours so far.*0\.00[1-9] machine-hours so far",
+        )
 
     def test_it_removes_a_machine_with_no_worker_and_tears_a_busy_group_down(self) -> None:
         self.start_cluster(servers=1)

@@ -2,11 +2,14 @@
 
 import logging
 import math
+import os
 import tempfile
+import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
-from autoscaler.budget import Budget
+from autoscaler.budget import Budget, default_file
 from pretend_cloud import SLOTS, Sweep, World
 
 HOUR = 3600
@@ -184,3 +187,24 @@ class SimulatedTest(unittest.TestCase):
             budget.count(0, 6)
             budget.count(HOUR, None)
             self.assertEqual(Budget(10, Path(folder, "hours")).hours, 6)
+
+    def test_machines_that_ran_on_while_the_autoscaler_was_stopped_count(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "hours")
+            Budget(100, file).count(0, 6)
+            os.utime(file, (time.time() - 2 * HOUR,) * 2)
+            restarted = Budget(100, file)
+            restarted.count(0, None)
+            restarted.count(0, 5)
+            self.assertAlmostEqual(restarted.hours, 10, places=1)
+
+    def test_the_default_file_is_one_clusters_and_is_found_while_that_is_down(self) -> None:
+        with (
+            tempfile.TemporaryDirectory() as state,
+            mock.patch.dict(os.environ, XDG_STATE_HOME=state),
+        ):
+            default_file("spot", None).write_text("7")
+            self.assertEqual(Budget(10, default_file("spot", "c1")).hours, 7)
+            self.assertEqual(Budget(10, default_file("spot", None)).hours, 7)
+            self.assertEqual(Budget(10, default_file("spot", "c2")).hours, 0)
+            self.assertEqual(Budget(10, default_file("other", "c1")).hours, 0)
