@@ -50,17 +50,20 @@ public final class Footprints {
 
   /** Of the lane and the queue in which such jobs wait. */
   public static long ofLaneFor(JobSpec spec) {
+    return ofLaneAlone(spec) + QUEUE;
+  }
+
+  public static long ofLaneAlone(JobSpec spec) {
     return of(
-            LaneKey.newBuilder()
-                .setQueue(spec.getQueue())
-                .setShape(
-                    Shape.newBuilder()
-                        .putAllRequire(spec.getRequireMap())
-                        .putAllUse(spec.getUseMap())
-                        .setPool(spec.getPool())
-                        .addAllSecrets(spec.getSecretsList()))
-                .build())
-        + QUEUE;
+        LaneKey.newBuilder()
+            .setQueue(spec.getQueue())
+            .setShape(
+                Shape.newBuilder()
+                    .putAllRequire(spec.getRequireMap())
+                    .putAllUse(spec.getUseMap())
+                    .setPool(spec.getPool())
+                    .addAllSecrets(spec.getSecretsList()))
+            .build());
   }
 
   /** Of a lane with this key. */

@@ -2,7 +2,8 @@ package squall.core.state;
 
 /**
  * Where one number lies in a started job's row of words. What a renewal reads comes first. Times
- * have 44 bits, which is over 500 years, and a job may fail a million times, which takes 20.
+ * have 44 bits, which is over 500 years, and a job may fail a million times, which takes 20. An
+ * entry's index has 43, which is over 25 years at 10,000 entries a second.
  */
 record Column(int word, int shift, int bits) {
   static final Column BATCH = new Column(0, 0, 64);

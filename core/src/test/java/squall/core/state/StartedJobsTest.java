@@ -115,7 +115,7 @@ final class StartedJobsTest {
         .setCheckpointSize(random.nextInt(Limits.CHECKPOINT_BYTES + 1))
         .setCheckpointWallMs(random.nextLong(centuriesMs))
         .setCheckpointCrc32C(random.nextInt())
-        .setCheckpointEntry(random.nextLong())
+        .setCheckpointEntry(random.nextLong(1L << 43))
         .setCheckpointOffset(random.nextInt())
         .setCheckpointStored(random.nextBoolean())
         .build();

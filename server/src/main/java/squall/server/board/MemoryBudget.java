@@ -22,6 +22,9 @@ public final class MemoryBudget {
    */
   public static final double FOR_MANY_LANES = 0.8;
 
+  /** Less, so that what queues with settings always take cannot keep such a sweep out for ever. */
+  private static final double FOR_ONE_SWEEP = 0.6;
+
   private static final int WAIT_MS = 3_000;
 
   /** Grants go on at this part of the share, so that they do not stop and start with each job. */
@@ -78,7 +81,8 @@ public final class MemoryBudget {
   }
 
   /**
-   * Refuses a sweep with settings by row whose lanes would not fit even if they were the only ones.
+   * Refuses for good a sweep with settings by row whose lanes, in the partitions and again on the
+   * board, are too many for any wait to help.
    */
   public void checkCouldHold(long laneBytes) {
     if (laneBytes == 0) {
@@ -86,7 +90,7 @@ public final class MemoryBudget {
     }
     heaps.forEach(
         (server, heap) -> {
-          double neededBytes = laneBytes / (FOR_MANY_LANES * thresholds.lanesShare());
+          double neededBytes = 2 * laneBytes / (FOR_ONE_SWEEP * thresholds.lanesShare());
           if (neededBytes > heap.getBytes()) {
             throw Refusal.Kind.TOO_LARGE.because(
                 ("The rows have so many combinations of slots, memory and priority that servers"

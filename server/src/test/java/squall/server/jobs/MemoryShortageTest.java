@@ -151,7 +151,7 @@ final class MemoryShortageTest {
         .contains("so many queues");
   }
 
-  private static FrontConfig small() {
+  static FrontConfig small() {
     return new FrontConfig(
         30_000,
         0,

@@ -31,12 +31,13 @@ import squall.api.Sweep;
 import squall.api.SweepOptions;
 import squall.api.Token;
 import squall.api.Verb;
+import squall.server.TestCluster;
 import squall.server.ToyMachine;
 
 class RowSettingsTest {
   private static final List<String> COLUMNS = List.of("cores", "mem", "rank", "took");
 
-  private final Desk desk = new Desk();
+  private Desk desk = new Desk();
   private final JobSpec.Builder template = job("run", "3600000").setMemoryMib(100);
   private final SweepOptions.Builder options =
       SweepOptions.newBuilder()
@@ -303,6 +304,21 @@ class RowSettingsTest {
                 index > 1_024 ? "1G" : "1024MiB",
                 "" + index % 1_024,
                 ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 150, 200, 250, 400, 1_000})
+  void aSweepIsTakenOrRefusedForGoodByTheServersHeapAndNeverToldToWaitForNothing(int priorities) {
+    desk = new Desk(new TestCluster(1, 3, 2, MemoryShortageTest.small()));
+    desk.cluster.advance(3_000);
+    Runnable submit = () -> submit(priorities, index -> List.of("", "", "" + index, ""));
+
+    if (priorities <= 150) {
+      submit.run();
+      assertThat(leaseAll()).hasSize(priorities);
+    } else {
+      assertRefused(413, submit).contains("need a heap of");
+    }
   }
 
   @Test

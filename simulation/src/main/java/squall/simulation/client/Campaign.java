@@ -10,6 +10,7 @@ import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.server.FrontConfig;
+import squall.server.Thresholds;
 import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Stage;
@@ -96,7 +97,9 @@ public final class Campaign {
     }
     boolean hasEstimates = stage.oneIn(2);
     stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
-    if (stage.oneIn(2)) {
+    // A server with room for only a few lanes would rightly refuse it for good.
+    if (stage.setup().front().thresholds().lanesShare() == Thresholds.DEFAULT.lanesShare()
+        && stage.oneIn(2)) {
       stage.trace().count("sweeps with settings by row", 1);
       options.setSlotsColumn("slots").setPriorityColumn("priority");
     }

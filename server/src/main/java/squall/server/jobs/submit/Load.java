@@ -32,7 +32,7 @@ record Load(long jobs, Set<String> queues, long laneBytes, long rowLaneBytes) {
       JobSpec spec = batch.getHeader().getSpec();
       queues.add(spec.getQueue());
       int rowLanes = batch.getHeader().getSweep().getRowLanes();
-      rowLaneBytes += rowLanes == 0 ? 0 : rowLanes * Footprints.ofLaneFor(spec);
+      rowLaneBytes += rowLanes == 0 ? 0 : rowLanes * Footprints.ofLaneAlone(spec);
       laneBytes +=
           submit.getBatchesCount() > 1 && lanes.add(lane(spec)) ? Footprints.ofLaneFor(spec) : 0;
     }
