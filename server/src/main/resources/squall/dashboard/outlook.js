@@ -43,8 +43,9 @@ function verdict(sweep) {
 function prospect(sweep) {
   const { forecast } = sweep;
   const deadlineMs = number(sweep.options?.deadlineMs);
+  const sooner = forecast?.fleetGrowing ? ", or sooner as the fleet grows" : "";
   const finish = forecast?.finishMs
-    ? element("span", `ends about ${time(forecast.finishMs, "short")}`)
+    ? element("span", `ends about ${time(forecast.finishMs, "short")}${sooner}`)
     : muted(sweep.running ? "too early to tell" : "waiting");
   if (!deadlineMs) {
     return [finish];

@@ -59,7 +59,10 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   job?: JobSpec;
   submittedBy?: string;
   options?: Numbers<"deadlineMs">;
-  forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & { onTrack?: boolean };
+  forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & {
+    onTrack?: boolean;
+    fleetGrowing?: boolean;
+  };
   usage?: Usage;
   notes?: string[];
   rerunOf?: string;

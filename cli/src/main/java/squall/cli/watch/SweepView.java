@@ -66,9 +66,10 @@ final class SweepView {
     String finish =
         String.format(
             Locale.ROOT,
-            "ends %s, in %s (%,.1f slot-hours left)",
+            "ends %s, in %s%s (%,.1f slot-hours left)",
             Text.time(forecast.getFinishMs()),
             Text.duration(forecast.getFinishMs() - System.currentTimeMillis()),
+            forecast.getFleetGrowing() ? ", with no more machines" : "",
             forecast.getRemainingSlotHours());
     return deadlineMs == 0 ? finish : standing(forecast, deadlineMs) + ": " + finish;
   }
@@ -91,9 +92,11 @@ final class SweepView {
         .formatted(
             Text.duration(forecast.getEarliestMs() - nowMs),
             Text.duration(forecast.getLatestMs() - nowMs),
-            Lengths.areGiven(sweep.getOptions())
-                ? "its estimates may be off"
-                : "its longest jobs have not ended yet");
+            forecast.getFleetGrowing()
+                ? "the fleet is still growing"
+                : Lengths.areGiven(sweep.getOptions())
+                    ? "its estimates may be off"
+                    : "its longest jobs have not ended yet");
   }
 
   /** How a sweep stands against its deadline. */

@@ -74,7 +74,8 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
           retirements.onJoin(session);
         });
     consolidator = new Consolidator(parts, sessions);
-    historian = new Historian(parts, sessions, new Balancer(parts, sessions)::review);
+    historian =
+        new Historian(parts, sessions, machines.growth(), new Balancer(parts, sessions)::review);
   }
 
   /** The whole cluster as of a few seconds ago. Any thread may ask. */

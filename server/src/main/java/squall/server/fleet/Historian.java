@@ -27,6 +27,7 @@ final class Historian {
   private static final int SAMPLES_IN_REPLY = 1_000;
 
   private final FrontParts parts;
+  private final FleetGrowth growth;
   private final MachineTime machineTime;
   private final Survey<Done, Census> censuses;
   private final Consumer<Map<String, Integer>> onCensus;
@@ -37,7 +38,12 @@ final class Historian {
   private volatile Tally tally = Tally.NOTHING;
 
   /** {@code onCensus} is told how many machines each server has. */
-  Historian(FrontParts parts, Sessions sessions, Consumer<Map<String, Integer>> onCensus) {
+  Historian(
+      FrontParts parts,
+      Sessions sessions,
+      FleetGrowth growth,
+      Consumer<Map<String, Integer>> onCensus) {
+    this.growth = growth;
     this.onCensus = onCensus;
     this.parts = parts;
     machineTime = new MachineTime(parts);
@@ -156,6 +162,7 @@ final class Historian {
     Tally before = tally;
     tally = before.plus(sample);
     samples.addLast(sample);
+    growth.add(sample);
     if (samples.size() > KEPT_SAMPLES) {
       samples.removeFirst();
     }

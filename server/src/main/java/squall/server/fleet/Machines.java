@@ -12,4 +12,6 @@ public interface Machines {
 
   /** The end of a running job's output; empty if its worker cannot be asked. */
   CompletableFuture<Optional<String>> tail(String worker, String jobId);
+
+  FleetGrowth growth();
 }

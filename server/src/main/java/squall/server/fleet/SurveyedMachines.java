@@ -28,6 +28,7 @@ public final class SurveyedMachines implements Machines {
   private static final String SETUP_FAILED = "failed its setup script: ";
 
   private final Sessions sessions;
+  private final FleetGrowth growth = new FleetGrowth();
   private final Survey<Shape, FitCount> fits;
   private final Survey<TailRequest, Tail> tails;
 
@@ -48,6 +49,11 @@ public final class SurveyedMachines implements Machines {
     return tails
         .ask(TailRequest.newBuilder().setWorker(worker).setJobId(jobId).build())
         .thenApply(results -> present(results.answers().values()).map(Tail::getOutput));
+  }
+
+  @Override
+  public FleetGrowth growth() {
+    return growth;
   }
 
   /** Names need not be unique, so every worker of that name is asked. */

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
+import squall.api.Forecast;
+import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
@@ -27,6 +29,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.api.SweepOptions;
 import squall.api.Verb;
+import squall.server.ToyMachine;
 
 class EstimatesTest {
   private static final SweepOptions BY_COLUMN =
@@ -46,6 +49,11 @@ class EstimatesTest {
   }
 
   private String submit(int count, SweepOptions options, IntFunction<Row.Builder> rows) {
+    return submit(count, options, rows, job("run", "{index}"));
+  }
+
+  private String submit(
+      int count, SweepOptions options, IntFunction<Row.Builder> rows, JobSpec.Builder job) {
     RowSet set = RowSet.newBuilder().addColumns("took").setCount(count).setDigest("d").build();
     for (int offset = 0; offset < count; offset += 640) {
       var request = StageRowsRequest.newBuilder().setKey("k").setRowSet(set).setOffset(offset);
@@ -54,7 +62,7 @@ class EstimatesTest {
           .forEach(request::addRows);
       desk.call(JobsService::stageRows, request.setOptions(options).build());
     }
-    var sweep = SubmitSweepRequest.newBuilder().setJob(job("run", "{index}")).setOptions(options);
+    var sweep = SubmitSweepRequest.newBuilder().setJob(job).setOptions(options);
     return desk.submit(sweep.setKey("k").setRows(set));
   }
 
@@ -143,6 +151,29 @@ class EstimatesTest {
     Sweep read = desk.sweep(sweep);
     assertThat(read.getForecast().getFinishMs() - read.getSubmittedMs())
         .isCloseTo(110 * 60_000L, withinPercentage(5));
+  }
+
+  @Test
+  void whileTheFleetGrowsTheForecastSaysSoAndItsRangeHoldsTheEnd() {
+    String sweep = submit(2_000, BY_COLUMN, _ -> row("30s"), job("run", "30000"));
+    List<Forecast> said = new ArrayList<>();
+    for (int machine = 0; machine < 40; machine++) {
+      var _ = new ToyMachine(desk.cluster, machine, ToyMachine.hello("m" + machine, 5));
+      desk.cluster.advance(3_000);
+      said.add(desk.sweep(sweep).getForecast());
+    }
+    desk.cluster.advance(35_000);
+    Forecast steady = desk.sweep(sweep).getForecast();
+    desk.cluster.advance(300_000);
+    Sweep ended = desk.sweep(sweep);
+    long endMs = ended.getUsage().getLastResultMs();
+
+    assertThat(said.subList(3, 36))
+        .allMatch(Forecast::getFleetGrowing)
+        .allMatch(ramp -> ramp.getEarliestMs() <= endMs && endMs <= ramp.getLatestMs());
+    assertThat(steady.getFleetGrowing()).isFalse();
+    assertThat(steady.getFinishMs() - ended.getSubmittedMs())
+        .isCloseTo(endMs - ended.getSubmittedMs(), withinPercentage(10));
   }
 
   @Test

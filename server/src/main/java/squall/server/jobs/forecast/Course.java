@@ -41,15 +41,11 @@ final class Course implements Projection {
   @Override
   public long finishInMs(long atOnce) {
     long latestMs = (long) (workLeftMs / atOnce + runTimes.longest());
-    return Projection.least(0, latestMs, inMs -> isOver(atOnce, inMs));
+    return Projection.least(0, latestMs, inMs -> endsWithin(inMs, atOnce));
   }
 
   @Override
-  public long neededFor(long inMs, long fewest, long most) {
-    return Projection.least(fewest, most, atOnce -> isOver(atOnce, inMs));
-  }
-
-  private boolean isOver(long atOnce, long inMs) {
+  public boolean endsWithin(long inMs, long atOnce) {
     double left = 0;
     for (Cohort cohort : started) {
       left += cohort.jobs * runTimes.outlasts(cohort.ageMs + inMs) / cohort.chance;

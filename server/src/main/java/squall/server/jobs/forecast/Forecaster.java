@@ -10,7 +10,8 @@ import squall.core.proto.LengthCounts;
 
 /**
  * When a sweep will end, if it keeps the slots that it has. Until its longest jobs have ended once,
- * that hangs on a guess, so it also gives the finish under a short guess and a long one.
+ * that hangs on a guess, so it also gives the finish under a short guess and a long one. Nothing
+ * says where a growing fleet will stop, so only the short one counts on that.
  */
 public final class Forecaster {
   /** It speaks once this many jobs have ended, or a quarter of a small sweep. */
@@ -97,7 +98,7 @@ public final class Forecaster {
   private Forecast forecast(Projection likeliest, Projection shortest, Projection longest) {
     long running = capacity.atOnce();
     long finishMs = nowMs + likeliest.finishInMs(running);
-    long earliestMs = nowMs + shortest.finishInMs(running);
+    long earliestMs = nowMs + soonestInMs(shortest);
     long latestMs = nowMs + longest.finishInMs(running);
     boolean canStillHelp = deadlineMs > nowMs && finishMs > deadlineMs;
     return Forecast.newBuilder()
@@ -105,15 +106,22 @@ public final class Forecaster {
         .setEarliestMs(Math.min(earliestMs, finishMs))
         .setLatestMs(Math.max(latestMs, finishMs))
         .setOnTrack(finishMs <= deadlineMs)
+        .setFleetGrowing(capacity.morePerMs() > 0)
         .setSlotsShort(canStillHelp ? slotsShort(likeliest, deadlineMs - nowMs) : 0)
         .setRemainingSlotHours(likeliest.workLeftMs() * capacity.slotsEach() / HOUR_MS)
         .build();
   }
 
+  private long soonestInMs(Projection course) {
+    long steadyMs = course.finishInMs(capacity.atOnce());
+    return capacity.morePerMs() == 0
+        ? steadyMs
+        : Projection.least(0, steadyMs, inMs -> course.endsWithin(inMs, capacity.meanOver(inMs)));
+  }
+
   /** 0 if no number would do. */
   private int slotsShort(Projection course, long inMs) {
-    int cap = sweep.getOptions().getMaxRunning();
-    long most = cap == 0 ? unfinished : Math.min(cap, unfinished);
+    long most = capacity.most();
     long needed = course.neededFor(inMs, capacity.atOnce(), most);
     long slots = Math.round((needed - capacity.atOnce()) * capacity.slotsEach());
     return needed > most ? 0 : Math.clamp(slots, 1, Integer.MAX_VALUE);

@@ -11,7 +11,11 @@ interface Projection {
 
   /** The fewest jobs at once, within a range, that end it in time; else one more than the most. */
   default long neededFor(long inMs, long fewest, long most) {
-    return least(fewest, most, atOnce -> finishInMs(atOnce) <= inMs);
+    return least(fewest, most, atOnce -> endsWithin(inMs, atOnce));
+  }
+
+  default boolean endsWithin(long inMs, long atOnce) {
+    return finishInMs(atOnce) <= inMs;
   }
 
   /** The least number in a range that passes a test which larger ones pass too; else high + 1. */

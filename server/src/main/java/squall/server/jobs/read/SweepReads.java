@@ -108,7 +108,8 @@ public final class SweepReads {
     Histogram startedMs = standing.histogram(Part::getStartedMs);
     List<LengthCounts> lengths =
         standing.parts().stream().flatMap(part -> part.getLengthsList().stream()).toList();
-    Capacity capacity = Capacity.of(sweep, standing.parts());
+    Capacity capacity =
+        Capacity.of(sweep, standing.parts(), obstacles.machines().growth().slotsPerMs());
     Forecaster.fromEstimates(sweep, capacity, runMs, lengths, loop.wallMs(), deadlineMs)
         .or(() -> Forecaster.forecast(sweep, capacity, runMs, startedMs, loop.wallMs(), deadlineMs))
         .ifPresent(outlook::setForecast);
