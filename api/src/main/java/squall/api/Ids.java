@@ -15,6 +15,11 @@ public final class Ids {
     return id.startsWith("j") && dash > 0 ? id.substring(0, dash + 1) : id;
   }
 
+  /** Empty for a job outside a sweep. */
+  public static String sweepOf(String job) {
+    return job.substring(0, Math.max(0, job.indexOf(':')));
+  }
+
   public static String ofSweepJob(String sweep, int index) {
     return sweep + ":" + index;
   }

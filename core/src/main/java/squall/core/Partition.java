@@ -33,6 +33,7 @@ import squall.core.query.RowFilters;
 import squall.core.state.Branches;
 import squall.core.state.Now;
 import squall.core.state.PartitionView;
+import squall.core.state.Started;
 import squall.core.state.State;
 import squall.core.state.StateHashes;
 
@@ -133,7 +134,10 @@ public final class Partition {
       prefetch.accept(i);
       long batch = renewals.getBatches(i);
       int index = renewals.getIndexes(i);
-      if (leases.renew(batch, index, renewals.getEpochs(i)) == Ruling.RULING_STALE && answering) {
+      Started job = leases.renew(batch, index, renewals.getEpochs(i));
+      if (job != null && answering && job.reprioritized()) {
+        replies.putPriorities(i, job.priority());
+      } else if (job == null && answering) {
         replies.addLost(i);
         if (leases.whyStale(batch, index) == Ruling.RULING_CANCELLED) {
           replies.addCancelled(i);

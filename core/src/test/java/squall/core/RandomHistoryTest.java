@@ -44,15 +44,17 @@ class RandomHistoryTest {
   private Random random = new Random(0);
   private int submitted;
   private int cap;
+  private boolean slices;
 
   static IntStream seeds() {
-    return IntStream.range(0, 24);
+    return IntStream.range(0, 32);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void capsHoldCountsAddUpAndEveryJobEndsExactlyOnce(int seed) {
     random = new Random(seed);
+    slices = seed >= 24;
     for (int step = 0; step < 300; step++) {
       step(any(shards));
     }
@@ -124,13 +126,15 @@ class RandomHistoryTest {
             .setRetries(random.nextInt(2));
     int count = 1 + random.nextInt(random.nextInt(5) == 0 ? 150 : 6);
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1-" + count);
+    JobSpec.Builder ofSweep = spec.clone().setSliceMs(slices ? 1_000 : 0);
     batches.add(
         shard.submit(
             switch (random.nextInt(3)) {
               case 0 -> Shard.jobs(spec, count);
-              case 1 -> Shard.sweep(spec, sweep.setSpread(true));
+              case 1 -> Shard.sweep(ofSweep, sweep.setSpread(true));
               default ->
-                  Shard.sweep(spec, sweep.setOptions(SweepOptions.newBuilder().setMaxRunning(2)));
+                  Shard.sweep(
+                      ofSweep, sweep.setOptions(SweepOptions.newBuilder().setMaxRunning(2)));
             }));
     submitted += count;
   }
@@ -151,7 +155,9 @@ class RandomHistoryTest {
     Shard shard = shards.get(shards.getFirst().id(lease).partition(PARTITIONS));
     switch (random.nextInt(5)) {
       case 0 -> shard.renew(lease);
-      case 1 -> shard.release(lease);
+      case 1 -> {
+        var _ = slices && random.nextInt(4) > 0 ? shard.endSlice(lease) : shard.release(lease);
+      }
       case 2 -> shard.checkpoint(lease, 1 + random.nextInt(5), "state " + random.nextInt());
       default -> shard.complete(lease, random.nextInt(2), "output " + random.nextInt());
     }

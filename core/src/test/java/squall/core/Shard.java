@@ -317,6 +317,12 @@ public final class Shard {
     return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
   }
 
+  public Ruling endSlice(Lease lease) {
+    Verdict.Builder verdict =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setSliced(true);
+    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+  }
+
   public Finish.Builder finish(Lease lease, Verdict.Builder verdict) {
     return Finish.newBuilder()
         .setBatch(id(lease).batch())

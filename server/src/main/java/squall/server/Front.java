@@ -17,6 +17,7 @@ import squall.server.chores.PermitBroker;
 import squall.server.fleet.FleetsService;
 import squall.server.fleet.Heaps;
 import squall.server.fleet.Machines;
+import squall.server.fleet.Preemptions;
 import squall.server.fleet.QueueSettings;
 import squall.server.fleet.SurveyedMachines;
 import squall.server.jobs.JobsService;
@@ -49,6 +50,7 @@ public final class Front {
     sessions = new Sessions(parts);
     new Shepherd(parts, sessions).start();
     new Heaps(parts).start();
+    new Preemptions(parts, sessions).start();
     Machines machines = new SurveyedMachines(parts, sessions);
     jobs = new JobsService(parts, courier, machines);
     leases = new LeasesService(parts, sessions);

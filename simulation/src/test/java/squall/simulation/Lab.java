@@ -7,8 +7,11 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import squall.api.ActReply;
+import squall.api.ActRequest;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Done;
@@ -23,8 +26,10 @@ import squall.api.LeaseRequest;
 import squall.api.ReleaseRequest;
 import squall.api.RenewReply;
 import squall.api.RenewRequest;
+import squall.api.Selector;
 import squall.api.SubmitReply;
 import squall.api.SubmitSweepRequest;
+import squall.api.Verb;
 import squall.replication.Node;
 import squall.rig.check.Evidence;
 import squall.simulation.check.Truth;
@@ -81,11 +86,16 @@ final class Lab {
   }
 
   Receipt submitSweep(int total, Script script) {
+    return submitSweep(total, script, _ -> {});
+  }
+
+  Receipt submitSweep(int total, Script script, Consumer<SubmitSweepRequest.Builder> settings) {
     int number = sim.submitter().nextNumber();
     var array =
         SubmitSweepRequest.newBuilder()
             .setIndexes("1-" + total)
             .setJob(script.job(number, "{index}"));
+    settings.accept(array);
     return sim.awaitAnswer(
         done -> sim.submitter().submit(Submission.sweep(number, total, array), done));
   }
@@ -161,6 +171,12 @@ final class Lab {
   /** One try, at one server. */
   <T> Reply<T> callAt(SimServer server, Wire.Call<T> call) {
     return sim.awaitAnswer(done -> sim.wire().call(server, call, done));
+  }
+
+  void act(Verb verb, Selector.Builder target, int priority) {
+    ActRequest request =
+        ActRequest.newBuilder().setVerb(verb).setSelector(target).setPriority(priority).build();
+    var _ = sim.<ActReply>ask((front, caller) -> front.jobs().act(request, caller)).value();
   }
 
   Status.Code code(Wire.Call<Done> report) {

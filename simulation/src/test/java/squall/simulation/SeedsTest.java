@@ -38,9 +38,11 @@ final class SeedsTest {
             "reboots just before a lasting fault",
             "refusals for the memory of running jobs",
             "refusals for the memory of waiting jobs",
+            "slices",
             "snapshots installed",
             "stale reports refused",
             "submissions refused",
+            "victims",
             "workers pointed to a server",
             "workers told to gather",
             "credits for heavy saves");

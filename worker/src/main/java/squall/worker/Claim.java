@@ -36,6 +36,14 @@ final class Claim {
   final int saveTimeMs;
   final boolean hasFinally;
 
+  /** It has a checkpoint signal. */
+  final boolean signalled;
+
+  int priority;
+
+  /** For a job with slices: how much of its time limit it had used by its last save. */
+  long spentMs;
+
   /** Kept only until the job starts, since its command and checkpoint may be large. */
   @Nullable Lease unstarted;
 
@@ -106,6 +114,8 @@ final class Claim {
     int askedMs = lease.getSpec().getSaveTimeMs();
     saveTimeMs = askedMs == 0 ? Limits.DEFAULT_SAVE_TIME_MS : askedMs;
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
+    signalled = !lease.getSpec().getCheckpointSignal().isEmpty();
+    priority = lease.getSpec().getPriority();
     unstarted = lease;
   }
 
@@ -116,6 +126,11 @@ final class Claim {
   /** Whether its job runs, and has come to no end by itself. */
   boolean isInterruptible() {
     return run != null && !stopping && verdict == null;
+  }
+
+  /** Whether its job runs, and is not on its way out. */
+  boolean isStaying() {
+    return isInterruptible() && !mustGo;
   }
 
   void stop(Outcome reason) {
@@ -199,6 +214,7 @@ final class Claim {
             .setEpoch(ref.getEpoch())
             .setOutcome(outcome)
             .setDetail(Texts.detail(detail))
+            .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())
             .setPeakMemoryMib(usage.peakMemoryMib());
     return Report.newBuilder().setRelease(release).build();

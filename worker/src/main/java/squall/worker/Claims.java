@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Limits;
@@ -22,6 +23,8 @@ final class Claims {
   final Room room;
   final Outbox outbox;
   final HandBacks handBacks;
+  final Slices slices;
+  final Evictions evictions;
   final Judge judge;
   final Throttle throttle;
   final FailedSetups failedSetups;
@@ -44,6 +47,7 @@ final class Claims {
   /** The verdicts that only wait until no shutdown can void them. */
   private int held;
 
+  private boolean hasHadPreemptor;
   private boolean leaving;
   private boolean shuttingDown;
 
@@ -64,6 +68,8 @@ final class Claims {
     outbox = new Outbox(scheduler, observer, onChange, this::close);
     finallyScripts = new FinallyScripts(scheduler, outbox);
     handBacks = new HandBacks(scheduler);
+    slices = new Slices(scheduler, handBacks);
+    evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, this::refuse);
     judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
     troubles = new Troubles(throttle, witness, room::busySlots, this::report);
@@ -105,15 +111,22 @@ final class Claims {
   /**
    * Takes a lease.
    *
-   * @param awaitedRenewal the renewal that must confirm it before its job starts, or 0
+   * @param doubtful whether a renewal must confirm it before its job starts
+   * @param renewNow asks for one, and gives its ID
    */
-  void admit(Lease lease, long awaitedRenewal) {
+  void admit(Lease lease, boolean doubtful, LongSupplier renewNow) {
     Claim claim = new Claim(lease);
-    claim.awaitedRenewal = awaitedRenewal;
+    boolean fits = room.spare().covers(claim);
+    boolean preempts = !fits && lease.getSpec().getPreempt();
+    hasHadPreemptor |= lease.getSpec().getPreempt();
+    if (preempts) {
+      evictions.admit(claim);
+    }
+    claim.awaitedRenewal = doubtful || preempts ? renewNow.getAsLong() : 0;
     room.take(claim);
     Claim old = byJob.get(claim.jobId());
     if (old != null && old.ref.getEpoch() >= lease.getEpoch()) {
-      room.free(claim);
+      neverStart(claim);
       return;
     }
     byJob.put(claim.jobId(), claim);
@@ -129,8 +142,11 @@ final class Claims {
           "squall: not run again. The last %d machines that ran this job vanished before it made progress.\n"
               .formatted(lease.getLosses());
       finish(claim, claim.completion(Ending.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
-    } else {
+    } else if (fits || preempts || !hasHadPreemptor) {
       startIfReady(claim);
+    } else {
+      // A job that preempts was granted later than this one, but arrived first.
+      refuse(claim);
     }
   }
 
@@ -140,6 +156,7 @@ final class Claims {
         renewal.addLeases(claim.ref);
       }
     }
+    slices.addTo(renewal);
   }
 
   void onRenewed(RenewalAnswer answer) {
@@ -148,6 +165,12 @@ final class Claims {
       // Our own last report may be what ended the lease. Its answer will tell.
       if (claim != null && claim.ref.getEpoch() == lost.getEpoch() && claim.last == null) {
         close(claim, lost.getCancelled() ? Outcome.OUTCOME_CANCELLED : Outcome.OUTCOME_LOST);
+      }
+    }
+    for (LeaseRef changed : answer.getReprioritizedList()) {
+      Claim claim = byJob.get(changed.getJobId());
+      if (claim != null && claim.ref.getEpoch() == changed.getEpoch()) {
+        claim.priority = changed.getPriority();
       }
     }
     if (answer.getUnconfirmed()) {
@@ -159,6 +182,8 @@ final class Claims {
         startIfReady(claim);
       }
     }
+    evictions.review();
+    slices.onRenewed(answer);
   }
 
   Tail tail(Tail question) {
@@ -216,13 +241,17 @@ final class Claims {
   }
 
   private void startIfReady(Claim claim) {
-    if (claim.unstarted == null || claim.awaitedRenewal != 0 || claim.predecessor != null) {
+    if (claim.unstarted == null
+        || claim.awaitedRenewal != 0
+        || claim.predecessor != null
+        || evictions.delays(claim)) {
       return;
     }
     Lease lease = devices.take(claim, claim.unstarted);
     if (lease != null) {
       claim.unstarted = null;
       running++;
+      slices.onStart(claim, lease);
       claim.run = runner.start(lease, new Attempt(claim, lease));
     }
   }
@@ -231,6 +260,11 @@ final class Claims {
     Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
     claim.releaseMark.accept(report.getReleaseBuilder());
     finish(claim, report.build());
+  }
+
+  private void refuse(Claim claim) {
+    finish(
+        claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine had no room for it", UNUSED));
   }
 
   /** Ends the lease of a job that has ended, but with a verdict only once that stands. */
@@ -317,6 +351,7 @@ final class Claims {
     @Override
     public void setUp() {
       setups.pass(claim, setupKey);
+      slices.onSetUp(claim);
       onChange.run();
     }
 
@@ -326,6 +361,7 @@ final class Claims {
         return;
       }
       claim.save(checkpoint);
+      slices.onSave(claim);
       outbox.post(claim);
       if (claim.askedToSave) {
         claim.stopForRelease();
@@ -358,6 +394,8 @@ final class Claims {
         devices.giveBack(claim);
         byJob.values().forEach(Claims.this::startIfReady);
       }
+      slices.onEnd(claim);
+      evictions.review();
       setups.stopAwaiting(claim);
       if (!claim.closed) {
         conclude(ending);

@@ -2,7 +2,6 @@ package squall.worker;
 
 import com.google.common.collect.Maps;
 import java.util.Map;
-import java.util.TreeMap;
 import squall.api.Offer;
 
 /** The slots, memory and resources in use, and the running totals from which offers are made. */
@@ -32,11 +31,23 @@ final class Room {
   }
 
   int busySlots() {
-    return (int) used.slots;
+    return (int) Math.min(used.slots, settings.slots());
   }
 
   Map<String, Integer> busyResources() {
     return Maps.transformValues(used.resources, Long::intValue);
+  }
+
+  /** What no job has taken. It is negative while a job waits for others to make way. */
+  Tally spare() {
+    Tally spare = new Tally();
+    spare.slots = settings.slots() - used.slots;
+    spare.memoryMib =
+        settings.memoryMib() == 0 ? Long.MAX_VALUE / 2 : settings.memoryMib() - used.memoryMib;
+    settings
+        .resources()
+        .forEach((name, devices) -> spare.resources.put(name, devices.size() - used.of(name)));
+    return spare;
   }
 
   /** Offers what is free of so many slots. */
@@ -57,23 +68,5 @@ final class Room {
         .setMemoryMib(settings.memoryMib() == 0 ? 0 : Math.max(0, memoryMib))
         .setSuspects(Math.max(0, 1 - used.suspects + granted.suspects))
         .build();
-  }
-
-  private static final class Tally {
-    private long slots;
-    private long memoryMib;
-    private long suspects;
-    private final Map<String, Long> resources = new TreeMap<>();
-
-    long of(String resource) {
-      return resources.getOrDefault(resource, 0L);
-    }
-
-    void add(Claim claim, long times) {
-      slots += times * claim.slots;
-      memoryMib += times * claim.memoryMib;
-      suspects += claim.suspect ? times : 0;
-      claim.use.forEach((name, count) -> resources.merge(name, times * count, Long::sum));
-    }
   }
 }

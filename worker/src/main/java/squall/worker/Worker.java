@@ -1,6 +1,7 @@
 package squall.worker;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Lease;
@@ -194,6 +195,8 @@ public final class Worker {
         .setSetupSlots(claims.setups.slots())
         .addAllPassedSetups(claims.setups.passed())
         .setMovable(claims.movable())
+        .addAllPreemptible(
+            claims.throttle.slots() < settings.slots() ? List.of() : claims.evictions.preemptible())
         .setEmptied(quiet && claims.isEmpty())
         .build();
   }
@@ -236,7 +239,7 @@ public final class Worker {
     connection.learnLease(lease.getTtlMs());
     boolean mayHaveExpired = renewals.greatestDelayMs() > lease.getTtlMs() / 2;
     boolean suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
-    claims.admit(lease, mayHaveExpired || suspect ? renewals.renewNow() : 0);
+    claims.admit(lease, mayHaveExpired || suspect, renewals::renewNow);
   }
 
   private void obey(Order order) {

@@ -69,13 +69,13 @@ public final class Leases {
     return job != null && job.isRunning() && job.epoch() == epoch ? job : null;
   }
 
-  public Ruling renew(long batch, int index, int epoch) {
+  /** Returns the job, or null if the lease is stale. */
+  public @Nullable Started renew(long batch, int index, int epoch) {
     Started job = holder(batch, index, epoch);
-    if (job == null) {
-      return Ruling.RULING_STALE;
+    if (job != null) {
+      ledger.renew(job);
     }
-    ledger.renew(job);
-    return Ruling.RULING_ACCEPTED;
+    return job;
   }
 
   /** One with the accepted sequence changes nothing either way, so only its sender need be told. */
@@ -115,7 +115,9 @@ public final class Leases {
     if (!isRelease(verdict) || verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
       ledger.dropProvisionalResult(job);
     }
-    if (isRelease(verdict)) {
+    if (isRelease(verdict) && verdict.getSliced() && job.batch.sliceMs() != 0) {
+      ledger.endSlice(job, attempt(job, verdict));
+    } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
       long endedMs = now.wallMs() - ledger.withheldMs(job, verdict);

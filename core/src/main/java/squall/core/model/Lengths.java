@@ -15,6 +15,11 @@ public final class Lengths {
 
   private static final double CLASSES_PER_LOG = 8 / Math.log(2);
 
+  /** In a sweep with slices, the classes above are raised by this, and sliced jobs come below. */
+  public static final int UNSLICED = 1 << 24;
+
+  private static final int CLASSES_IN_SLICE = 4;
+
   private Lengths() {}
 
   /** Whether a sweep with these options has estimates. */
@@ -25,6 +30,20 @@ public final class Lengths {
   /** The class of an estimate, from 1. */
   public static int of(long ms) {
     return 1 + (int) Math.round(Math.log((double) Math.max(1, ms)) * CLASSES_PER_LOG);
+  }
+
+  /** The class of a job whose slice is over. It falls with each quarter of a slice that it ran. */
+  public static int afterSlice(long heldMs, long sliceMs) {
+    double quarters = (double) heldMs * CLASSES_IN_SLICE / sliceMs;
+    return UNSLICED - 1 - (int) Math.clamp(quarters, 0, UNSLICED - 2);
+  }
+
+  /**
+   * Whether a waiting job of this class has run less than one that is running. The margin keeps
+   * equal jobs from changing places for nothing.
+   */
+  public static boolean hasRunLess(int length, long heldMs, long sliceMs) {
+    return length > afterSlice(heldMs, sliceMs) + 1;
   }
 
   /** The middle of a class. */

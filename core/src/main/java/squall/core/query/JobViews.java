@@ -78,6 +78,9 @@ public final class JobViews {
     } else {
       state.command(batch, job.index).forEach(own::addCommandBytes);
     }
+    if (batch.sliceMs() != 0) {
+      own.setHeldMs(job.heldBeforeMs());
+    }
     if (job.checkpointSequence() != 0) {
       own.setCheckpoint(state.checkpoint(job));
     }
@@ -178,6 +181,7 @@ public final class JobViews {
     return attempt
         .setOutcome(verdict.getOutcome())
         .setExitCode(verdict.getExitCode())
+        .setSpentMs(verdict.getSpentMs())
         .setCpuMs(verdict.getCpuMs())
         .setPeakMemoryMib(verdict.getPeakMemoryMib());
   }

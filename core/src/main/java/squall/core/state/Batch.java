@@ -56,6 +56,7 @@ public final class Batch {
       int slots,
       int cap,
       boolean estimates,
+      long sliceMs,
       boolean rerun,
       boolean rowSettings,
       String poolKey) {}
@@ -142,6 +143,7 @@ public final class Batch {
                 Math.max(1, spec.getSlots()),
                 cap,
                 estimates,
+                spec.getSliceMs(),
                 header.getSweep().getRerunOf() != 0,
                 RowSetting.anyIn(header.getSweep().getOptions()),
                 spec.getPool().isEmpty() ? "" : PoolKeys.of(spec.getPool())));
@@ -252,9 +254,15 @@ public final class Batch {
     return traits.poolKey;
   }
 
-  /** Whether dispatchers must compare its lanes, to start its longest jobs first. */
-  boolean isOrderedAcrossPartitions() {
-    return traits.estimates && (BatchIds.isSpread(id) || traits.rowSettings);
+  /** 0 if it has no slices. */
+  public long sliceMs() {
+    return traits.sliceMs;
+  }
+
+  /** Whether dispatchers need to know the class of each lane's next job. */
+  boolean showsLength() {
+    return traits.sliceMs != 0
+        || (traits.estimates && (BatchIds.isSpread(id) || traits.rowSettings));
   }
 
   public boolean hasEnded() {
@@ -262,8 +270,7 @@ public final class Batch {
   }
 
   public LaneKey laneKey(Pool.Kind kind) {
-    boolean ownLanes =
-        cap() != 0 || isOrderedAcrossPartitions() || header().getSweep().getTotal() > LARGE_SWEEP;
+    boolean ownLanes = cap() != 0 || showsLength() || header().getSweep().getTotal() > LARGE_SWEEP;
     Shape shape = settings().shape();
     if (traits.rowSettings) {
       shape = shape.toBuilder().setSlots(kind.slots()).setMemoryMib(kind.memoryMib()).build();
@@ -273,6 +280,7 @@ public final class Batch {
         .setPriority(kind.priority())
         .setShape(kind.suspect() ? shape.toBuilder().setSuspect(true).build() : shape)
         .setSweep(ownLanes ? id : 0)
+        .setPreempt(spec().getPreempt())
         .build();
   }
 

@@ -14,7 +14,8 @@ record Column(int word, int shift, int bits) {
   static final Column CONFIRMED = new Column(2, 3, 1);
   static final Column PROGRESSED = new Column(2, 4, 1);
   static final Column CHECKPOINT_STORED = new Column(2, 5, 1);
-  static final Column ATTEMPT_COUNT = new Column(2, 6, 6);
+  static final Column ATTEMPT_COUNT = new Column(2, 6, 5);
+  static final Column REPRIORITIZED = new Column(2, 11, 1);
   static final Column LOSSES = new Column(2, 12, 20);
   static final Column SKIPPED_EPOCHS = new Column(2, 32, 32);
   static final Column PRIORITY = new Column(3, 0, 32);
@@ -28,7 +29,8 @@ record Column(int word, int shift, int bits) {
   static final Column STARTED_WALL_MS = new Column(8, 0, 44);
   static final Column BRANCH = new Column(8, 44, 20);
   static final Column CHECKPOINT_WALL_MS = new Column(9, 0, 44);
-  static final Column SLOTS = new Column(9, 44, 20);
+  static final Column SLOTS = new Column(9, 44, 19);
+  static final Column SLICED = new Column(9, 63, 1);
   static final Column CHECKPOINT_ENTRY = new Column(10, 0, 43);
   static final Column CHECKPOINT_SIZE = new Column(10, 43, 21);
   static final Column CHECKPOINT_OFFSET = new Column(11, 0, 32);

@@ -28,8 +28,11 @@ public final class Lane {
   /** How many more jobs its sweep's cap lets start. */
   int room;
 
-  /** The {@linkplain Lengths class} of its next job, if it is a spread sweep's with estimates. */
+  /** The {@linkplain Lengths class} of its next job, if its sweep shows that. */
   int length;
+
+  /** How many jobs at its head a running job of its sweep may give way to. */
+  int sliceTakers;
 
   /** The entry in which it was last noted as changed. */
   long notedAt;
@@ -51,6 +54,7 @@ public final class Lane {
     waiting = stored.getWaiting();
     room = stored.getRoom();
     length = stored.getLength();
+    sliceTakers = stored.getSliceTakers();
     near = new ArrayDeque<>(stored.getNearList());
     stretches = new ArrayDeque<>(stored.getStretchesList());
     farFirst = stored.getFarFirst();
@@ -65,6 +69,7 @@ public final class Lane {
         .setWaiting(waiting)
         .setRoom(room)
         .setLength(length)
+        .setSliceTakers(sliceTakers)
         .addAllNear(near)
         .addAllStretches(stretches)
         .setFarFirst(farFirst)
@@ -132,6 +137,7 @@ public final class Lane {
         .setKey(key)
         .setWaiting(waiting)
         .setLength(length)
+        .setSliceTakers(sliceTakers)
         .setStartable(Math.min(waiting, room))
         .setOldestMs(first == null ? 0 : first.getSubmittedMs())
         .build();

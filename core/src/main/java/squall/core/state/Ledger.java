@@ -132,6 +132,9 @@ public final class Ledger {
   public Started start(Lane lane, Batch batch, Pool pool, String worker) {
     int index = order.next(batch, pool);
     pool.jobs().remove(index);
+    if (batch.sliceMs() != 0) {
+      StartOrder.left(pool, RoaringBitmap.bitmapOf(index));
+    }
     if (pool.jobs().isEmpty()) {
       batch.removePool(pool);
       lane.removeFirst();
@@ -218,6 +221,13 @@ public final class Ledger {
     }
   }
 
+  /** The same at the end of a slice, but it goes behind the jobs that have run less. */
+  public void endSlice(Started job, Attempt.Builder attempt) {
+    attempts.add(job, attempt.setEndedMs(now.wallMs).build());
+    job.noteSliced();
+    resume(job);
+  }
+
   /** Puts a job that is not running at the head of its lane. */
   public void resume(Started job) {
     halt(job);
@@ -244,6 +254,7 @@ public final class Ledger {
 
   /** Cancels those of the jobs that have not ended, and returns how many. */
   public int cancel(Batch batch, RoaringBitmap chosen, String reason) {
+    boolean endedSlices = StartOrder.endsSlices(batch);
     RoaringBitmap cancelled = new RoaringBitmap();
     for (Pool pool : batch.pools) {
       cancelled.or(takeFromPool(batch, pool, chosen));
@@ -259,11 +270,13 @@ public final class Ledger {
       prerequisites.ended(batch, cancelled);
       countEnded(batch, count);
     }
+    updateSliceTakers(batch, endedSlices);
     return count;
   }
 
   /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
   public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Pool.Kind> change) {
+    boolean endedSlices = StartOrder.endsSlices(batch);
     int changed = 0;
     for (Pool pool : batch.pools) {
       Pool.Kind kind = change.apply(pool.kind());
@@ -273,12 +286,18 @@ public final class Ledger {
         addToPool(batch, kind, moved, false);
       }
     }
+    // Only for such a job does its priority matter while it runs.
+    boolean signalled = batch.running > 0 && !batch.spec().getCheckpointSignal().isEmpty();
     for (Started job : batch.startedAmong(chosen)) {
       Pool.Kind kind = change.apply(job.poolKind());
       changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.poolKind()) ? 1 : 0;
+      if (signalled && job.isRunning() && job.priority() != kind.priority()) {
+        job.noteReprioritized();
+      }
       job.setPriority(kind.priority());
       job.setHeld(kind.held());
     }
+    updateSliceTakers(batch, endedSlices);
     return changed;
   }
 
@@ -358,12 +377,21 @@ public final class Ledger {
     }
   }
 
-  /** Dispatchers compare the lanes of a spread sweep by their next jobs. */
+  /**
+   * Dispatchers compare a sweep's lanes by their next jobs, with each other and with running jobs.
+   */
   private void updateLength(Batch batch, Pool pool) {
-    if (batch.isOrderedAcrossPartitions()
-        && batch.isStartable(pool.kind())
-        && !pool.jobs().isEmpty()) {
-      queues.change(batch.laneKey(pool.kind())).length = order.nextLength(batch, pool);
+    if (batch.showsLength() && batch.isStartable(pool.kind()) && !pool.jobs().isEmpty()) {
+      Lane lane = queues.change(batch.laneKey(pool.kind()));
+      lane.length = order.nextLength(batch, pool);
+      lane.sliceTakers = order.sliceTakers(batch, pool);
+    }
+  }
+
+  /** An act may bring a sweep near its end, or take it back, with no grant to tell its lanes. */
+  private void updateSliceTakers(Batch batch, boolean endedSlices) {
+    if (StartOrder.endsSlices(batch) != endedSlices) {
+      batch.pools.forEach(pool -> updateLength(batch, pool));
     }
   }
 
@@ -381,7 +409,7 @@ public final class Ledger {
     } else {
       pool.jobs().add(jobs.first());
     }
-    StartOrder.joined(pool, jobs, atHead);
+    StartOrder.joined(batch, pool, jobs, atHead);
     updateLength(batch, pool);
     batches.changed(batch);
   }
@@ -390,6 +418,7 @@ public final class Ledger {
     RoaringBitmap taken = RoaringBitmap.and(pool.jobs(), chosen);
     if (!taken.isEmpty()) {
       pool.jobs().andNot(taken);
+      StartOrder.left(pool, taken);
       if (pool.jobs().isEmpty()) {
         batch.removePool(pool);
       }

@@ -49,7 +49,7 @@ public final class Pool {
   private final Kind kind;
   private final RoaringBitmap jobs;
 
-  /** For a sweep with estimates, once it has been wanted. It is not saved. */
+  /** For a sweep with estimates or slices, once it has been wanted. It is not saved. */
   StartOrder.@Nullable Head head;
 
   Pool(Kind kind, RoaringBitmap jobs) {

@@ -67,6 +67,8 @@ public final class Started {
     set(Column.SHIPMENT, now.shipment);
     set(Column.CONFIRMED, false);
     set(Column.PROGRESSED, false);
+    set(Column.SLICED, false);
+    set(Column.REPRIORITIZED, false);
   }
 
   void confirm() {
@@ -129,6 +131,24 @@ public final class Started {
     set(Column.HELD, held);
   }
 
+  /** Its priority has been changed since its last grant. */
+  public boolean reprioritized() {
+    return get(Column.REPRIORITIZED) != 0;
+  }
+
+  void noteReprioritized() {
+    set(Column.REPRIORITIZED, true);
+  }
+
+  /** It waits because its slice is over. */
+  boolean sliced() {
+    return get(Column.SLICED) != 0;
+  }
+
+  void noteSliced() {
+    set(Column.SLICED, true);
+  }
+
   /** Of its last grant. See {@link Branches}. */
   int branch() {
     return (int) get(Column.BRANCH);
@@ -164,7 +184,7 @@ public final class Started {
     return get(Column.PROGRESSED) != 0;
   }
 
-  long heldBeforeMs() {
+  public long heldBeforeMs() {
     return get(Column.HELD_BEFORE_MS);
   }
 
@@ -290,6 +310,8 @@ public final class Started {
     set(Column.PRIORITY, stored.getPriority());
     set(Column.HELD, stored.getHeld());
     setSize(stored.getSlots(), stored.getMemoryMib());
+    set(Column.SLICED, stored.getSliced());
+    set(Column.REPRIORITIZED, stored.getReprioritized());
     set(Column.BRANCH, stored.getBranch());
     set(Column.SKIPPED_EPOCHS, stored.getSkippedEpochs());
     set(Column.STARTED_WALL_MS, stored.getStartedWallMs());
@@ -325,6 +347,8 @@ public final class Started {
         .setHeld(held())
         .setSlots((int) get(Column.SLOTS))
         .setMemoryMib((int) get(Column.MEMORY_MIB))
+        .setSliced(sliced())
+        .setReprioritized(reprioritized())
         .setDeadlineMs(deadlineMs())
         .setStartedWallMs(startedWallMs())
         .setStartedClockMs(startedClockMs())

@@ -105,6 +105,8 @@ final class StartedJobsTest {
         .setHeldBeforeMs(random.nextLong(centuriesMs))
         .setConfirmed(random.nextBoolean())
         .setProgressed(random.nextBoolean())
+        .setSliced(random.nextBoolean())
+        .setReprioritized(random.nextBoolean())
         .setLosses(random.nextInt(1_000_001))
         .setFailures(random.nextInt(1_000_001))
         .setExcuses(random.nextInt(1_000_001))

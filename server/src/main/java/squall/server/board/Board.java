@@ -2,11 +2,14 @@ package squall.server.board;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +46,9 @@ public final class Board implements HintListener {
   private final Map<LaneKey, Line> lines = new HashMap<>();
   private final ShapeGroups groups = new ShapeGroups();
   private final List<IntConsumer> partitionListeners = new ArrayList<>();
+  private final SetMultimap<Long, Line> linesBySweep = LinkedHashMultimap.create();
+  private final Set<Line> preempting = new LinkedHashSet<>();
+  private Runnable preemptingListener = () -> {};
   private Consumer<Line> workListener = _ -> {};
   private Consumer<QueueView> cappedListener = _ -> {};
 
@@ -65,6 +71,11 @@ public final class Board implements HintListener {
   /** Is told when a line may have jobs to give that it had not. It must not call the board. */
   public void onNewWork(Consumer<Line> listener) {
     workListener = listener;
+  }
+
+  /** Is told when {@link #preempting} grows. It must not call the board. */
+  public void onPreempting(Runnable listener) {
+    preemptingListener = listener;
   }
 
   /**
@@ -129,6 +140,16 @@ public final class Board implements HintListener {
   /** All the groups that such a machine can run, and perhaps some others. */
   public List<ShapeGroup> groupsFor(List<String> traits, int slots) {
     return groups.candidates(traits, slots);
+  }
+
+  /** The lines whose jobs may preempt. */
+  public Set<Line> preempting() {
+    return Collections.unmodifiableSet(preempting);
+  }
+
+  /** For a sweep that has lanes of its own. */
+  public Set<Line> linesOf(long sweep) {
+    return Collections.unmodifiableSet(linesBySweep.get(sweep));
   }
 
   /** Whether any line has jobs to give. */
@@ -272,6 +293,7 @@ public final class Board implements HintListener {
     }
     if (lane != null && hint.hasKey()) {
       lane.length = hint.getLength();
+      lane.sliceTakers = hint.getSliceTakers();
       lane.sweepRoom = hint.hasSweepRoom() ? hint.getSweepRoom() : Long.MAX_VALUE;
       lane.update(hint.getStartable(), hint.getOldestMs());
       rerank(lane.line);
@@ -316,6 +338,13 @@ public final class Board implements HintListener {
     family.lines++;
     Line line = new Line(key, family, id, loop.nowMs(), grants);
     queue.lines.add(line);
+    if (key.getSweep() != 0) {
+      linesBySweep.put(key.getSweep(), line);
+    }
+    if (key.getPreempt()) {
+      preempting.add(line);
+      preemptingListener.run();
+    }
     if (contender.pool != null) {
       contender.pool.lines.add(line);
     }
@@ -350,6 +379,8 @@ public final class Board implements HintListener {
   private void remove(Line line) {
     Contender contender = line.contender;
     lines.remove(line.key);
+    linesBySweep.remove(line.key.getSweep(), line);
+    preempting.remove(line);
     contender.queue.lines.remove(line);
     if (contender.pool != null) {
       contender.pool.lines.remove(line);

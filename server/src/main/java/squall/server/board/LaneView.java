@@ -24,6 +24,7 @@ public final class LaneView {
   long startable;
   long oldestMs;
   int length;
+  int sliceTakers;
 
   /** How many more jobs its sweep may start, from all its lanes together. */
   long sweepRoom;
@@ -72,6 +73,11 @@ public final class LaneView {
   /** The class of length of its next job, or 0 if partitions need not keep in step. */
   public int length() {
     return length;
+  }
+
+  /** How many of its jobs could start if running ones of their sweep gave way. */
+  public int sliceTakers() {
+    return partition.grants() && !part.hint().getPolicy().getHeld() ? sliceTakers : 0;
   }
 
   /** How many more jobs are worth asking it for. */

@@ -118,7 +118,7 @@ public final class Line extends Ranking.Member<Line> {
     return gained;
   }
 
-  Rank rank() {
+  public Rank rank() {
     QueueView queue = queue();
 
     return new Rank(

@@ -33,6 +33,9 @@ public final class MemoryBudget {
   /** A job that was requeued takes no more when it is granted again, so this much is let pass. */
   private static final double REQUEUED_PART = 0.2;
 
+  /** Slices stop ending at this part of the share, so that they never cause a shortage. */
+  private static final double FOR_SLICES = 0.8;
+
   /** A partition's lanes and queues must also fit in one message of hints. */
   private static final long PARTITION_LANES_BYTES = 64 << 20;
 
@@ -99,6 +102,20 @@ public final class MemoryBudget {
                     .formatted((long) neededBytes >> 20, server, heap.getBytes() >> 20));
           }
         });
+  }
+
+  /** A job whose slice is over takes as much memory as one that runs. */
+  public boolean hasRoomForSlices() {
+    for (Heap heap : heaps.values()) {
+      long bytes = 0;
+      for (int partition : heap.getPartitionsList()) {
+        bytes += board.memory(partition).getStartedBytes();
+      }
+      if (bytes > FOR_SLICES * thresholds.startedShare() * heap.getBytes()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** As of the last hints. Any thread may ask. */

@@ -160,6 +160,23 @@ public final class Dispatcher {
             : Math.max(roomAtFirst / (4 * rivals), line.queue().runningSlots() / RUNNING_PER_BITE);
     long wanted = Math.min(Math.max(1, biteSlots / shape.getSlots()), MAX_JOBS_IN_GRANT);
     int jobs = (int) Math.min(wanted, Math.min(lane.available(), pull.roomFor(shape)));
+    send(pull, line, lane, jobs, roomAtFirst);
+  }
+
+  /** Asks for jobs that will preempt others there. Returns how many, which may be fewer. */
+  public int askBeyondRoom(Pull pull, Line line, long wanted) {
+    if (!hasRoom()) {
+      return 0;
+    }
+    LaneView lane = picker.pick(line, false);
+    int jobs = (int) Math.min(Math.min(wanted, MAX_JOBS_IN_GRANT), lane.available());
+    send(pull, line, lane, jobs, 0);
+    revisit(pull);
+    return jobs;
+  }
+
+  private void send(Pull pull, Line line, LaneView lane, int jobs, long roomAtFirst) {
+    Shape shape = line.key().getShape();
     pull.occupy(shape, jobs);
     pull.grantsInFlight++;
     jobsInFlight += jobs;

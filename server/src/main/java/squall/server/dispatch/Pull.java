@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Limits;
+import squall.api.Preemptible;
 import squall.core.proto.Shape;
 import squall.server.board.Fit;
 import squall.server.board.Line.Rank;
@@ -136,6 +137,25 @@ public final class Pull {
       }
     }
     return jobs;
+  }
+
+  /** The same, if these of its jobs made way. */
+  public long roomAfter(Shape shape, List<Preemptible> going) {
+    going.forEach(jobs -> addRoom(jobs, 1));
+    long room = roomFor(shape);
+    going.forEach(jobs -> addRoom(jobs, -1));
+    return room;
+  }
+
+  private void addRoom(Preemptible jobs, long times) {
+    addRoom(times * jobs.getSlots(), times * jobs.getMemoryMib(), 0);
+    jobs.getResourcesMap().forEach((name, count) -> addResource(name, times * count));
+  }
+
+  /** Whether it keeps its room for wide jobs of a higher priority. */
+  public boolean isKeptAbove(int priority) {
+    Rank awaited = awaited();
+    return awaited != null && awaited.priority() > priority;
   }
 
   Fit fitNow() {

@@ -53,9 +53,13 @@ final class Survey<Q extends Message, A extends Message> {
   }
 
   CompletableFuture<Results<A>> ask(Q question) {
+    return ask(question, TIMEOUT_MS);
+  }
+
+  CompletableFuture<Results<A>> ask(Q question, int timeoutMs) {
     ByteString bytes = question.toByteString();
     List<Cluster.Member> members = parts.cluster().members();
-    return Calls.all(members.stream().map(member -> ask(member, bytes)).toList())
+    return Calls.all(members.stream().map(member -> ask(member, bytes, timeoutMs)).toList())
         .thenApply(
             heard -> {
               Map<String, A> byServer = new LinkedHashMap<>();
@@ -68,12 +72,13 @@ final class Survey<Q extends Message, A extends Message> {
             });
   }
 
-  private CompletableFuture<Optional<A>> ask(Cluster.Member member, ByteString question) {
+  private CompletableFuture<Optional<A>> ask(
+      Cluster.Member member, ByteString question, int timeoutMs) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     if (member.reachable()) {
       parts
           .cluster()
-          .call(member.name(), name, question, TIMEOUT_MS, parts.loop(), answer::complete);
+          .call(member.name(), name, question, timeoutMs, parts.loop(), answer::complete);
     } else {
       answer.complete(new Answer.Refused("unreachable"));
     }

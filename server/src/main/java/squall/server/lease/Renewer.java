@@ -122,8 +122,10 @@ final class Renewer {
     }
 
     @Override
-    public void answered(List<LeaseRef> lost) {
-      lost.forEach(answer::addLost);
+    public void answered(List<LeaseRef> news) {
+      for (LeaseRef lease : news) {
+        var _ = lease.hasPriority() ? answer.addReprioritized(lease) : answer.addLost(lease);
+      }
       arrive();
     }
 

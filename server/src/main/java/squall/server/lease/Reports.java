@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.Function;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
+import squall.api.Durations;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
@@ -118,6 +119,8 @@ final class Reports {
         Verdict.newBuilder()
             .setOutcome(outcome)
             .setOutput(request.getDetailBytes())
+            .setSliced(request.getSliced())
+            .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
     return finish(request.getId(), request.getEpoch(), Finish.newBuilder().setVerdict(verdict));

@@ -66,7 +66,11 @@ public final class Session implements Pull.Taker, Credits.Asker {
     if (renewal != null) {
       long renewalId = message.getRenewal().getId();
       answers.expect();
-      renewal.send(true, answer -> answers.answer(false).addRenewals(answer.setId(renewalId)));
+      List<Integer> giveWay = sessions.sliceEnds.decide(this, message.getRenewal().getDueList());
+      renewal.send(
+          true,
+          answer ->
+              answers.answer(false).addRenewals(answer.setId(renewalId).addAllGiveWay(giveWay)));
     }
     if (message.hasStatus()) {
       hear(message.getStatus());
@@ -154,7 +158,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   /** The pull lapses when a renewal is missed, or a dead machine would go on being given jobs. */
   private void updatePull() {
-    if (!offering || closed || standingOrder != Order.ORDER_RESUME) {
+    if (!takesJobs()) {
       sessions.dispatcher.close(pull);
       settled();
     } else if (pull.freeSlots() > 0 || pull.awaitsGrants()) {
@@ -226,6 +230,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   public Pull pull() {
     return pull;
+  }
+
+  public boolean takesJobs() {
+    return offering && !closed && standingOrder == Order.ORDER_RESUME;
   }
 
   /** It has not missed a renewal. */

@@ -40,6 +40,7 @@ public final class Sessions {
   final Reports reports;
   final Renewer renewer;
   final Tails tails;
+  final SliceEnds sliceEnds;
   final Credits credits;
 
   /** Messages that have been read and wait for the loop. Any thread may change it. */
@@ -75,6 +76,7 @@ public final class Sessions {
     reports = new Reports(parts.partitions());
     renewer = new Renewer(parts.partitions(), loop, Math.min(2_500, leaseMs / 5));
     tails = new Tails(loop);
+    sliceEnds = new SliceEnds(parts);
     credits =
         new Credits(
             loop,
@@ -104,6 +106,7 @@ public final class Sessions {
 
   void remove(Session session) {
     open.remove(session.id);
+    sliceEnds.forget(session);
     statusBytes -= session.status().getSerializedSize();
     count = open.size();
     slots -= session.hello().getSlots();
@@ -155,6 +158,10 @@ public final class Sessions {
 
   public @Nullable Session find(long id) {
     return open.get(id);
+  }
+
+  public Dispatcher dispatcher() {
+    return dispatcher;
   }
 
   public Tails tails() {

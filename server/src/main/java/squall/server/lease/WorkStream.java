@@ -101,6 +101,11 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
         .forEach(
             it ->
                 Reports.requireSize("queue's name", it.getQueueBytes().size(), Limits.NAME_BYTES));
+    if (Math.max(message.getRenewal().getDueCount(), message.getStatus().getPreemptibleCount())
+        > Limits.ITEMS_IN_CALL) {
+      throw Refusal.Kind.TOO_LARGE.because(
+          "`due` and `preemptible` may have %d items each.".formatted(Limits.ITEMS_IN_CALL));
+    }
     if (items(message) > MANY_ITEMS && sessions.inboxBytes.get() >= sessions.inboxLimitBytes) {
       throw Refusal.overloaded(
           "This server is behind with its workers.", 500, ThreadLocalRandom.current());
@@ -150,6 +155,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     return 1L
         + message.getReportsCount()
         + message.getRenewal().getLeasesCount()
+        + message.getRenewal().getDueCount()
         + message.getWantedCount()
         + message.getTailsCount();
   }

@@ -7,8 +7,9 @@ import squall.core.model.JobId;
 import squall.core.proto.Renewals;
 
 /**
- * Extends some leases of one partition, and answers with those that are lost. It holds bare
- * numbers: a million leases may be waiting, and an object for each would stall the collector.
+ * Extends some leases of one partition, and answers with those that are lost or have a new
+ * priority. It holds bare numbers: a million leases may be waiting, and an object for each would
+ * stall the collector.
  */
 public final class Renew implements Command {
   private static final int NUMBERS_IN_LEASE = 2;

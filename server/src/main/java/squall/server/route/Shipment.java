@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import squall.api.LeaseRef;
 import squall.core.model.Entry;
 import squall.core.proto.Commands;
@@ -52,6 +53,7 @@ final class Shipment {
   void deliver(Replies replies) {
     BitSet lost = positions(replies.getLostList());
     BitSet cancelled = positions(replies.getCancelledList());
+    Map<Integer, Integer> priorities = replies.getPrioritiesMap();
     int renewal = 0;
     int save = 0;
     int finish = 0;
@@ -60,7 +62,7 @@ final class Shipment {
     for (Waiting waiting : contents) {
       switch (waiting.command) {
         case Renew renew -> {
-          renew.reply().answered(lostOf(renew, renewal, lost, cancelled));
+          renew.reply().answered(newsOf(renew, renewal, lost, cancelled, priorities));
           renewal += renew.count();
         }
         case SaveCheckpoint report -> waiting.rule(report.reply(), replies.getSaves(save++));
@@ -74,11 +76,18 @@ final class Shipment {
   /**
    * Positions count through the whole entry, in which this command's leases begin at {@code from}.
    */
-  private static List<LeaseRef> lostOf(Renew renew, int from, BitSet lost, BitSet cancelled) {
+  private static List<LeaseRef> newsOf(
+      Renew renew, int from, BitSet lost, BitSet cancelled, Map<Integer, Integer> priorities) {
     List<LeaseRef> leases = new ArrayList<>();
     int end = from + renew.count();
     for (int at = lost.nextSetBit(from); at >= 0 && at < end; at = lost.nextSetBit(at + 1)) {
       leases.add(renew.describe(at - from).setCancelled(cancelled.get(at)).build());
+    }
+    for (int at = from; at < end && !priorities.isEmpty(); at++) {
+      Integer priority = priorities.get(at);
+      if (priority != null) {
+        leases.add(renew.describe(at - from).setPriority(priority).build());
+      }
     }
     return leases;
   }

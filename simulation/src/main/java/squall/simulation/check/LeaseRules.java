@@ -2,6 +2,7 @@ package squall.simulation.check;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +33,8 @@ import squall.platform.sim.World;
 final class LeaseRules {
   private static final long LATE_MS = 3_000;
 
+  private static final ByteString MADE_WAY = ByteString.copyFromUtf8("it made way");
+
   private record Held(JobId job, int epoch) {}
 
   /** {@code shipment} is that of its grant, or 0 once it has been renewed. */
@@ -42,11 +45,7 @@ final class LeaseRules {
   private final Truth truth;
   private final int leaseMs;
 
-  /**
-   * The most that the lease clock may count of a time in which the partition commits nothing, or of
-   * the time before a renewal that was slow to commit: the ticks that may be in flight, and one
-   * more.
-   */
+  /** */
   private final long inFlightMs;
 
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
@@ -129,6 +128,8 @@ final class LeaseRules {
     for (int i = 0; i < commands.getFinishesCount(); i++) {
       Finish end = commands.getFinishes(i);
       Held lease = new Held(new JobId(end.getBatch(), end.getIndex()), end.getEpoch());
+      trace.count("slices", end.getVerdict().getSliced() ? 1 : 0);
+      trace.count("victims", end.getVerdict().getOutput().startsWith(MADE_WAY) ? 1 : 0);
       if (replies.getFinishes(i) != Ruling.RULING_ACCEPTED) {
         trace.count("stale reports refused", 1);
       } else if (end.getProvisional()) {

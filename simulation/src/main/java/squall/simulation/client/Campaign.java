@@ -91,6 +91,12 @@ public final class Campaign {
         SubmitSweepRequest.newBuilder()
             .setJob(script.job(number, hasRows ? "{row}" : "{index}").mergeFrom(settings))
             .setOptions(options.setMaxFailures(stage.oneIn(3) ? stage.between(1, 4) : 0));
+    if (total >= SPREAD && !sweep.getJob().getFinallyScript().isEmpty()) {
+      sweep.getJobBuilder().setFinallyScript(Script.finallyLasting(script.runMs()));
+    }
+    if (!sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
+      sweep.getJobBuilder().setSliceMs(stage.anyScale(10, 1_000));
+    }
     if (!hasRows) {
       submitter.offer(Submission.sweep(number, total, sweep.setIndexes("1-" + total)));
       return;
@@ -167,6 +173,9 @@ public final class Campaign {
       spec.setAfter(before.sweep().isEmpty() ? stage.any(before.ids()) : before.sweep());
       spec.setAfterAny(stage.oneIn(2));
     }
-    return spec.build();
+    if (stage.oneIn(2)) {
+      spec.setCheckpointSignal("USR1").setSaveTimeMs(stage.anyScale(100, 2_000));
+    }
+    return spec.setPreempt(stage.oneIn(3)).build();
   }
 }

@@ -25,8 +25,10 @@ final class ScriptRunner implements Runner {
   private final Set<String> devicesInUse = new HashSet<>();
   private final List<Lease> started = new ArrayList<>();
   private int running;
+  private int freeSlots;
 
-  ScriptRunner(Scheduler scheduler, Trace trace) {
+  ScriptRunner(Scheduler scheduler, Trace trace, int slots) {
+    freeSlots = slots;
     this.trace = trace;
     this.scheduler = scheduler;
   }
@@ -35,6 +37,8 @@ final class ScriptRunner implements Runner {
   public Run start(Lease lease, Events events) {
     started.add(lease);
     running++;
+    freeSlots -= lease.getSpec().getSlots();
+    trace.require(freeSlots >= 0, Check.MAY_START, "%s began on a full machine.", lease.getJobId());
     List<String> devices =
         Splitter.on(',')
             .omitEmptyStrings()
@@ -62,6 +66,7 @@ final class ScriptRunner implements Runner {
     private final List<String> devices;
     private final Events events;
     private boolean ended;
+    private boolean asked;
 
     Copy(Progress progress, List<String> devices, Events events) {
       this.devices = devices;
@@ -82,9 +87,11 @@ final class ScriptRunner implements Runner {
           });
     }
 
+    /** It then saves when it would have anyway, if ever. */
     @Override
     public boolean askToSave() {
-      return false;
+      asked = !progress.lease.getSpec().getCheckpointSignal().isEmpty();
+      return asked;
     }
 
     @Override
@@ -109,8 +116,12 @@ final class ScriptRunner implements Runner {
 
     private void end(Ending ending) {
       if (!ended) {
+        if (asked && ending.exitCode() != KILLED) {
+          events.decided(ending);
+        }
         ended = true;
         running--;
+        freeSlots += progress.lease.getSpec().getSlots();
         devices.forEach(devicesInUse::remove);
         events.ended(ending);
       }

@@ -38,7 +38,7 @@ public final class SimWorker {
     wire = new Wire(stage, servers);
     WorkerTap tap = new WorkerTap(number, Script::describe, stage.history()::workerHeard);
     link = new SimLink(stage, servers, wire, scheduler, tap);
-    runner = new ScriptRunner(scheduler, stage.trace());
+    runner = new ScriptRunner(scheduler, stage.trace(), slots);
     List<String> devices = IntStream.rangeClosed(0, slots / 2).mapToObj(Integer::toString).toList();
     Settings settings =
         new Settings(

@@ -21,6 +21,7 @@ import squall.api.Limits;
 import squall.api.Outcome;
 import squall.worker.Ending;
 import squall.worker.Runner;
+import squall.worker.Slices;
 import squall.worker.Texts;
 import squall.worker.Trouble;
 import squall.worker.linux.Command;
@@ -248,7 +249,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     void start() {
       var bounds =
-          new ProcessTree.Bounds(Duration.ofMillis(spec.getTimeoutMs()), spec.getMemoryMib());
+          new ProcessTree.Bounds(
+              Duration.ofMillis(spec.getTimeoutMs()), Slices.spentMs(lease), spec.getMemoryMib());
       try {
         Descriptor.requireSpare(SPARE_DESCRIPTORS);
         machine.workspace().restore();

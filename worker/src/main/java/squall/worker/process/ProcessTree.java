@@ -42,9 +42,15 @@ final class ProcessTree {
   /** More than a pipe can hold, so that draining ends even if a stranger keeps writing. */
   private static final int DRAIN_CHUNKS = 32;
 
-  /** What a tree may use. Zero means no bound. */
-  record Bounds(Duration time, int memoryMib) {
+  /**
+   * What a tree may use. Zero means no bound. Earlier slices have used {@code spentMs} of the time.
+   */
+  record Bounds(Duration time, long spentMs, int memoryMib) {
     static final Bounds NONE = new Bounds(Duration.ZERO, 0);
+
+    Bounds(Duration time, int memoryMib) {
+      this(time, 0, memoryMib);
+    }
   }
 
   /** The outcome is unspecified, unless the tree broke a bound. */
@@ -117,7 +123,8 @@ final class ProcessTree {
     loop.watch(root.exit(), this::onRootExit);
     sampleIn(FIRST_SAMPLE_MS, bounds.memoryMib());
     if (bounds.time().isPositive()) {
-      timers.add(loop.schedule(bounds.time().toMillis(), () -> onTimeout(bounds.time())));
+      long leftMs = Math.max(1, bounds.time().toMillis() - bounds.spentMs());
+      timers.add(loop.schedule(leftMs, () -> onTimeout(bounds.time())));
     }
   }
 

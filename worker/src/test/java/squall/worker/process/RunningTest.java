@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Limits;
+import squall.api.Outcome;
 import squall.worker.Ending;
 import squall.worker.linux.Self;
 
@@ -172,6 +173,17 @@ class RunningTest extends Bench {
     assertThat(ending.outcome()).isEqualTo(OUTCOME_TIMEOUT);
     assertThat(ending.exitCode()).isNotZero();
     assertThat(ending.output()).endsWith("timed out after 300ms.\n");
+  }
+
+  @Test
+  void aTimeLimitAddsUpTheSlicesSinceTheLastFailure() throws Exception {
+    Lease.Builder lease = script("sleep 1").setSpec(JobSpec.newBuilder().setTimeoutMs(600_000));
+    lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setSpentMs(599_900);
+    lease.addAttemptsBuilder().setOutcome(Outcome.OUTCOME_LOST);
+    assertThat(run(lease).output()).endsWith("timed out after 10m.\n");
+
+    lease.addAttemptsBuilder().setOutcome(OUTCOME_TIMEOUT);
+    assertThat(run(lease).exitCode()).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static squall.server.jobs.explain.Obstacles.because;
 import static squall.server.jobs.input.Checks.count;
 import static squall.server.jobs.input.Checks.quote;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import squall.api.ExplainReply;
 import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.Outcome;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.model.Shapes;
@@ -57,7 +59,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
 
   private CompletableFuture<ExplainReply> job(JobId id, Job job) {
     return switch (job.getState()) {
-      case JOB_STATE_RUNNING -> completedFuture(running(job.getAttemptsList().getLast()));
+      case JOB_STATE_RUNNING -> completedFuture(running(job));
       case JOB_STATE_SUCCEEDED ->
           completedFuture(
               because(
@@ -78,12 +80,16 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     };
   }
 
-  private ExplainReply running(Attempt attempt) {
+  private ExplainReply running(Job job) {
+    Attempt attempt = job.getAttemptsList().getLast();
     long forMs = Math.max(0, parts.loop().wallMs() - attempt.getStartedMs());
     return because(
         "running",
         "It is not waiting: it has run on %s for %s."
-            .formatted(quote(attempt.getWorker()), Durations.format(Duration.ofMillis(forMs))));
+                .formatted(quote(attempt.getWorker()), Durations.format(Duration.ofMillis(forMs)))
+            + (job.getSpec().getPreempt()
+                ? " If it preempts jobs there, its command starts once they have made way."
+                : ""));
   }
 
   private CompletableFuture<ExplainReply> queued(JobId id, Job job, Place place) {
@@ -105,10 +111,11 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                         place.getBlocked(),
                         place.getAwaiting() ? 1 : 0,
                         capped)))
-        .thenCompose(found -> found.isEmpty() ? unhindered(job.getSpec(), place) : together(found));
+        .thenCompose(found -> found.isEmpty() ? unhindered(job, place) : together(found));
   }
 
-  private CompletableFuture<ExplainReply> unhindered(JobSpec spec, Place place) {
+  private CompletableFuture<ExplainReply> unhindered(Job job, Place place) {
+    JobSpec spec = job.getSpec();
     if (place.getBackoffMs() > 0) {
       String pause = Durations.format(Duration.ofMillis(place.getBackoffMs()));
       return completedFuture(
@@ -118,7 +125,26 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         place.getLane().getShape().getSuspect()
             ? " It has lost several machines in a row, so it runs apart from others that have."
             : "";
-    return waitsForRoom(spec.getQueue(), spec.getPriority(), Shapes.of(spec), apart);
+    return waitsForRoom(
+        spec.getQueue(),
+        spec.getPriority(),
+        Shapes.of(spec),
+        apart + whyHandedBack(job) + lackOfVictims(spec));
+  }
+
+  private static String whyHandedBack(Job job) {
+    Attempt last = Iterables.getLast(job.getAttemptsList(), Attempt.getDefaultInstance());
+    return last.getOutcome() == Outcome.OUTCOME_RELEASED && !last.getDetail().isEmpty()
+        ? " It was handed back, which used no retry: " + quote(last.getDetail()) + "."
+        : "";
+  }
+
+  /** With victims enough, it would not wait for long enough to be asked about. */
+  private static String lackOfVictims(JobSpec spec) {
+    return spec.getPreempt()
+        ? " It may preempt, but no machine runs enough jobs of lower priority that have a"
+            + " checkpoint signal."
+        : "";
   }
 
   private CompletableFuture<ExplainReply> sweep(Standing sweep) {
@@ -143,11 +169,14 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
   }
 
   private CompletableFuture<ExplainReply> unhindered(Standing sweep) {
-    String queue = sweep.header().getSpec().getQueue();
+    JobSpec spec = sweep.header().getSpec();
     return sweep.parts().stream()
         .flatMap(part -> part.getLanesList().stream())
         .max(comparingInt(LaneKey::getPriority))
-        .map(lane -> waitsForRoom(queue, lane.getPriority(), lane.getShape(), ""))
+        .map(
+            lane ->
+                waitsForRoom(
+                    spec.getQueue(), lane.getPriority(), lane.getShape(), lackOfVictims(spec)))
         .orElseGet(
             () ->
                 completedFuture(

@@ -1,0 +1,139 @@
+package squall.worker;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import squall.api.Preemptible;
+
+/**
+ * Makes room for jobs that preempt. Such a job is leased beyond the worker's offer, and waits here
+ * until others have gone. So no job is stopped for one that starts elsewhere, or not at all.
+ */
+final class Evictions {
+  private static final int PRIORITIES_IN_STATUS = 64;
+
+  /** The sort is stable, so of equal jobs the one that has run longest goes, and none starves. */
+  private static final Comparator<Claim> FIRST_TO_GO =
+      comparingInt((Claim claim) -> claim.priority).thenComparingInt(claim -> claim.slots);
+
+  private final Room room;
+  private final HandBacks handBacks;
+  private final Collection<Claim> claims;
+  private final Consumer<Claim> onRoom;
+  private final Consumer<Claim> onNoRoom;
+  private final Set<Claim> waiting = new LinkedHashSet<>();
+
+  /** The waiting jobs for which no victims have been chosen yet. */
+  private final Set<Claim> unplanned = new LinkedHashSet<>();
+
+  private final Set<Claim> victims = new LinkedHashSet<>();
+
+  /** {@code claims} is a view of all, oldest first. */
+  Evictions(
+      Room room,
+      HandBacks handBacks,
+      Collection<Claim> claims,
+      Consumer<Claim> onRoom,
+      Consumer<Claim> onNoRoom) {
+    this.room = room;
+    this.handBacks = handBacks;
+    this.claims = claims;
+    this.onRoom = onRoom;
+    this.onNoRoom = onNoRoom;
+  }
+
+  /** For a job that preempts, and has taken more room than there was. */
+  void admit(Claim claim) {
+    unplanned.add(claim);
+    waiting.add(claim);
+  }
+
+  boolean delays(Claim claim) {
+    return !waiting.isEmpty() && waiting.contains(claim);
+  }
+
+  /** Call it after a job's end, and after a renewal, which brings priorities up to date. */
+  void review() {
+    victims.removeIf(claim -> claim.run == null);
+    if (waiting.isEmpty()) {
+      return;
+    }
+    waiting.removeIf(claim -> claim.unstarted == null);
+    unplanned.retainAll(waiting);
+    Tally idle = room.spare();
+    waiting.forEach(claim -> idle.add(claim, 1));
+    for (Claim claim : List.copyOf(waiting)) {
+      if (idle.covers(claim)) {
+        idle.add(claim, -1);
+        waiting.remove(claim);
+        unplanned.remove(claim);
+        onRoom.accept(claim);
+      }
+    }
+    List.copyOf(unplanned).stream().filter(claim -> claim.awaitedRenewal == 0).forEach(this::plan);
+  }
+
+  List<Preemptible> preemptible() {
+    TreeMap<Integer, Tally> byPriority = null;
+    for (Claim claim : claims) {
+      if (claim.signalled && claim.run != null && (claim.isStaying() || victims.contains(claim))) {
+        byPriority = byPriority == null ? new TreeMap<>() : byPriority;
+        int priority = claim.isStaying() ? claim.priority : Integer.MIN_VALUE;
+        byPriority.computeIfAbsent(priority, _ -> new Tally()).add(claim, 1);
+      }
+    }
+    return byPriority == null
+        ? List.of()
+        : byPriority.entrySet().stream()
+            .limit(PRIORITIES_IN_STATUS)
+            .map(level -> describe(level.getKey(), level.getValue()))
+            .toList();
+  }
+
+  private static Preemptible describe(int priority, Tally jobs) {
+    Preemptible.Builder level =
+        Preemptible.newBuilder()
+            .setPriority(priority)
+            .setSlots((int) jobs.slots)
+            .setMemoryMib(jobs.memoryMib);
+    jobs.resources.forEach((name, count) -> level.putResources(name, count.intValue()));
+    return level.build();
+  }
+
+  private void plan(Claim urgent) {
+    Tally spare = room.spare();
+    unplanned.forEach(claim -> spare.add(claim, 1));
+    victims.forEach(claim -> spare.add(claim, 1));
+    unplanned.remove(urgent);
+    List<Claim> chosen = new ArrayList<>();
+    var candidates =
+        claims.stream()
+            .filter(it -> it.signalled && it.isStaying() && it.priority < urgent.priority)
+            .sorted(FIRST_TO_GO)
+            .iterator();
+    while (!spare.covers(urgent) && candidates.hasNext()) {
+      chosen.add(candidates.next());
+      spare.add(chosen.getLast(), 1);
+    }
+    if (!spare.covers(urgent)) {
+      waiting.remove(urgent);
+      onNoRoom.accept(urgent);
+      return;
+    }
+    for (Claim claim : chosen.reversed()) {
+      spare.add(claim, -1);
+      if (!spare.covers(urgent)) {
+        spare.add(claim, 1);
+        victims.add(claim);
+        handBacks.requirePromptly(claim, it -> it.setDetail("it made way for " + urgent.jobId()));
+      }
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package squall.worker;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import squall.api.Attempt;
+import squall.api.DueSlices;
+import squall.api.Ids;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.ReleaseRequest;
+import squall.api.Renewal;
+import squall.api.RenewalAnswer;
+
+/**
+ * Times the jobs that run in slices. Each renewal names those whose slices are over, and its answer
+ * says how many are to give way, since only a server knows what waits.
+ */
+public final class Slices {
+  private static final String OVER = "its slice was over";
+  private static final String UNSAVED = "it exited without saving at the end of its slice";
+
+  private record Kind(String sweep, int priority) {}
+
+  private final Scheduler scheduler;
+  private final HandBacks handBacks;
+  private final Map<Claim, Slice> running = new LinkedHashMap<>();
+
+  /** What the last renewal named. */
+  private List<List<Slice>> offered = List.of();
+
+  private long offeredIn;
+
+  Slices(Scheduler scheduler, HandBacks handBacks) {
+    this.scheduler = scheduler;
+    this.handBacks = handBacks;
+  }
+
+  /** How much of its time limit a job has used in earlier slices. A retry starts again from 0. */
+  public static long spentMs(Lease lease) {
+    long spentMs = 0;
+    for (Attempt attempt : lease.getAttemptsList()) {
+      Outcome outcome = attempt.getOutcome();
+      boolean carriesOn =
+          outcome == Outcome.OUTCOME_RELEASED
+              || outcome == Outcome.OUTCOME_LOST
+              || outcome == Outcome.OUTCOME_SETUP_FAILED;
+      spentMs = carriesOn ? Math.max(spentMs, attempt.getSpentMs()) : 0;
+    }
+    return spentMs;
+  }
+
+  /** A slice that waits for a setup script begins only at {@link #onSetUp}. */
+  void onStart(Claim claim, Lease lease) {
+    if (lease.getSpec().getSliceMs() > 0) {
+      running.put(claim, new Slice(claim, lease));
+      if (lease.getSetupKey().isEmpty()) {
+        onSetUp(claim);
+      }
+    }
+  }
+
+  void onSetUp(Claim claim) {
+    Slice slice = running.get(claim);
+    if (slice != null) {
+      slice.beganMs = scheduler.nowMs();
+      slice.dueAtMs = slice.beganMs + slice.lengthMs;
+    }
+  }
+
+  /** Only time whose work is saved counts against the time limit of later slices. */
+  void onSave(Claim claim) {
+    Slice slice = running.isEmpty() ? null : running.get(claim);
+    if (slice != null) {
+      claim.spentMs = slice.spentBeforeMs + scheduler.nowMs() - slice.beganMs;
+      slice.savedSinceAsked = true;
+    }
+  }
+
+  void onEnd(Claim claim) {
+    running.remove(claim);
+  }
+
+  void addTo(Renewal.Builder renewal) {
+    offered = List.of();
+    if (running.isEmpty()) {
+      return;
+    }
+    Map<Kind, List<Slice>> byKind = new LinkedHashMap<>();
+    for (Slice slice : running.values()) {
+      if (slice.saving || slice.isDue()) {
+        Kind kind = new Kind(Ids.sweepOf(slice.claim.jobId()), slice.claim.priority);
+        byKind.computeIfAbsent(kind, _ -> new ArrayList<>()).add(slice);
+      }
+    }
+    offered = List.copyOf(byKind.values());
+    offeredIn = renewal.getId();
+    for (List<Slice> alike : offered) {
+      Slice any = alike.getFirst();
+      int all = alike.size();
+      alike.removeIf(slice -> slice.saving);
+      alike.sort(comparingLong(Slice::heldMs).reversed());
+      DueSlices.Builder due =
+          renewal
+              .addDueBuilder()
+              .setJobId(any.claim.jobId())
+              .setPriority(any.claim.priority)
+              .setSliceMs(any.lengthMs)
+              .setSaving(all - alike.size());
+      alike.forEach(slice -> due.addHeldMs(slice.heldMs()));
+    }
+  }
+
+  void onRenewed(RenewalAnswer answer) {
+    if (answer.getId() == offeredIn && answer.getGiveWayCount() == offered.size()) {
+      for (int i = 0; i < offered.size(); i++) {
+        offered.get(i).stream().limit(answer.getGiveWay(i)).forEach(Slice::giveWay);
+      }
+    }
+  }
+
+  /** One attempt of such a job. */
+  private final class Slice {
+    private final Claim claim;
+    private final long lengthMs;
+    private final long spentBeforeMs;
+
+    /** When its first lease would have been granted, had it never waited since. */
+    private final long originMs;
+
+    /** Asked again, it would again lose all that it has done. */
+    private final boolean exitsUnsaved;
+
+    private long beganMs = scheduler.nowMs();
+    private long dueAtMs = Long.MAX_VALUE;
+    private boolean saving;
+    private boolean savedSinceAsked;
+
+    Slice(Claim claim, Lease lease) {
+      this.claim = claim;
+      lengthMs = lease.getSpec().getSliceMs();
+      spentBeforeMs = spentMs(lease);
+      originMs = scheduler.nowMs() - lease.getHeldMs();
+      exitsUnsaved =
+          lease.getAttemptsList().stream().anyMatch(it -> it.getDetail().equals(UNSAVED));
+      claim.spentMs = spentBeforeMs;
+    }
+
+    long heldMs() {
+      return scheduler.nowMs() - originMs;
+    }
+
+    boolean isDue() {
+      return scheduler.nowMs() >= dueAtMs && !exitsUnsaved && claim.isStaying();
+    }
+
+    void giveWay() {
+      savedSinceAsked = false;
+      saving = handBacks.request(claim, this::mark, this::runOn);
+      if (!saving) {
+        runOn();
+      }
+    }
+
+    /** A job that does not save is asked ever less often. */
+    private void runOn() {
+      saving = false;
+      dueAtMs = 2 * scheduler.nowMs() - beganMs;
+    }
+
+    private void mark(ReleaseRequest.Builder release) {
+      release.setSliced(savedSinceAsked).setDetail(savedSinceAsked ? OVER : UNSAVED);
+    }
+  }
+}
