@@ -24,8 +24,8 @@ public final class Campaign {
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
 
-  private static final int BRIEF_MS = 60;
-  private static final int LONGEST_FINALLY_MS = 20_000;
+  /** The most that the finally scripts of one submission take together. */
+  private static final int ALL_FINALLY_MS = 20_000;
 
   /** Past every size at which a worker, a front or a partition treats something as large. */
   private static final int LARGE_BYTES = 80 << 10;
@@ -67,13 +67,13 @@ public final class Campaign {
 
   /** Its jobs are brief, as there are so many. */
   public void submitSpread() {
-    Script brief = new Script(stage.between(5, BRIEF_MS), 0, stage.oneIn(3) ? 1 : 0);
+    Script brief = new Script(stage.between(5, 60), 0, stage.oneIn(3) ? 1 : 0);
     submitSweep(SPREAD + stage.between(0, 40), brief, SweepOptions.newBuilder());
   }
 
   private void submitPlain(int count) {
     int number = submitter.nextNumber();
-    JobSpec settings = anySettings(LONGEST_FINALLY_MS);
+    JobSpec settings = anySettings(count);
     Script script = anyScript();
     List<JobSpec> jobs =
         IntStream.range(0, count)
@@ -86,14 +86,11 @@ public final class Campaign {
   private void submitSweep(int total, Script script, SweepOptions.Builder options) {
     int number = submitter.nextNumber();
     boolean hasRows = stage.oneIn(3);
-    JobSpec settings = anySettings(total < SPREAD ? LONGEST_FINALLY_MS : BRIEF_MS);
+    JobSpec settings = anySettings(total);
     SubmitSweepRequest.Builder sweep =
         SubmitSweepRequest.newBuilder()
             .setJob(script.job(number, hasRows ? "{row}" : "{index}").mergeFrom(settings))
             .setOptions(options.setMaxFailures(stage.oneIn(3) ? stage.between(1, 4) : 0));
-    if (total >= SPREAD && !sweep.getJob().getFinallyScript().isEmpty()) {
-      sweep.getJobBuilder().setFinallyScript(Script.finallyLasting(script.runMs()));
-    }
     if (!sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
       sweep.getJobBuilder().setSliceMs(stage.anyScale(10, 1_000));
     }
@@ -146,17 +143,16 @@ public final class Campaign {
     return new Script(runMs, saveEveryMs, stage.oneIn(4) ? 40 : 0, checkpointBytes);
   }
 
-  private JobSpec anySettings(int longestFinallyMs) {
+  private JobSpec anySettings(int jobs) {
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .setQueue(stage.any(QUEUES))
             .setSlots(stage.oneIn(10) ? 2 : 1)
             .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
             .setKeepCheckpoint(stage.oneIn(4));
-    if (stage.oneIn(5)) {
-      spec.setFinallyScript(
-          Script.finallyLasting(
-              stage.anyScale(Math.min(100, longestFinallyMs / 10), longestFinallyMs)));
+    // Such a job lasts a second at least, and a cap may have them all run one after another.
+    if (jobs < SPREAD && stage.oneIn(5)) {
+      spec.setFinallyScript(Script.finallyLasting(stage.anyScale(100, ALL_FINALLY_MS / jobs)));
     }
     if (hasPools && stage.oneIn(2)) {
       spec.setPool(stage.any(POOLS));
