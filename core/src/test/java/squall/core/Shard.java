@@ -18,6 +18,7 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Row;
+import squall.core.filter.Scopes;
 import squall.core.model.EncodedLeases;
 import squall.core.model.Entry;
 import squall.core.model.IndexRanges;
@@ -56,7 +57,6 @@ import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
 import squall.core.query.Read;
-import squall.core.query.Selection;
 import squall.core.state.StateHashes;
 
 /**
@@ -378,7 +378,7 @@ public final class Shard {
 
   /** A filter, though it passes every job, makes the partition read each batch. */
   public Counts countByScan(String queue) {
-    Filter.Builder all = Filter.newBuilder().putWhere("state", String.join(",", Selection.STATES));
+    Filter.Builder all = Filter.newBuilder().putWhere("state", String.join(",", Scopes.STATES));
     return count(Scope.newBuilder().setQueue(queue).setFilter(all));
   }
 

@@ -8,21 +8,18 @@ import squall.api.Counts;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
-import squall.api.JobsGrpc;
 import squall.api.Selector;
 import squall.api.Standout;
-import squall.cli.ClientCommand;
 import squall.cli.Converters;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
+import squall.cli.ReadingCommand;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
-import squall.cli.select.RerunsOption;
-import squall.cli.select.Selection;
+import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
-import squall.client.SquallClient;
 
 @Command(
     description = {
@@ -35,9 +32,7 @@ import squall.client.SquallClient;
       "  squall failures $sweep --where firmware=4.2 --json",
       "  squall failures $sweep --pattern 'assert (\\w+)'"
     })
-final class FailuresCommand extends ClientCommand {
-  @Mixin private Selection selection = new Selection();
-
+final class FailuresCommand extends ReadingCommand {
   @Option(
       names = "--limit",
       paramLabel = "N",
@@ -59,8 +54,6 @@ final class FailuresCommand extends ClientCommand {
       description = "The cause is this field of what the job wrote to SQUALL_RESULT, such as a.b.")
   private String field = "";
 
-  @Mixin private RerunsOption reruns = new RerunsOption();
-
   @Mixin private JsonOption json = new JsonOption();
 
   FailuresCommand(Terminal terminal) {
@@ -68,14 +61,13 @@ final class FailuresCommand extends ClientCommand {
   }
 
   @Override
-  protected int run(SquallClient client) {
-    Selector selector = reruns.apply(selection.one());
+  protected int read(JobSource jobs, Selector selector) {
     var request = FailuresRequest.newBuilder().setSelector(selector).setLimit(limit);
     request.setPattern(pattern).setField(field);
-    FailuresReply reply = client.call(JobsGrpc.getFailuresMethod(), request.build());
+    FailuresReply reply = jobs.failures(request.build());
     boolean flaky = Selectors.states(selector).contains("flaky");
     if (reply.getFailed() == 0) {
-      Counts all = Selectors.countSome(client, Selectors.inAnyState(selector));
+      Counts all = jobs.countSome(Selectors.inAnyState(selector));
       if (!JobStates.allSucceeded(all)) {
         terminal.warn("not every job has passed. " + JobText.counts(all) + ".");
       }

@@ -12,6 +12,7 @@ import java.util.Set;
 import squall.api.Action;
 import squall.api.AdminGrpc;
 import squall.api.ClusterStatusRequest;
+import squall.api.GetSweepRequest;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobsGrpc;
@@ -22,6 +23,7 @@ import squall.api.ListSweepsRequest;
 import squall.api.Release;
 import squall.api.Selector;
 import squall.api.Sweep;
+import squall.cli.exports.ExportFile;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
@@ -32,8 +34,6 @@ import squall.client.SquallClient;
  * first, then any of "sweep", "files", "job" and "action", and "end" only if nothing is missing.
  */
 final class Export {
-  private static final int FORMAT = 1;
-
   /** Past this many, a set of files may be written twice, which costs only space. */
   private static final int DIGESTS_REMEMBERED = 100_000;
 
@@ -60,6 +60,8 @@ final class Export {
     } else {
       if (selector.getId().isEmpty()) {
         writeSweeps(selector.getQueue());
+      } else if (client.job(selector.getId()).hasIndex()) {
+        line("sweep", sweep(Ids.sweepOf(selector.getId())));
       }
       writeJobs(selector);
       writeActions(selector.toBuilder().clearWhere().clearWhereNot().build());
@@ -72,18 +74,23 @@ final class Export {
   /** A sweep and all that descend from it, each after its parent, and otherwise oldest first. */
   private List<Sweep> family(String id) {
     List<Sweep> ordered = new ArrayList<>();
-    List<Sweep> frontier = new ArrayList<>(List.of(client.sweep(id)));
+    List<Sweep> frontier = new ArrayList<>(List.of(sweep(id)));
     while (!frontier.isEmpty()) {
       frontier.sort(Comparator.comparingLong(Sweep::getSubmittedMs));
       Sweep oldest = frontier.removeFirst();
       ordered.add(oldest);
-      oldest.getRerunsList().forEach(rerun -> frontier.add(client.sweep(rerun)));
+      oldest.getRerunsList().forEach(rerun -> frontier.add(sweep(rerun)));
     }
     return ordered;
   }
 
+  private Sweep sweep(String id) {
+    var request = GetSweepRequest.newBuilder().setId(id).setDetail(true);
+    return client.call(JobsGrpc.getGetSweepMethod(), request.build());
+  }
+
   private void header(Selector selector) throws IOException {
-    json.writeNumberField("format", FORMAT);
+    json.writeNumberField("format", ExportFile.FORMAT);
     json.writeStringField("squall", Release.VERSION);
     json.writeStringField("cluster", clusterId());
     json.writeNumberField("atMs", System.currentTimeMillis());
@@ -101,7 +108,7 @@ final class Export {
   }
 
   private void writeSweeps(String queue) throws IOException {
-    var request = ListSweepsRequest.newBuilder().setQueue(queue);
+    var request = ListSweepsRequest.newBuilder().setQueue(queue).setDetail(true);
     do {
       ListSweepsReply page = client.call(JobsGrpc.getListSweepsMethod(), request.build());
       for (Sweep sweep : page.getSweepsList()) {

@@ -14,17 +14,15 @@ import squall.api.Ids;
 import squall.api.Job;
 import squall.api.Selector;
 import squall.cli.CliException;
-import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
+import squall.cli.ReadingCommand;
 import squall.cli.Terminal;
 import squall.cli.output.Text;
-import squall.cli.select.RerunsOption;
-import squall.cli.select.Selection;
+import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.cli.watch.Outages;
 import squall.client.JobStates;
-import squall.client.SquallClient;
 
 @Command(
     description = {
@@ -36,14 +34,12 @@ import squall.client.SquallClient;
       "  squall results $sweep --state failed --format csv > failed.csv",
       "  squall results $sweep --follow | jq -r .id"
     })
-final class ResultsCommand extends ClientCommand {
+final class ResultsCommand extends ReadingCommand {
   enum Format {
     JSONL,
     CSV,
     JUNIT
   }
-
-  @Mixin private Selection selection = new Selection();
 
   @Option(names = "--format", paramLabel = "FORMAT", description = "jsonl (default), csv or junit.")
   private Format format = Format.JSONL;
@@ -59,7 +55,6 @@ final class ResultsCommand extends ClientCommand {
       description = "With --follow: record the place in this file, and start from it if it exists.")
   private @Nullable Path cursorFile;
 
-  @Mixin private RerunsOption reruns = new RerunsOption();
   @Mixin private JsonOption json = new JsonOption();
 
   ResultsCommand(Terminal terminal) {
@@ -67,17 +62,16 @@ final class ResultsCommand extends ClientCommand {
   }
 
   @Override
-  protected int run(SquallClient client) throws IOException, InterruptedException {
-    Selector selector = reruns.apply(selection.one());
+  protected int read(JobSource jobs, Selector selector) throws IOException, InterruptedException {
     checkOptions(selector);
-    if (selector.getWithReruns()) {
-      var _ = Selectors.count(client, selector); // Refuses servers that cannot fold.
+    if (selector.getWithReruns() && !readsAnExport()) {
+      var _ = jobs.count(selector); // Refuses servers that cannot fold.
     }
-    try (JobWriter writer = new JobWriter(layout(client, selector), terminal.out())) {
-      if (follow) {
+    try (JobWriter writer = new JobWriter(layout(jobs, selector), terminal.out())) {
+      if (follow && jobs instanceof JobSource.Live(var client)) {
         new Following(client, selector, new Outages(terminal), cursorFile).writeTo(writer);
       } else {
-        writeAll(client, selector, writer);
+        writeAll(jobs, selector, writer);
       }
       writer.finish();
     }
@@ -87,6 +81,9 @@ final class ResultsCommand extends ClientCommand {
   private void checkOptions(Selector selector) {
     if (json.wanted() && format != Format.JSONL) {
       throw CliException.usage("--json means --format jsonl. Give only one format.");
+    }
+    if (follow && readsAnExport()) {
+      throw CliException.usage("An export does not change. Leave out --follow or --from.");
     }
     if (follow && selector.getWithReruns()) {
       throw CliException.usage("--follow cannot fold reruns. Follow each sweep, or wait first.");
@@ -100,32 +97,32 @@ final class ResultsCommand extends ClientCommand {
     }
   }
 
-  private Layout layout(SquallClient client, Selector selector) {
+  private Layout layout(JobSource jobs, Selector selector) {
     return switch (format) {
       case JSONL -> new JsonLayout();
-      case CSV -> new CsvLayout(parameters(client, selector));
-      case JUNIT -> junit(client, selector);
+      case CSV -> new CsvLayout(parameters(jobs, selector));
+      case JUNIT -> junit(jobs, selector);
     };
   }
 
-  private static Optional<List<String>> parameters(SquallClient client, Selector selector) {
+  private static Optional<List<String>> parameters(JobSource jobs, Selector selector) {
     if (Ids.isSweep(selector.getId())) {
-      return Optional.of(client.sweep(selector.getId()).getColumnsList());
+      return Optional.of(jobs.sweep(selector.getId()).getColumnsList());
     }
     return selector.getId().isEmpty()
         ? Optional.empty()
-        : Optional.of(List.copyOf(client.job(selector.getId()).getParamsMap().keySet()));
+        : Optional.of(List.copyOf(jobs.job(selector.getId()).getParamsMap().keySet()));
   }
 
   /** A CI server takes a report with no failure for a pass, whatever it leaves out. */
-  private static JunitLayout junit(SquallClient client, Selector selector) {
+  private static JunitLayout junit(JobSource jobs, Selector selector) {
     Selector anyState = Selectors.inAnyState(selector);
-    Counts all = Selectors.countSome(client, anyState);
+    Counts all = jobs.countSome(anyState);
     boolean byState = !anyState.equals(selector);
-    Counts shown = byState ? Selectors.count(client, selector) : all;
+    Counts shown = byState ? jobs.count(selector) : all;
     boolean settled = !selector.getId().isEmpty() && JobStates.allEnded(all);
     TestNames names =
-        new TestNames(sweep -> String.join(" ", client.sweep(sweep).getJob().getCommandList()));
+        new TestNames(sweep -> String.join(" ", jobs.sweep(sweep).getJob().getCommandList()));
     return new JunitLayout(
         Selectors.arguments(selector),
         settled ? Optional.of(shown) : Optional.empty(),
@@ -142,9 +139,8 @@ final class ResultsCommand extends ClientCommand {
     return counts.getFailed() - counts.getWaived() + counts.getCancelled();
   }
 
-  private void writeAll(SquallClient client, Selector selector, JobWriter writer)
-      throws IOException {
-    Iterator<Job> jobs = client.list(selector).iterator();
+  private void writeAll(JobSource source, Selector selector, JobWriter writer) throws IOException {
+    Iterator<Job> jobs = source.list(selector).iterator();
     if (!jobs.hasNext()) {
       terminal.warn(Selectors.noMatch(selector));
     }
@@ -154,7 +150,7 @@ final class ResultsCommand extends ClientCommand {
       writer.write(job);
       unfinished += JobStates.hasEnded(job) ? 0 : 1;
     }
-    if (unfinished > 0) {
+    if (unfinished > 0 && !readsAnExport()) {
       writer.flush();
       terminal.warn(Text.count(unfinished, "job") + " had not ended.");
     }

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.cli.output.JobText;
 import squall.cli.output.Text;
@@ -53,7 +54,7 @@ final class TestNames {
     if (commands.size() == SWEEPS_REMEMBERED) {
       commands.clear();
     }
-    String sweep = job.getId().substring(0, job.getId().lastIndexOf(':'));
+    String sweep = Ids.sweepOf(job.getId());
     return commands.computeIfAbsent(
         sweep, id -> Text.clip(commandOfSweep.apply(id), COMMAND_CHARS));
   }

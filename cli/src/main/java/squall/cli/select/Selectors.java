@@ -101,7 +101,10 @@ public final class Selectors {
 
   /** The same, but refuses an empty selection, as a slip in a filter must not look like a pass. */
   public static Counts countSome(SquallClient client, Selector selector) {
-    Counts counts = count(client, selector);
+    return ofSome(count(client, selector), selector);
+  }
+
+  static Counts ofSome(Counts counts, Selector selector) {
     if (counts.getTotal() == 0) {
       throw CliException.usage("%s", noMatch(selector));
     }

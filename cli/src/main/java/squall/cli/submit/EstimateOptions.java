@@ -1,14 +1,19 @@
 package squall.cli.submit;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.api.Ids;
+import squall.api.Job;
 import squall.cli.CliException;
+import squall.cli.exports.ExportFile;
 import squall.client.PastRuns;
 import squall.client.SquallClient;
 
@@ -70,7 +75,7 @@ final class EstimateOptions {
     }
     Path file = Path.of(like);
     if (Files.exists(file) && !Files.isDirectory(file)) {
-      return Optional.of(new PastRuns(each -> ExportedRuns.read(file, each), columns, match));
+      return Optional.of(new PastRuns(each -> readExport(file, each), columns, match));
     }
     if (!Ids.isSweep(like) || !like.matches("[\\w-]+")) {
       throw CliException.usage(
@@ -79,5 +84,13 @@ final class EstimateOptions {
     return client == null
         ? Optional.empty()
         : Optional.of(PastRuns.ofSweep(client, like, columns, match));
+  }
+
+  private static void readExport(Path file, Consumer<Job> each) {
+    try {
+      ExportFile.read(file, each::accept);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -7,21 +7,19 @@ import picocli.CommandLine.Option;
 import squall.api.Counts;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
-import squall.api.JobsGrpc;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
-import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.JsonOption;
 import squall.cli.Quantities;
+import squall.cli.ReadingCommand;
 import squall.cli.Terminal;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
-import squall.cli.select.RerunsOption;
+import squall.cli.select.JobSource;
 import squall.cli.select.Selection;
 import squall.cli.select.Selectors;
-import squall.client.SquallClient;
 
 @Command(
     description = {
@@ -32,18 +30,16 @@ import squall.client.SquallClient;
       "  squall status $sweep",
       "  squall status $sweep --deadline 17:30",
       "  squall status $sweep:17",
-      "  squall status $sweep --where firmware=4.2 --json"
+      "  squall status $sweep --where firmware=4.2 --json",
+      "  squall status $sweep --from release-42.jsonl.gz"
     })
-final class StatusCommand extends ClientCommand {
-  @Mixin private Selection selection = new Selection();
-
+final class StatusCommand extends ReadingCommand {
   @Option(
       names = "--deadline",
       paramLabel = "TIME",
       description = "Judge a sweep by this deadline, such as 2h or 17:30, instead of its own.")
   private @Nullable String deadline;
 
-  @Mixin private RerunsOption reruns = new RerunsOption();
   @Mixin private JsonOption json = new JsonOption();
 
   StatusCommand(Terminal terminal) {
@@ -51,27 +47,34 @@ final class StatusCommand extends ClientCommand {
   }
 
   @Override
-  protected int run(SquallClient client) {
-    Selector selector = reruns.apply(selection.oneOrAll());
+  protected Selector choose(Selection given) {
+    return given.oneOrAll();
+  }
+
+  @Override
+  protected int read(JobSource jobs, Selector selector) {
     if (deadline != null && !Selectors.isWholeSweep(selector)) {
       throw CliException.usage("--deadline needs a sweep's ID, with no filter.");
     }
+    if (deadline != null && readsAnExport()) {
+      throw CliException.usage("An export has no forecast. Leave out --deadline or --from.");
+    }
     if (Selectors.isOneJob(selector)) {
-      Job job = client.job(selector.getId());
+      Job job = jobs.job(selector.getId());
       json.print(terminal, job, () -> JobView.of(job));
     } else if (Selectors.isWholeSweep(selector)) {
-      showSweep(client, selector.getId());
+      showSweep(jobs, selector.getId());
     } else {
-      Counts counts = Selectors.count(client, selector);
+      Counts counts = jobs.count(selector);
       terminal.println(json.wanted() ? countsAsJson(selector, counts) : JobText.counts(counts));
     }
     return ExitCode.OK;
   }
 
-  private void showSweep(SquallClient client, String id) {
+  private void showSweep(JobSource jobs, String id) {
     long otherMs = deadline == null ? 0 : Quantities.deadlineMs(deadline);
     var request = GetSweepRequest.newBuilder().setId(id).setDetail(true).setDeadlineMs(otherMs);
-    Sweep sweep = client.call(JobsGrpc.getGetSweepMethod(), request.build());
+    Sweep sweep = jobs.sweep(request.build());
     long deadlineMs = otherMs != 0 ? otherMs : sweep.getOptions().getDeadlineMs();
     json.print(terminal, sweep, () -> SweepView.of(sweep, deadlineMs));
   }

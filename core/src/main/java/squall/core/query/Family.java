@@ -7,15 +7,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import squall.core.filter.Fold;
 import squall.core.state.Batch;
 import squall.core.state.PartitionView;
 
 /**
- * A batch and its reruns, if any, folded into one. Jobs with the same index and parameters are runs
- * of one test, and one of them stands for it: the newest that has not ended, or else the newest
- * that passed or failed, or else the newest that was skipped, or else the newest. A job with other
- * parameters is another test. Reruns are laid out like their original, so each partition can fold
- * its own part.
+ * A batch and its reruns, if any, to be folded as {@link Fold} says. Reruns are laid out like their
+ * original, so each partition can fold its own part.
  *
  * @param members oldest first, so the original is first
  */
@@ -78,7 +76,9 @@ public record Family(List<Batch> members) {
       for (Batch member : members) {
         RoaringBitmap failed = RoaringBitmap.and(chosen, member.failed());
         runs.computeIfAbsent(member.id, _ -> new RoaringBitmap())
-            .or(selection.withSameParameters(share.batch, member, failed));
+            .or(
+                Fold.withSameParameters(
+                    selection.jobsOf(share.batch), selection.jobsOf(member), failed));
       }
     }
     return runs;
@@ -108,57 +108,8 @@ public record Family(List<Batch> members) {
     if (members.size() == 1) {
       return List.of(new Share(original(), indexes));
     }
-    List<Runs> standing = new ArrayList<>();
-    for (Batch member : members) {
-      Runs newer = new Runs(member, RoaringBitmap.and(indexes, member.all()));
-      for (Runs older : standing) {
-        RoaringBitmap both = RoaringBitmap.and(older.jobs, newer.jobs);
-        newer.replace(older, selection.withSameParameters(older.batch, member, both));
-      }
-      standing.add(newer);
-      standing.removeIf(runs -> runs.jobs.isEmpty());
-    }
-    return standing.stream().map(Runs::share).toList();
-  }
-
-  /** The jobs of one member that stand so far. */
-  private static final class Runs {
-    final Batch batch;
-    final RoaringBitmap jobs;
-
-    /** Where this run of a test, or one that it stands for, has had a failure. */
-    private final RoaringBitmap everFailed;
-
-    private final RoaringBitmap cancelled;
-
-    /** Those that were cancelled or skipped. */
-    private final RoaringBitmap untested;
-
-    private final RoaringBitmap ended;
-
-    Runs(Batch batch, RoaringBitmap jobs) {
-      this.batch = batch;
-      this.jobs = jobs;
-      RoaringBitmap failed = RoaringBitmap.and(jobs, batch.failed());
-      everFailed = RoaringBitmap.or(failed, RoaringBitmap.and(jobs, batch.flaky()));
-      cancelled = batch.cancelledAmong(jobs);
-      untested = RoaringBitmap.or(cancelled, RoaringBitmap.and(jobs, batch.skipped()));
-      ended = RoaringBitmap.or(cancelled, RoaringBitmap.and(jobs, batch.succeeded()), failed);
-    }
-
-    /** Leaves each of these tests with only the run that stands for it. */
-    void replace(Runs older, RoaringBitmap tests) {
-      RoaringBitmap kept = RoaringBitmap.andNot(RoaringBitmap.and(tests, ended), older.ended);
-      kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, cancelled), older.cancelled));
-      kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, untested), older.untested));
-      RoaringBitmap replaced = RoaringBitmap.andNot(tests, kept);
-      jobs.andNot(kept);
-      older.jobs.andNot(replaced);
-      everFailed.or(RoaringBitmap.and(replaced, older.everFailed));
-    }
-
-    Share share() {
-      return new Share(batch, jobs, RoaringBitmap.and(batch.succeeded(), everFailed));
-    }
+    return Fold.of(members.stream().map(selection::jobsOf).toList(), indexes).stream()
+        .map(standing -> new Share(standing.member().batch(), standing.jobs(), standing.flaky()))
+        .toList();
   }
 }

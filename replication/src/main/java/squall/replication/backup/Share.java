@@ -19,6 +19,9 @@ import squall.replication.wire.ShareReply;
 final class Share {
   static final long PAUSE_LIMIT_MS = 1_000;
 
+  /** Well within a client's patience, so that it begins again with other leaders. */
+  private static final long READ_LIMIT_MS = 30_000;
+
   private final Loop loop;
   private final int partBytes;
 
@@ -63,7 +66,7 @@ final class Share {
   void read(long part, Consumer<ShareReply> reply) {
     if (part == nextPart - 1 && previous != null) {
       reply.accept(previous);
-    } else if (part == nextPart && !closed) {
+    } else if (part == nextPart) {
       waiting.add(reply);
       answerIfRead();
     } else {
@@ -108,10 +111,16 @@ final class Share {
   private void readAhead() {
     if (!cuts.isEmpty()) {
       Cut cut = cuts.stream().filter(Cut::needsLog).findFirst().orElse(cuts.getFirst());
+      Loop.Timer stalled = loop.schedule(READ_LIMIT_MS, () -> fail("cannot read its disk in time"));
       cut.read(
           partBytes,
           chunk -> pack(cut.partition(), chunk),
-          part -> loop.execute(() -> hasRead(cut, part)));
+          part ->
+              loop.execute(
+                  () -> {
+                    stalled.cancel();
+                    hasRead(cut, part);
+                  }));
     }
   }
 
@@ -125,15 +134,23 @@ final class Share {
   }
 
   private void hasRead(Cut cut, @Nullable BackupPart part) {
-    if (part == null || closed) {
-      close();
-      ahead = problem("had to trim its log, for lack of room");
-    } else {
-      if (part.getIndex() > 0) {
-        finish(cut);
-      }
-      ahead = ShareReply.newBuilder().setPart(part).setLast(cuts.isEmpty()).build();
+    if (closed) {
+      return;
     }
+    if (part == null) {
+      fail("had to trim its log, for lack of room");
+      return;
+    }
+    if (part.getIndex() > 0) {
+      finish(cut);
+    }
+    ahead = ShareReply.newBuilder().setPart(part).setLast(cuts.isEmpty()).build();
+    answerIfRead();
+  }
+
+  private void fail(String why) {
+    close();
+    ahead = problem(why);
     answerIfRead();
   }
 

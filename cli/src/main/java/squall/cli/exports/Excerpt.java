@@ -1,0 +1,171 @@
+package squall.cli.exports;
+
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import com.google.common.primitives.ImmutableLongArray;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Ids;
+import squall.api.Job;
+import squall.api.JobCounts;
+import squall.api.Selector;
+import squall.api.Sweep;
+import squall.cli.output.JobText;
+import squall.core.filter.Conditions;
+import squall.core.filter.Fold;
+import squall.core.model.BatchIds;
+import squall.core.proto.Scope;
+
+/**
+ * What one command needs of an export: every sweep, and the jobs of the ID or queue that it names.
+ */
+final class Excerpt implements ExportFile.Visitor {
+  private final Spool spool;
+  private final Map<String, Sweep> sweeps = new HashMap<>();
+
+  /** By sweep: each job's index, above its number in the spool. */
+  private final Map<String, ImmutableLongArray.Builder> places = new HashMap<>();
+
+  private Selector asked;
+  private Selector exported = Selector.getDefaultInstance();
+  private @Nullable Set<String> family;
+  private long madeMs;
+  private long unfinished;
+
+  Excerpt(Selector asked, Spool spool) {
+    this.asked = asked;
+    this.spool = spool;
+  }
+
+  @Override
+  public void header(Selector selector, long atMs) {
+    exported = selector;
+    madeMs = atMs;
+    if (asked.getId().isEmpty() && asked.getQueue().isEmpty()) {
+      asked = exported.toBuilder().mergeFrom(asked).build();
+    }
+  }
+
+  @Override
+  public void sweep(Sweep sweep) {
+    sweeps.put(sweep.getId(), sweep);
+    family = null;
+  }
+
+  @Override
+  public void job(Job job) throws IOException {
+    String sweep = Ids.sweepOf(job.getId());
+    boolean wanted =
+        asked.getId().isEmpty()
+            ? asked.getQueue().isEmpty() || asked.getQueue().equals(JobText.queue(job.getSpec()))
+            : asked.getId().equals(job.getId()) || family().contains(sweep);
+    if (wanted) {
+      long place = (long) job.getIndex() << Integer.SIZE | spool.add(job);
+      if (job.hasIndex() && !asked.getId().isEmpty()) {
+        places.computeIfAbsent(sweep, _ -> ImmutableLongArray.builder()).add(place);
+      }
+      unfinished += JobCounts.hasEnded(job) ? 0 : 1;
+    }
+  }
+
+  /** With the export's own selector, if it named no ID or queue. */
+  Selector asked() {
+    return asked;
+  }
+
+  Selector exported() {
+    return exported;
+  }
+
+  long madeMs() {
+    return madeMs;
+  }
+
+  long unfinished() {
+    return unfinished;
+  }
+
+  @Nullable Sweep findSweep(String id) {
+    return sweeps.get(id);
+  }
+
+  /** The ID that was asked for, and if they were, its reruns and theirs. */
+  Set<String> family() {
+    if (family == null) {
+      family = new LinkedHashSet<>();
+      Traverser.forGraph(this::reruns).breadthFirst(asked.getId()).forEach(family::add);
+    }
+    return family;
+  }
+
+  /** A sweep's jobs come by index, and others in the file's order. */
+  Stream<Job> select(Scope scope) {
+    if (!BatchIds.isSweep(scope.getBatch())) {
+      // Only a scope of one job has indexes here, and the spool then holds no other.
+      Conditions conditions = new Conditions(scope.getFilter().toBuilder().clearIndexes().build());
+      return IntStream.range(0, spool.size())
+          .mapToObj(spool::get)
+          .mapMulti((job, out) -> pick(List.of(job), conditions).forEach(out));
+    }
+    Conditions conditions = new Conditions(scope.getFilter());
+    List<long[]> members =
+        Stream.concat(Stream.of(scope.getBatch()), scope.getRerunsList().stream())
+            .map(batch -> sortedPlaces(BatchIds.sweepText(batch)))
+            .toList();
+    RoaringBitmap indexes = new RoaringBitmap();
+    members.forEach(member -> Arrays.stream(member).forEach(place -> indexes.add(indexOf(place))));
+    return Streams.stream(conditions.narrow(indexes))
+        .mapMulti((index, out) -> pick(runsAt(index, members), conditions).forEach(out));
+  }
+
+  /** Of the runs at one index, oldest first: those that stand, and pass. */
+  private static List<Job> pick(List<Job> runs, Conditions conditions) {
+    List<OneJob> members = runs.stream().map(OneJob::new).toList();
+    List<Job> picked = new ArrayList<>();
+    for (Fold.Standing<OneJob> run : Fold.of(members, members.getFirst().all())) {
+      if (!conditions.pick(run.member(), run.jobs(), run.flaky()).isEmpty()) {
+        Job job = run.member().job();
+        picked.add(run.flaky().isEmpty() ? job : job.toBuilder().setFlaky(true).build());
+      }
+    }
+    return picked;
+  }
+
+  private List<Job> runsAt(int index, List<long[]> members) {
+    List<Job> runs = new ArrayList<>();
+    for (long[] member : members) {
+      int found = Arrays.binarySearch(member, (long) index << Integer.SIZE);
+      int at = found < 0 ? ~found : found;
+      if (at < member.length && indexOf(member[at]) == index) {
+        runs.add(spool.get((int) member[at]));
+      }
+    }
+    return runs;
+  }
+
+  private long[] sortedPlaces(String sweep) {
+    long[] sorted = places.getOrDefault(sweep, ImmutableLongArray.builder()).build().toArray();
+    Arrays.sort(sorted);
+    return sorted;
+  }
+
+  private List<String> reruns(String id) {
+    Sweep sweep = Objects.requireNonNullElse(sweeps.get(id), Sweep.getDefaultInstance());
+    return asked.getWithReruns() ? sweep.getRerunsList() : List.of();
+  }
+
+  private static int indexOf(long place) {
+    return (int) (place >>> Integer.SIZE);
+  }
+}

@@ -1,0 +1,61 @@
+package squall.cli.select;
+
+import squall.api.Counts;
+import squall.api.FailuresReply;
+import squall.api.FailuresRequest;
+import squall.api.GetSweepRequest;
+import squall.api.Job;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+import squall.api.Sweep;
+import squall.client.SquallClient;
+
+/** Where a command reads about jobs: a cluster, or an export of one. */
+public interface JobSource {
+  Job job(String id);
+
+  Sweep sweep(GetSweepRequest request);
+
+  Counts count(Selector selector);
+
+  Iterable<Job> list(Selector selector);
+
+  FailuresReply failures(FailuresRequest request);
+
+  default Sweep sweep(String id) {
+    return sweep(GetSweepRequest.newBuilder().setId(id).build());
+  }
+
+  /** Refuses an empty selection. */
+  default Counts countSome(Selector selector) {
+    return Selectors.ofSome(count(selector), selector);
+  }
+
+  /** A running cluster. */
+  record Live(SquallClient client) implements JobSource {
+    @Override
+    public Job job(String id) {
+      return client.job(id);
+    }
+
+    @Override
+    public Sweep sweep(GetSweepRequest request) {
+      return client.call(JobsGrpc.getGetSweepMethod(), request);
+    }
+
+    @Override
+    public Counts count(Selector selector) {
+      return Selectors.count(client, selector);
+    }
+
+    @Override
+    public Iterable<Job> list(Selector selector) {
+      return client.list(selector);
+    }
+
+    @Override
+    public FailuresReply failures(FailuresRequest request) {
+      return client.call(JobsGrpc.getFailuresMethod(), request);
+    }
+  }
+}

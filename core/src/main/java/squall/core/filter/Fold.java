@@ -1,0 +1,99 @@
+package squall.core.filter;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Folds a sweep and its reruns into one. Jobs with the same index and parameters are runs of one
+ * test, and one of them stands for it: the newest that has not ended, or else the newest that
+ * passed or failed, or else the newest that was skipped, or else the newest. A job with other
+ * parameters is another test.
+ */
+public final class Fold {
+  /**
+   * The jobs of one member that stand.
+   *
+   * @param flaky those that succeeded after a failure, their own or another run's
+   */
+  public record Standing<S extends JobSet>(S member, RoaringBitmap jobs, RoaringBitmap flaky) {}
+
+  private Fold() {}
+
+  /** What stands at some indexes. The members, and the answer, are oldest first. */
+  public static <S extends JobSet> List<Standing<S>> of(List<S> members, RoaringBitmap indexes) {
+    List<Runs<S>> standing = new ArrayList<>();
+    for (S member : members) {
+      Runs<S> newer = new Runs<>(member, RoaringBitmap.and(indexes, member.all()));
+      for (Runs<S> older : standing) {
+        RoaringBitmap both = RoaringBitmap.and(older.jobs, newer.jobs);
+        newer.replace(older, withSameParameters(older.member, member, both));
+      }
+      standing.add(newer);
+      standing.removeIf(runs -> runs.jobs.isEmpty());
+    }
+    return standing.stream().map(Runs::standing).toList();
+  }
+
+  /** Those of some indexes at which two members have the same parameters. */
+  public static RoaringBitmap withSameParameters(JobSet one, JobSet other, RoaringBitmap among) {
+    var overrides = Maps.difference(one.overrides(), other.overrides());
+    if (!overrides.entriesDiffering().isEmpty()) {
+      return new RoaringBitmap();
+    }
+    RoaringBitmap same = withValues(other, among, overrides.entriesOnlyOnLeft());
+    return withValues(one, same, overrides.entriesOnlyOnRight());
+  }
+
+  private static RoaringBitmap withValues(
+      JobSet set, RoaringBitmap among, Map<String, String> wanted) {
+    RoaringBitmap found = among;
+    for (var column : wanted.entrySet()) {
+      found = set.withValue(column.getKey(), column.getValue(), found);
+    }
+    return found;
+  }
+
+  /** The jobs of one member that stand so far. */
+  private static final class Runs<S extends JobSet> {
+    final S member;
+    final RoaringBitmap jobs;
+
+    /** Where this run of a test, or one that it stands for, has had a failure. */
+    private final RoaringBitmap everFailed;
+
+    private final RoaringBitmap cancelled;
+
+    /** Those that were cancelled or skipped. */
+    private final RoaringBitmap untested;
+
+    private final RoaringBitmap ended;
+
+    Runs(S member, RoaringBitmap jobs) {
+      this.member = member;
+      this.jobs = jobs;
+      RoaringBitmap failed = member.inState("failed", jobs);
+      everFailed = RoaringBitmap.or(failed, member.inState("flaky", jobs));
+      cancelled = member.inState("cancelled", jobs);
+      untested = RoaringBitmap.or(cancelled, member.inState("skipped", jobs));
+      ended = RoaringBitmap.or(cancelled, member.inState("succeeded", jobs), failed);
+    }
+
+    /** Leaves each of these tests with only the run that stands for it. */
+    void replace(Runs<S> older, RoaringBitmap tests) {
+      RoaringBitmap kept = RoaringBitmap.andNot(RoaringBitmap.and(tests, ended), older.ended);
+      kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, cancelled), older.cancelled));
+      kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, untested), older.untested));
+      RoaringBitmap replaced = RoaringBitmap.andNot(tests, kept);
+      jobs.andNot(kept);
+      older.jobs.andNot(replaced);
+      everFailed.or(RoaringBitmap.and(replaced, older.everFailed));
+    }
+
+    Standing<S> standing() {
+      return new Standing<>(member, jobs, member.inState("succeeded", everFailed));
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package squall.core.filter;
+
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpec;
+
+/** Jobs that were submitted together, known by their indexes. All that a filter asks of them. */
+public interface JobSet {
+  /** Callers must not change the result. */
+  RoaringBitmap all();
+
+  /** It gives their name and tags. */
+  JobSpec spec();
+
+  /** In any letter case. */
+  boolean hasColumn(String name);
+
+  /** Parameters that all its jobs have alike, among them any that a rerun has set. */
+  Map<String, String> overrides();
+
+  RoaringBitmap withValue(String column, String value, RoaringBitmap among);
+
+  /** The state is one of {@link Scopes#STATES}. Any other gives none. */
+  RoaringBitmap inState(String state, RoaringBitmap among);
+}

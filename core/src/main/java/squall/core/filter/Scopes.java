@@ -1,0 +1,159 @@
+package squall.core.filter;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import squall.api.Condition;
+import squall.api.JobSpec;
+import squall.api.Selector;
+import squall.core.model.BatchIds;
+import squall.core.model.IndexRanges;
+import squall.core.model.JobId;
+import squall.core.proto.Filter;
+import squall.core.proto.Scope;
+
+/**
+ * Selectors that have been checked, and whose keys are in lower case. Checks throw an
+ * IllegalArgumentException for the user to read.
+ */
+public final class Scopes {
+  public static final List<String> STATES =
+      List.of(
+          "queued",
+          "running",
+          "succeeded",
+          "failed",
+          "cancelled",
+          "held",
+          "flaky",
+          "skipped",
+          "waived");
+
+  static final String STATE = "state";
+  static final String NAME = "name";
+
+  /** Before a key, it names a column, even one that is called "state". */
+  static final String PARAM = "param.";
+
+  private Scopes() {}
+
+  /** Empty if no job or sweep of a cluster with this many partitions could have its ID. */
+  public static Optional<Scope> of(Selector selector, int partitions) {
+    String id = selector.getId();
+    checkArgument(
+        id.isEmpty() || selector.getQueue().isEmpty(),
+        "A selector has an `id` or a `queue`, not both.");
+    JobId job = JobId.parse(id, partitions);
+    long sweep = BatchIds.parseSweep(id, partitions).orElse(0);
+    if (!id.isEmpty() && job == null && sweep == 0) {
+      return Optional.empty();
+    }
+    checkArgument(
+        !selector.getWithReruns() || sweep != 0, "Only a sweep has reruns. Give a sweep's ID.");
+    checkArgument(
+        selector.getIndexes().isEmpty() || sweep != 0,
+        "`indexes` narrows a sweep. Give the sweep's ID with it.");
+    Scope.Builder scope = Scope.newBuilder().setQueue(selector.getQueue());
+    scope.setBatch(job == null ? sweep : job.batch()).setFilter(filter(selector));
+    return Optional.of(job == null ? scope.build() : at(scope.build(), "" + job.index()));
+  }
+
+  /** The states that it asks for; none if it takes any. */
+  public static List<String> states(Scope scope) {
+    String states = scope.getFilter().getWhereOrDefault(STATE, "");
+    return Splitter.on(',').omitEmptyStrings().splitToList(states);
+  }
+
+  /** Whether it takes or leaves out jobs by their state. */
+  public static boolean isByState(Scope scope) {
+    return keys(scope).anyMatch(STATE::equals);
+  }
+
+  /** Whether it asks about a column or a tag. */
+  public static boolean hasOwnKeys(Scope scope) {
+    return keys(scope).anyMatch(key -> !key.equals(STATE) && !key.equals(NAME));
+  }
+
+  /** The same, but in these states instead. */
+  public static Scope inStates(Scope scope, String... states) {
+    Filter.Builder filter = scope.getFilter().toBuilder().putWhere(STATE, String.join(",", states));
+    return scope.toBuilder().setFilter(filter).build();
+  }
+
+  /** The same, but at these indexes instead. */
+  public static Scope at(Scope scope, String indexes) {
+    return scope.toBuilder().setFilter(scope.getFilter().toBuilder().setIndexes(indexes)).build();
+  }
+
+  /** Of all its conditions. */
+  public static Stream<String> keys(Scope scope) {
+    Filter filter = scope.getFilter();
+    return Stream.concat(
+        filter.getWhereMap().keySet().stream(),
+        filter.getWhereNotList().stream().map(Condition::getKey));
+  }
+
+  /** Against a sweep. A slip in a key would otherwise select nothing, and look like good news. */
+  public static void checkKeys(Scope scope, List<String> columns, JobSpec spec) {
+    List<String> known = new ArrayList<>(List.of(STATE, NAME));
+    columns.forEach(name -> known.add(lower(name).equals(STATE) ? PARAM + name : name));
+    known.addAll(new TreeMap<>(spec.getTagsMap()).keySet());
+    for (String key : keys(scope).toList()) {
+      checkArgument(
+          Stream.concat(known.stream(), columns.stream().map(name -> PARAM + name))
+              .anyMatch(choice -> lower(choice).equals(key)),
+          "This sweep has no column or tag '%s'. Choose from: %s.",
+          key,
+          String.join(", ", known));
+    }
+  }
+
+  private static Filter filter(Selector selector) {
+    if (!selector.getIndexes().isEmpty()) {
+      var _ = IndexRanges.parse(selector.getIndexes());
+    }
+    Map<String, String> where = new TreeMap<>();
+    selector
+        .getWhereMap()
+        .forEach(
+            (key, value) -> {
+              boolean isNew = where.put(lower(key), checked(key, value)) == null;
+              checkArgument(isNew, "`where` has the key '%s' twice.", lower(key));
+            });
+    Filter.Builder filter = Filter.newBuilder().setIndexes(selector.getIndexes());
+    for (Condition not : selector.getWhereNotList()) {
+      checkArgument(!not.getKey().isEmpty(), "A condition in `where_not` has no `key`.");
+      filter
+          .addWhereNotBuilder()
+          .setKey(lower(not.getKey()))
+          .setValue(checked(not.getKey(), not.getValue()));
+    }
+    return filter.putAllWhere(where).build();
+  }
+
+  private static String checked(String key, String value) {
+    if (!lower(key).equals(STATE)) {
+      return value;
+    }
+    List<String> states = Splitter.on(',').trimResults().splitToList(lower(value));
+    for (String state : states) {
+      checkArgument(
+          STATES.contains(state),
+          "'%s' is not a state. Choose from: %s.",
+          state,
+          String.join(", ", STATES));
+    }
+    return String.join(",", states);
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

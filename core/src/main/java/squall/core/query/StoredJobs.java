@@ -1,0 +1,78 @@
+package squall.core.query;
+
+import java.util.Map;
+import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.JobSpec;
+import squall.core.filter.JobSet;
+import squall.core.model.Parameters;
+import squall.core.proto.SweepDefinition;
+import squall.core.state.Batch;
+import squall.core.state.PartitionView;
+import squall.core.state.Started;
+
+/** A partition's batch, as a filter sees it. */
+record StoredJobs(PartitionView partition, RowFilters rows, Batch batch) implements JobSet {
+  @Override
+  public RoaringBitmap all() {
+    return batch.all();
+  }
+
+  @Override
+  public JobSpec spec() {
+    return batch.spec();
+  }
+
+  @Override
+  public boolean hasColumn(String name) {
+    SweepDefinition sweep = batch.header().getSweep();
+    return sweep.getColumnsList().stream().anyMatch(name::equalsIgnoreCase)
+        || sweep.getProductList().stream().anyMatch(axis -> name.equalsIgnoreCase(axis.getName()))
+        || sweep.getOverridesMap().keySet().stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  @Override
+  public Map<String, String> overrides() {
+    return batch.header().getSweep().getOverridesMap();
+  }
+
+  @Override
+  public RoaringBitmap withValue(String column, String value, RoaringBitmap among) {
+    return Parameters.having(
+        batch.header().getSweep(),
+        column,
+        value,
+        among,
+        (place, some) -> rows.pick(batch, place, value, some));
+  }
+
+  @Override
+  public RoaringBitmap inState(String state, RoaringBitmap among) {
+    return switch (state) {
+      case "succeeded" -> RoaringBitmap.and(among, batch.succeeded());
+      case "failed" -> RoaringBitmap.and(among, batch.failed());
+      case "flaky" -> RoaringBitmap.and(among, batch.flaky());
+      case "skipped" -> RoaringBitmap.and(among, batch.skipped());
+      case "waived" -> RoaringBitmap.and(among, batch.waived());
+      case "cancelled" -> batch.cancelledAmong(among);
+      case "running" -> started(among, Started::isRunning);
+      case "queued" -> queued(among, false);
+      case "held" -> queued(among, !partition.isHeld(batch.queue()));
+      default -> new RoaringBitmap();
+    };
+  }
+
+  private RoaringBitmap queued(RoaringBitmap among, boolean heldOnly) {
+    RoaringBitmap found = started(among, job -> !job.isRunning() && (job.held() || !heldOnly));
+    batch.pools().stream()
+        .filter(pool -> pool.kind().held() || !heldOnly)
+        .forEach(pool -> found.or(RoaringBitmap.and(among, pool.jobs())));
+    return found;
+  }
+
+  private RoaringBitmap started(RoaringBitmap among, Predicate<Started> test) {
+    RoaringBitmap found = new RoaringBitmap();
+    batch.startedAmong(among).stream().filter(test).forEach(job -> found.add(job.index));
+    return found;
+  }
+}
