@@ -45,6 +45,16 @@ class CampaignTest(unittest.TestCase):
         cls.cluster = stack.enter_context(local_cluster("--workers=1", "--slots=8"))
         cls.client = stack.enter_context(cls.cluster.client())
 
+    def test_a_sweep_is_found_by_name_and_its_failures_by_a_pattern(self) -> None:
+        job = JobSpec(["sh", "-c", "echo code E$(({index} % 2)); exit 1"], name="Needle & 50%")
+        sweep = self.client.sweep(job, array=range(1, 4))
+        self.client.wait(sweep)
+
+        self.assertEqual([found["id"] for found in self.client.sweeps("needle & 50%")], [sweep])
+        self.assertEqual(list(self.client.sweeps("needle", unfinished=True)), [])
+        groups = self.client.failures(sweep, pattern=r"E\d")
+        self.assertEqual([(it["count"], it["message"]) for it in groups], [(2, "E1"), (1, "E0")])
+
     def test_a_backup_is_private_and_makes_a_cluster_with_the_same_jobs(self) -> None:
         sweep = self.client.sweep(WAITS, array=range(1, 2001))
         self.client.cancel(sweep)

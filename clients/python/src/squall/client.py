@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from . import _backup, _past_runs, _rows, _settings
 from ._batcher import Batcher
@@ -167,6 +167,34 @@ class Client:
                 raise TimeoutError(f"After {timeout_s:g} s, {target} has not ended: {counts}")
             time.sleep(min(0.5, 0.02 + waited_s / 10))
         return counts
+
+    def sweeps(
+        self, search: str = "", *, queue: str = "", unfinished: bool = False, late: bool = False
+    ) -> Iterator[Json]:
+        """Yields sweeps, newest first, as the API describes them.
+
+        Each word of `search` must be in a sweep's name, queue, submitter, ID or command.
+        """
+        query = {"search": search, "queue": queue, "pageSize": "100"}
+        query |= {"unfinishedOnly": str(unfinished).lower(), "lateOnly": str(late).lower()}
+        while True:
+            path = f"/v1/sweeps?{urlencode(query, quote_via=quote)}"
+            reply = self._cluster.call(_request(path, None, _SCAN_S))
+            yield from reply.get("sweeps", [])
+            query["pageToken"] = reply.get("nextPageToken", "")
+            if not query["pageToken"]:
+                return
+
+    def failures(
+        self, target: Target, *, pattern: str = "", field: str = "", limit: int = 20
+    ) -> list[Json]:
+        """The largest groups of failed jobs with one cause, as the API describes them.
+
+        The cause is that `field` of a job's result, or else what `pattern` matches in its output.
+        """
+        request = {"selector": _selector(target), "pattern": pattern, "field": field}
+        reply = self._post("/v1/query/failures", request | {"limit": limit}, _SCAN_S)
+        return list(reply.get("groups", []))
 
     def results(self, target: Target, *, brief: bool = False) -> Iterator[Job]:
         """Yields every job as it stands now, a sweep's in order, in constant memory.

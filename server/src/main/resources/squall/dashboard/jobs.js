@@ -10,6 +10,10 @@ import { stateBadges, took } from "./job.js";
 /** @import { Counts, Job, Page } from "./types.js" */
 
 const PAGE_SIZE = 25;
+
+/** A filter may read every job. A list that takes longer than this is repeated less often. */
+const QUICK_MS = 250;
+
 const STATES = /** @type {const} */ ([
   "queued",
   "held",
@@ -40,9 +44,10 @@ export function jobsPage(choices) {
         }),
   });
   async function update() {
+    const beganMs = performance.now();
     const selector = selectorOf(choices);
     const request = { selector, outsideSweeps: !id && !show };
-    const { items, next, calls } = await readPage(PAGE_SIZE, page, async (pageSize, pageToken) => {
+    const { items, next } = await readPage(PAGE_SIZE, page, async (pageSize, pageToken) => {
       /** @type {{ jobs?: Job[], nextPageToken?: string }} */
       const reply = await call("query/list", { ...request, pageSize, pageToken });
       return [reply.jobs, reply.nextPageToken];
@@ -51,8 +56,7 @@ export function jobsPage(choices) {
     if (id) {
       fill(counts, tally(await call("query/count", selector)));
     }
-    // A filter outside a sweep may read every job, so it is repeated less often.
-    return calls * (!id && (choices.state || choices.where) ? 12 : 1);
+    return Math.max(1, (performance.now() - beganMs) / QUICK_MS);
   }
   return {
     elements: listing(id ? element("span", "Jobs of ", link(id)) : "Jobs", form, counts, found),

@@ -144,7 +144,7 @@ function showFleet(fleet, slot, problems) {
       `${name}: ${count(fleet.total?.busyResources?.[name])} of ${count(all)} in use`,
   );
   const versions = Object.entries(fleet.byVersion ?? {}).map(
-    ([version, machines]) => `version ${version || "unknown"} on ${count(machines)}`,
+    ([version, machines]) => `version ${version || "unknown"} on ${counted(machines, "machine")}`,
   );
   fill(
     slot,

@@ -2,6 +2,8 @@ package squall.core.query;
 
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
 import squall.core.model.BatchIds;
@@ -99,7 +101,7 @@ abstract class Scan extends Read {
     if (!later.hasNext() && !lastSlice) {
       Batches.Slice slice = state.slice(scope.getQueue(), nextSlice, BATCHES_AT_ONCE, false);
       // Reading them together is cheaper, and leaves them in memory for the next steps.
-      state.readAhead(slice);
+      state.readAhead(scope.getOutsideSweeps() ? withoutSweeps(slice) : slice);
       later = slice.ids().iterator();
       nextSlice = slice.next();
       lastSlice = nextSlice == 0;
@@ -108,6 +110,11 @@ abstract class Scan extends Read {
     index = scope.getBatch() != 0 || batch == from.getBatch() ? from.getIndex() : 0;
     width = 0;
     return batch != 0;
+  }
+
+  private static Batches.Slice withoutSweeps(Batches.Slice slice) {
+    LongStream others = slice.ids().longStream().filter(id -> !BatchIds.isSweep(id));
+    return new Batches.Slice(LongList.of(others.toArray()), slice.next());
   }
 
   /** Returns whether the batch has more. */

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
+import squall.core.model.BatchIds;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.ListedSweep;
 import squall.core.proto.SweepsQuery;
@@ -45,7 +46,7 @@ final class SweepsRead extends Read {
   }
 
   private boolean examine(long id, ListedSweep sweep) {
-    if (matches(sweep.getText())) {
+    if (matches(sweep.getText()) && (query.getLateAtMs() == 0 || mayBeLate(id, sweep))) {
       reply
           .addPartsBuilder()
           .setBatch(id)
@@ -56,6 +57,12 @@ final class SweepsRead extends Read {
     boolean goOn = ++examined % EXAMINED_IN_STEP != 0 && room > 0;
     reply.setPosition(id).setCaughtUp(goOn);
     return goOn;
+  }
+
+  private boolean mayBeLate(long id, ListedSweep sweep) {
+    return sweep.getDeadlineMs() < query.getLateAtMs()
+        || BatchIds.isSpread(id)
+        || state.runsAny(id);
   }
 
   private boolean matches(String text) {

@@ -248,6 +248,11 @@ public final class Batches {
     return new Slice(ids, scan.next);
   }
 
+  boolean runsAny(long id) {
+    Batch batch = active.get(id);
+    return batch != null && batch.running > 0;
+  }
+
   /** Those that may have started jobs, in no particular order. */
   Collection<Batch> active() {
     return active.values();

@@ -59,6 +59,11 @@ public final class PartitionView {
     return state.batches.activeIds();
   }
 
+  /** Whether a batch has running jobs here. It reads nothing from the store. */
+  public boolean runsAny(long batch) {
+    return state.batches.runsAny(batch);
+  }
+
   public void scanSweeps(SweepsQuery query, long before, BiPredicate<Long, ListedSweep> visitor) {
     SweepLists.scan(state.store, query, before, visitor);
   }

@@ -71,7 +71,7 @@ public final class SweepLists {
   static void scan(
       Store store, SweepsQuery query, long before, BiPredicate<Long, ListedSweep> visitor) {
     Kind kind =
-        query.getWithDeadline()
+        query.getLateAtMs() != 0
             ? Kind.WITH_DEADLINE
             : query.getUnfinished() ? Kind.UNFINISHED : Kind.ALL;
     byte[] list = Keys.sweeps(query.getQueueBytes(), kind.number);
@@ -98,6 +98,7 @@ public final class SweepLists {
     return ListedSweep.newBuilder()
         .setSubmittedMs(header.getSubmittedMs())
         .setHeaderBytes(header.getSerializedSize())
+        .setDeadlineMs(header.getSweep().getOptions().getDeadlineMs())
         .setText(text.toString().toLowerCase(Locale.ROOT))
         .build();
   }

@@ -2,6 +2,8 @@ package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Verb.VERB_CANCEL;
+import static squall.api.Verb.VERB_HOLD;
+import static squall.api.Verb.VERB_RELEASE;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
@@ -79,8 +81,15 @@ class FindingTest {
     var leases = desk.lease(200);
     desk.cluster.advance(20_000);
     desk.end(leases, _ -> "");
+    String small = submit(due("1-1000", 600_000).setJob(job("test").setPriority(1)));
+    leases = desk.lease(20);
+    desk.cluster.advance(20_000);
+    desk.end(leases, _ -> "");
+    desk.lease(20);
+    desk.act(VERB_HOLD, id(small));
     desk.lease(200);
-    List<String> late = new ArrayList<>(List.of(behind));
+    desk.act(VERB_RELEASE, id(small));
+    List<String> late = new ArrayList<>(List.of(small, behind));
     for (int i = 0; i < 600; i++) {
       String id = submit(i % 2 == 0 ? array("1") : due("1", i % 50 == 1 ? 1_000 : HOUR_MS));
       if (i % 50 == 1) {

@@ -23,6 +23,7 @@ public final class SweepIndex {
 
   private final Finder finder;
   private final ListSweepsRequest request;
+  private final long lateAtMs;
 
   /** By home partition: sweeps from this ID up have been passed, or with 0 none has. */
   private final long[] before;
@@ -37,7 +38,8 @@ public final class SweepIndex {
     }
   }
 
-  public SweepIndex(Finder finder, ListSweepsRequest request) {
+  public SweepIndex(Finder finder, ListSweepsRequest request, long wallMs) {
+    lateAtMs = request.getLateOnly() ? wallMs : 0;
     this.finder = finder;
     this.request = request;
     before = Cursor.SWEEPS.decode(request.getPageToken(), finder.partitionCount());
@@ -72,7 +74,7 @@ public final class SweepIndex {
             .setQueue(request.getQueue())
             .setSearch(request.getSearch())
             .setUnfinished(request.getUnfinishedOnly())
-            .setWithDeadline(request.getLateOnly());
+            .setLateAtMs(lateAtMs);
     return finder
         .partitions()
         .query(home, Query.newBuilder().setSweeps(query).build())

@@ -69,7 +69,7 @@ public final class SweepListing {
   }
 
   private CompletableFuture<ListSweepsReply> page(ListSweepsRequest request) {
-    SweepIndex index = new SweepIndex(finder, request);
+    SweepIndex index = new SweepIndex(finder, request, loop.wallMs());
     return listings.run(() -> fill(request, index, ListSweepsReply.newBuilder(), 0));
   }
 
