@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 source tools/skip.sh
 
 # The longest come first.
-PARTS=(java examples python dashboard audit manual release monitoring lint selftest)
+PARTS=(java examples python cpython dashboard audit manual release monitoring lint selftest)
 CORES_FOR_A_PART=4
 # Otherwise files would come and go in the folders that the release part is packing.
 export PYTHONDONTWRITEBYTECODE=1
@@ -41,10 +41,23 @@ tool_tests() {
   done
 }
 
+# Runs a command with $PYTHON set to one that has CPython's own tests.
+with_cpython_tests() {
+  local python
+  for python in python3 /usr/bin/python3; do
+    if "$python" -c 'import test.test_long' 2>/dev/null; then
+      PYTHON=$python "$@"
+      return
+    fi
+  done
+  skip "this part, which needs CPython's test suite"
+}
+
 run_part() {
   case $1 in
     java) ./squall selftest --threads "$at_once" ;;
     examples) tool_tests examples curl ;;
+    cpython) with_cpython_tests tool_tests cpython ;;
     selftest) tool_tests selftest ;;
     manual) tool_tests manual curl jq ;;
     monitoring) tool_tests monitoring promtool ;;

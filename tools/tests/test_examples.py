@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -40,8 +41,8 @@ class Fleet:
             stderr=subprocess.DEVNULL,
         )
 
-    def replace(self, name: str) -> None:
-        self._workers[name].terminate()
+    def replace(self, name: str, *, warned: bool = True) -> None:
+        self._workers[name].send_signal(signal.SIGTERM if warned else signal.SIGKILL)
         self.reclaimed.add(name)
         self.join()
 
