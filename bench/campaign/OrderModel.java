@@ -25,9 +25,10 @@ final class OrderModel {
   private static final int ZONE_LOST_S = 5_400;
   private static final double ZONE_SHARE = 0.15;
   private static final int LEASE_S = 30;
+  private static final String WEIGHTED = "weighted by their work";
   private static final double ANY = Double.POSITIVE_INFINITY;
 
-  /** Which waiting job starts next. All but the last put new jobs before sliced ones. */
+  /** Which waiting job starts next. The first two put new jobs before sliced ones. */
   enum Order {
     IN_TURN,
     LEAST_RUN,
@@ -71,6 +72,7 @@ final class OrderModel {
           Rule.unsliced("Estimates, off by 50%", 1, 0.5),
           Rule.unsliced("20 queues, exact", 20, 0),
           Rule.unsliced("20 queues, off by 10%", 20, 0.1),
+          Rule.unsliced("20 queues, off by 10%, " + WEIGHTED, 20, 0.1),
           Rule.sliced("Plain slices", 10, ANY, To.ANYONE, Order.IN_TURN),
           Rule.sliced("Plain slices of 5 minutes", 5, ANY, To.ANYONE, Order.IN_TURN),
           Rule.sliced("Plain, from 2 waiting", 10, 2, To.ANYONE, Order.IN_TURN),
@@ -111,6 +113,7 @@ final class OrderModel {
     final Queue<Job> lost = new ArrayDeque<>();
     final Queue<Job> waiting = new PriorityQueue<>(order);
     final List<Job> running = new ArrayList<>();
+    double weight = 1;
     final Queue<Integer> slicedAtS = new ArrayDeque<>();
 
     void work() {
@@ -148,6 +151,10 @@ final class OrderModel {
           };
     }
 
+    double share() {
+      return running.size() / weight;
+    }
+
     boolean waits() {
       return !lost.isEmpty() || !waiting.isEmpty();
     }
@@ -171,6 +178,7 @@ final class OrderModel {
     double weights = IntStream.rangeClosed(1, rule.queues).mapToDouble(OrderModel::zipf).sum();
     for (int queue = 1; queue <= rule.queues; queue++) {
       Sweep sweep = new Sweep();
+      sweep.weight = rule.name.endsWith(WEIGHTED) ? zipf(queue) : 1;
       for (double left = WORK_S * zipf(queue) / weights; left > 0; jobs++) {
         Job job = new Job();
         job.runS = times.applyAsDouble(random);
@@ -226,7 +234,7 @@ final class OrderModel {
       Sweep next = null;
       for (Sweep sweep : sweeps) {
         boolean ready = !sweep.waiting.isEmpty() || (sweep.waits() && leasesHaveRunOut());
-        next = ready && (next == null || sweep.running.size() < next.running.size()) ? sweep : next;
+        next = ready && (next == null || sweep.share() < next.share()) ? sweep : next;
       }
       if (next == null) {
         return;

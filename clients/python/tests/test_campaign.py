@@ -136,6 +136,9 @@ class CampaignTest(unittest.TestCase):
                 self.assertEqual(
                     order(self.client.sweep(nap, rows=rows, options=options)), [3, 2, 1]
                 )
+                by_index = SweepOptions(max_running=1, like=like)
+                array = self.client.sweep(JobSpec(["true"]), array="1-3", options=by_index)
+                self.assertEqual(order(array), [3, 2, 1])
         with self.assertRaisesRegex(ValueError, "no column 'seed'"):
             self.client.sweep(nap, rows=rows, options=SweepOptions(like=earlier, match=["seed"]))
 

@@ -35,7 +35,7 @@ class PastRuns:
         any_ended = False
         for job in (job for job in self._jobs if "result" in job):
             any_ended = True
-            params = _by_lower_name(job.get("params", {}))
+            params = _by_lower_name({"index": job.get("index", 0)} | job.get("params", {}))
             self._match = self._match or [column for column in columns if column in params]
             if self._match and all(column in params for column in self._match):
                 key = self._key(params)

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import IO
 
@@ -38,7 +39,7 @@ def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) ->
         # The digest leaves estimates out, so that a repeat may differ in them.
         digest.update(line)
         if past:
-            line = encode(values | {"estimateMs": past.estimate_ms(row)}) + b"\n"
+            line = encode(values | {"estimateMs": past.estimate_ms(row or {"index": count})}) + b"\n"
         file.write(line)
     if count == 0:
         raise ValueError("There are no rows. Give at least one.")
@@ -51,6 +52,14 @@ def of_product(axes: list[Json]) -> Iterator[Row]:
     names = [axis["name"] for axis in axes]
     for values in itertools.product(*(axis["values"] for axis in axes)):
         yield dict(zip(names, values, strict=True))
+
+
+def of_indexes(indexes: str) -> Iterator[Row]:
+    """Rows with no columns, which carry only estimates."""
+    whole = re.fullmatch(r"1-(\d+)(:1)?", indexes)
+    if not whole:
+        raise ValueError("With like, array must be a range from 1 with no gaps.")
+    return itertools.repeat({}, int(whole[1]))
 
 
 def chunks(file: IO[bytes]) -> Iterator[tuple[int, list[bytes]]]:

@@ -110,6 +110,8 @@ class Client:
                 rows = _rows.of_product(request.pop("product"))
         if array is not None:
             request["indexes"] = indexes_text(array)
+            if options.like:
+                rows = _rows.of_indexes(request.pop("indexes"))
         if rows is not None:
             request["rows"] = self._stage(rows, request, options)
         return str(self._post("/v1/sweeps", request, _BULK_S)["id"])

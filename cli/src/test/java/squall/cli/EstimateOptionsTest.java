@@ -82,6 +82,12 @@ class EstimateOptionsTest {
 
     submit("--product test=a,b --product seed=2 --product new=1 --like " + like);
     assertThat(staged().getRowsList().stream().map(Row::getEstimateMs)).containsExactly(32L, 0L);
+
+    submit("--array 1-9 --like " + like);
+    assertThat(staged().getRowSet().getColumnsList()).isEmpty();
+    assertThat(staged().getRowsList().stream().map(Row::getEstimateMs))
+        .startsWith(64L)
+        .endsWith(0L);
   }
 
   @Test
@@ -110,8 +116,10 @@ class EstimateOptionsTest {
       delimiter = '|',
       textBlock =
           """
-          --estimate {t}                             | need the columns
-          --array 1-5 --like s1                      | need the columns
+          --estimate {t}                             | needs the columns
+          --array 1-5 --estimate {t}                 | needs the columns
+          --like s1                                  | needs --array
+          --array 0-5 --like s1                      | from 1 with no gaps
           --product t=1s --estimate 90s              | a column in braces
           --product t=1s --estimate {took}           | names the column 'took'
           --product t=soon --estimate {t}            | is not a duration

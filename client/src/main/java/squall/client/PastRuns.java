@@ -28,8 +28,11 @@ public final class PastRuns {
 
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
+  private static final String INDEX = "index";
+
   private final List<String> columns;
   private final boolean chosen;
+  private final boolean byIndex;
   private List<String> match;
   private final LongStream.Builder added = LongStream.builder();
   private final long[] entries;
@@ -40,11 +43,12 @@ public final class PastRuns {
    * Reads earlier jobs, or throws IllegalArgumentException if none of them can match any row.
    *
    * @param jobs passes each job to its argument
-   * @param columns those of the new rows
+   * @param columns those of the new rows; with none, jobs match by index
    * @param match the columns that must agree; if empty, all that both have
    */
   public PastRuns(Consumer<Consumer<Job>> jobs, List<String> columns, List<String> match) {
-    this.columns = List.copyOf(columns);
+    byIndex = columns.isEmpty();
+    this.columns = byIndex ? List.of(INDEX) : List.copyOf(columns);
     this.match = List.copyOf(match);
     chosen = !match.isEmpty();
     match.forEach(this::place);
@@ -94,7 +98,7 @@ public final class PastRuns {
       return;
     }
     anyEnded = true;
-    Map<String, String> params = job.getParamsMap();
+    Map<String, String> params = byIndex ? Map.of(INDEX, "" + job.getIndex()) : job.getParamsMap();
     if (match.isEmpty()) {
       match = columns.stream().filter(column -> Columns.lookUp(params, column) != null).toList();
     }

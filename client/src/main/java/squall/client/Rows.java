@@ -33,6 +33,9 @@ import squall.api.StageRowsRequest;
 public final class Rows implements Closeable {
   private static final int CHUNK_BYTES = 512 << 10;
 
+  /** An empty row still takes room in a call, with its estimate. */
+  private static final int LEAST_ROW_BYTES = 8;
+
   /** Where a chunk is in the file. */
   private record Extent(long position, int length) {}
 
@@ -69,6 +72,15 @@ public final class Rows implements Closeable {
     }
   }
 
+  /** Rows with no columns, for the jobs from 1 to {@code count}. Each is estimated by its index. */
+  public static Rows ofIndexes(int count) throws IOException {
+    Rows rows = new Rows(List.of());
+    while (rows.count < count) {
+      rows.add(List.of());
+    }
+    return rows;
+  }
+
   /** Adds a row with one value for each column, or throws IllegalArgumentException. */
   public void add(List<String> values) throws IOException {
     if (sealed != null) {
@@ -82,7 +94,7 @@ public final class Rows implements Closeable {
     byte[] bytes = row.toByteArray();
     digest.putInt(bytes.length).putBytes(bytes);
     last.addRows(row);
-    lastBytes += bytes.length;
+    lastBytes += Math.max(LEAST_ROW_BYTES, bytes.length);
     count++;
   }
 
@@ -164,8 +176,11 @@ public final class Rows implements Closeable {
       return read(number);
     }
     StageRowsRequest.Builder chunk = read(number).toBuilder();
+    int index = chunk.getOffset();
     for (Row.Builder row : chunk.getRowsBuilderList()) {
-      row.setEstimateMs(estimates.applyAsLong(row.getValuesList()));
+      index++;
+      row.setEstimateMs(
+          estimates.applyAsLong(columns.isEmpty() ? List.of("" + index) : row.getValuesList()));
     }
     return chunk.build();
   }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Limits;
@@ -31,6 +30,7 @@ final class Claims {
   final SetupProgress setups = new SetupProgress();
 
   private final Troubles troubles;
+  private final Renewals renewals;
   private final FinallyScripts finallyScripts;
   private final Devices devices;
   private final String worker;
@@ -57,7 +57,9 @@ final class Claims {
       Runner runner,
       Witness witness,
       Observer observer,
+      Renewals renewals,
       Runnable onChange) {
+    this.renewals = renewals;
     this.worker = settings.name();
     this.scheduler = scheduler;
     this.runner = runner;
@@ -68,7 +70,7 @@ final class Claims {
     outbox = new Outbox(scheduler, observer, onChange, this::close);
     finallyScripts = new FinallyScripts(scheduler, outbox);
     handBacks = new HandBacks(scheduler);
-    slices = new Slices(scheduler, handBacks);
+    slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, this::refuse);
     judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
@@ -112,9 +114,8 @@ final class Claims {
    * Takes a lease.
    *
    * @param doubtful whether a renewal must confirm it before its job starts
-   * @param renewNow asks for one, and gives its ID
    */
-  void admit(Lease lease, boolean doubtful, LongSupplier renewNow) {
+  void admit(Lease lease, boolean doubtful) {
     Claim claim = new Claim(lease);
     boolean fits = room.spare().covers(claim);
     boolean preempts = !fits && lease.getSpec().getPreempt();
@@ -122,7 +123,7 @@ final class Claims {
     if (preempts) {
       evictions.admit(claim);
     }
-    claim.awaitedRenewal = doubtful || preempts ? renewNow.getAsLong() : 0;
+    claim.awaitedRenewal = doubtful || preempts ? renewals.renewNow() : 0;
     room.take(claim);
     Claim old = byJob.get(claim.jobId());
     if (old != null && old.ref.getEpoch() >= lease.getEpoch()) {

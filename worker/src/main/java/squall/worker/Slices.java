@@ -23,10 +23,14 @@ public final class Slices {
   private static final String OVER = "its slice was over";
   private static final String UNSAVED = "it exited without saving at the end of its slice";
 
+  /** A longer slice can wait for the next renewal, so a large fleet sends no more of them. */
+  private static final int SHORT_SLICE_MS = 30_000;
+
   private record Kind(String sweep, int priority) {}
 
   private final Scheduler scheduler;
   private final HandBacks handBacks;
+  private final Runnable renewNow;
   private final Map<Claim, Slice> running = new LinkedHashMap<>();
 
   /** What the last renewal named. */
@@ -34,7 +38,8 @@ public final class Slices {
 
   private long offeredIn;
 
-  Slices(Scheduler scheduler, HandBacks handBacks) {
+  Slices(Scheduler scheduler, HandBacks handBacks, Runnable renewNow) {
+    this.renewNow = renewNow;
     this.scheduler = scheduler;
     this.handBacks = handBacks;
   }
@@ -68,6 +73,15 @@ public final class Slices {
     if (slice != null) {
       slice.beganMs = scheduler.nowMs();
       slice.dueAtMs = slice.beganMs + slice.lengthMs;
+      if (slice.lengthMs < SHORT_SLICE_MS) {
+        scheduler.schedule(slice.lengthMs, () -> renewIfDue(slice));
+      }
+    }
+  }
+
+  private void renewIfDue(Slice slice) {
+    if (slice.isDue()) {
+      renewNow.run();
     }
   }
 
@@ -165,7 +179,7 @@ public final class Slices {
       }
     }
 
-    /** A job that does not save is asked ever less often. */
+    /** It may not have been ready for the signal, so it is tried again, ever less often. */
     private void runOn() {
       saving = false;
       dueAtMs = 2 * scheduler.nowMs() - beganMs;

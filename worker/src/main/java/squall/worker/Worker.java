@@ -70,7 +70,7 @@ public final class Worker {
     this.observer = observer;
     connection = new Connection(scheduler, link, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
-    claims = new Claims(settings, scheduler, runner, witness, observer, this::flushSoon);
+    claims = new Claims(settings, scheduler, runner, witness, observer, renewals, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
     idle = new Alarm(scheduler, this::onIdle);
     statusDue = new Alarm(scheduler, this::onStatusDue);
@@ -239,7 +239,7 @@ public final class Worker {
     connection.learnLease(lease.getTtlMs());
     boolean mayHaveExpired = renewals.greatestDelayMs() > lease.getTtlMs() / 2;
     boolean suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
-    claims.admit(lease, mayHaveExpired || suspect, renewals::renewNow);
+    claims.admit(lease, mayHaveExpired || suspect);
   }
 
   private void obey(Order order) {

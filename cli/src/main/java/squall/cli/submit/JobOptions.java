@@ -186,7 +186,7 @@ final class JobOptions {
       names = "--checkpoint-signal",
       paramLabel = "SIGNAL",
       order = 140,
-      description = "Sent when a machine is reclaimed, to ask the job to save; such as USR1.")
+      description = "Asks the job to save, before it is moved, sliced or preempted; such as USR1.")
   private String checkpointSignal = "";
 
   @Option(

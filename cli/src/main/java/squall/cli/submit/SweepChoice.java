@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Axis;
@@ -89,8 +90,11 @@ final class SweepChoice {
             "--%s {column} needs the columns of --each or --product.", setting.word());
       }
     }
-    if (estimates.areGiven() && each == null && product.isEmpty()) {
-      throw CliException.usage("--estimate and --like need the columns of --each or --product.");
+    if (!estimates.column().isEmpty() && each == null && product.isEmpty()) {
+      throw CliException.usage("--estimate needs the columns of --each or --product.");
+    }
+    if (estimates.areGiven() && kinds == 0) {
+      throw CliException.usage("--like orders a sweep, so it needs --array, --each or --product.");
     }
     if (kinds == 0) {
       if (job.getSliceMs() != 0) {
@@ -123,7 +127,10 @@ final class SweepChoice {
           request.setJob(withExactColumn(job, rows.columns())).build(), rows, estimates);
     }
     if (array != null) {
-      return new Plan.Array(request.setIndexes(array).build());
+      Plan.Array all = new Plan.Array(request.clone().setIndexes(array).build());
+      return estimates.areGiven()
+          ? new Plan.Table(request.build(), rowsFor(all.indexes()), estimates)
+          : all;
     }
     List<Axis> axes = Axes.parse(product, rowFile, terminal);
     request.setJob(withExactColumn(job, axes.stream().map(Axis::getName).toList()));
@@ -133,6 +140,15 @@ final class SweepChoice {
     }
     Rows rows = Rows.ofProduct(axes, RowChecks.of(request, all.columns()));
     return new Plan.Table(request.build(), rows, estimates);
+  }
+
+  private static Rows rowsFor(RoaringBitmap indexes) throws IOException {
+    if (indexes.first() != 1 || indexes.last() != indexes.getLongCardinality()) {
+      throw CliException.usage(
+          "With --like, --array must count from 1 with no gaps, such as 1-100. For other numbers,"
+              + " list them in a file for --each.");
+    }
+    return Rows.ofIndexes(indexes.last());
   }
 
   /** Letter case does not matter in a placeholder, and does to the servers. */

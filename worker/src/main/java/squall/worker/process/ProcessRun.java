@@ -63,7 +63,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private volatile SetupCache.@Nullable Setup setup;
   private volatile @Nullable ProcessTree tree;
   private @Nullable CheckpointFile checkpoint;
-  private @Nullable SaveRequest saveRequest;
+  private volatile @Nullable SaveRequest saveRequest;
   private boolean launched;
 
   /** The job came to its end before we interrupted it. */
@@ -106,13 +106,15 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public boolean askToSaveOrRunOn(long waitMs) {
-    return withSignal(
-        (running, signal) -> {
-          long changes = checkpointChanges();
-          if (running.signalHandlers(signal)) {
-            saveRequest = new SaveRequest(machine.loop().nowMs() + waitMs, changes);
-          }
-        });
+    // A job that ignored one request would only risk its verdict again.
+    return saveRequest == null
+        && withSignal(
+            (running, signal) -> {
+              long changes = checkpointChanges();
+              if (running.signalHandlers(signal)) {
+                saveRequest = new SaveRequest(machine.loop().nowMs() + waitMs, changes);
+              }
+            });
   }
 
   @Override

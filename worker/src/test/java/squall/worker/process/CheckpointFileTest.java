@@ -153,6 +153,7 @@ class CheckpointFileTest extends Bench {
   @Test
   void aJobThatIgnoresARequestToSaveEarnsItsVerdictAfterTheWait() throws Exception {
     Job job = askedToSaveOrRunOn("trap 'echo ignored' USR1;", 0).saying("ignored");
+    eventually(() -> !job.run.askToSaveOrRunOn(0));
     Files.createFile(dir.resolve("go"));
     assertThat(job.end().exitCode()).isEqualTo(7);
     assertThat(job.decided).isNotNull();

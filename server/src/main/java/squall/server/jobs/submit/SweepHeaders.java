@@ -115,7 +115,7 @@ final class SweepHeaders {
     if (product) {
       return product(request.getProductList());
     }
-    Table.checkColumns(request.getRows().getColumnsList());
+    Table.checkColumns(request.getRows(), request.getOptions());
     return numbered(Integer.toUnsignedLong(request.getRows().getCount()))
         .addAllColumns(request.getRows().getColumnsList());
   }

@@ -44,7 +44,7 @@ record Table(
     if (rows.getDigest().isEmpty()) {
       throw INVALID.because("The row set needs a `digest`, such as the SHA-256 of its rows.");
     }
-    checkColumns(rows.getColumnsList());
+    checkColumns(rows, options);
     checkTotal(Integer.toUnsignedLong(rows.getCount()));
     boolean spread = isSpread(rows.getCount(), options);
     Estimates estimates = Estimates.of(options, rows.getColumnsList());
@@ -76,6 +76,13 @@ record Table(
       throw INVALID.because("The sweep has no jobs.");
     }
     Checks.atMost("Jobs in one sweep", jobs, Limits.JOBS_IN_SWEEP);
+  }
+
+  /** Rows that are there only to carry estimates need no columns. */
+  static void checkColumns(RowSet rows, SweepOptions options) {
+    if (rows.getColumnsCount() > 0 || !options.getRowEstimates()) {
+      checkColumns(rows.getColumnsList());
+    }
   }
 
   static void checkColumns(List<String> columns) {
