@@ -29,11 +29,10 @@ Only the last option was built; the others fell on paper.
 | Record only deleted batches that failed, and take silence for success | Data that an earlier release deleted would count as a success |
 | **A deleted batch leaves the indexes that did not succeed** | Taken. It is a key of 9 bytes, usually with an empty value, and is kept for good, as the journal is |
 
-Answers are final facts, so they need no matching with questions, and a repeat is harmless. A partition asks itself through its outbox too.
+A partition asks itself through its outbox too.
 That costs a round trip, but there is one path, and a long chain of cancels cannot hold up an entry.
 
-The design leaves room for more. Several prerequisites need a count in the dependant. Questions and answers are already sets of indexes,
-as a dependency of each job on its namesake needs. A rerun lies in the same partitions as its original, so the side that answers can count it.
+Reruns and waivers can change an answer: see [pipelines](pipelines.md).
 
 The failure limit was written twice: in the partition for one part, and in the poller for the sum. Now parts send their counts to the home.
 

@@ -21,9 +21,27 @@ We took the last, and a page token now names a sweep as well as an index. Parame
 Among runs of one test, "newest" was wrong twice more. A cancelled rerun turned a failure into a skipped test. And a rerun of a job that was
 still running could pass the gate before that job had a result.
 
-Deleting a rerun used to cut its own reruns off from the original, and their failures with them. A rerun now names its ancestors in its header, and the nearest
-that is kept adopts it. Older entries have no such field, so they replay as they did. A deleted rerun's own failures are still forgotten: to keep
-them would need a result that nobody can read.
+A skip is weaker than a result too: a test that fails, and then skips itself on a machine without the device, has not passed.
+
+## Deleting a rerun
+
+| Option | What goes wrong |
+|---|---|
+| Forget it and cut its reruns off (the first version) | Their failures vanish with it |
+| Forget it, and let the nearest ancestor adopt its reruns (the second) | Its own failure vanishes: the gate passes, or a flaky pass looks clean |
+| Keep its states and drop its outputs | A failure that nobody can read, and a second kind of batch for every read and waiver |
+| Delete reruns with their original | Destroys what the user did not name |
+| **Refuse while its original is kept** | Taken. A script that deletes the rerun first must change its order |
+
+A rerun whose jobs were all cancelled holds no verdict and may go, or a slip in `--set` would fail the gate for good.
+
+## Waivers
+
+A waiver is an action on the jobs that have failed when its entry applies. A standing rule for an index or a filter would be handier for known bugs, but it
+would pass tomorrow's different failure unseen. It does cover the failures that the same test has already had in reruns: otherwise the usual order,
+rerun and then waive, would leave the gate red for no reason that a user could see.
+
+The partition decides a skip from the exit code, not the worker, so it holds for workers in any language.
 
 ## Filters on state
 

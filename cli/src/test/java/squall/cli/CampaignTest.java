@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.Release;
+import squall.api.Selector;
 import squall.api.SubmitRequest;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.TestCluster;
@@ -66,6 +67,23 @@ class CampaignTest {
         .contains(
             "some failed", "2 jobs, exit code 1", "it fails here too", "really broken", "ship 4.3");
     assertThat(desk.resolve("report.xml")).content().contains("tests=\"2\" failures=\"0\"");
+  }
+
+  @Test
+  void theJavaClientWaivesAFailureAndWhatComesAfterItRuns() throws InterruptedException {
+    String tests =
+        cluster
+            .squall("submit", "--array=0-2", "--skip-on=2", "--", "sh", "-c", "exit {index}")
+            .ok();
+    try (SquallClient client = cluster.connect()) {
+      client.awaitSweep(tests);
+      assertThat(client.waive(Selector.newBuilder().setId(tests).build(), "known")).isEqualTo(1);
+    }
+
+    String post = cluster.squall("submit", "--array=1-2", "--after-each", tests, "--", "true").ok();
+    cluster.squall("submit", "--wait", "--after", tests, "--after", post, "--", "true").ok();
+    assertThat(cluster.squall("status", tests, "--where=state!=skipped").ok())
+        .isEqualTo("2 jobs: 1 succeeded, 1 failed (1 waived)");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import squall.api.ActRequest;
 import squall.api.FleetsGrpc;
 import squall.api.GetSweepRequest;
 import squall.api.Job;
@@ -24,6 +25,7 @@ import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
+import squall.api.Verb;
 
 /**
  * A connection to a cluster, which any number of threads may share.
@@ -153,6 +155,13 @@ public final class SquallClient implements AutoCloseable {
     return call(
         FleetsGrpc.getSetPoolMethod(),
         SetPoolRequest.newBuilder().setName(name).setSize(size).build());
+  }
+
+  /** Lets jobs that have already failed pass a gate or a dependency, and gives how many. */
+  public long waive(Selector selector, String reason) {
+    ActRequest.Builder request =
+        ActRequest.newBuilder().setVerb(Verb.VERB_WAIVE).setSelector(selector).setReason(reason);
+    return call(JobsGrpc.getActMethod(), request.build()).getChanged();
   }
 
   /** Waits until a job has ended, through any outage. */

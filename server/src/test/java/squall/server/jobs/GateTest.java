@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.ActRequest;
 import squall.api.Counts;
 import squall.api.FailuresRequest;
 import squall.api.Job;
@@ -193,6 +194,20 @@ class GateTest {
     assertThat(counts(folded(sweep)))
         .extracting(Counts::getTotal, Counts::getSucceeded)
         .containsExactly((long) seeds, (long) seeds);
+  }
+
+  @Test
+  void aCountThatRacesTheWithdrawalOfARerunIsAnswered() {
+    String sweep = desk.submit(array("1-3"));
+    for (int leadMs = 0; leadMs < 20; leadMs++) {
+      String slip = rerun(id(sweep).putWhere("state", "queued"));
+      desk.act(Verb.VERB_CANCEL, id(slip));
+      ActRequest.Builder delete = ActRequest.newBuilder().setVerb(Verb.VERB_DELETE);
+      var _ = desk.start(JobsService::act, delete.setSelector(id(slip)).build());
+      desk.cluster.advance(leadMs);
+
+      assertThat(counts(folded(sweep)).getQueued()).isEqualTo(3);
+    }
   }
 
   @ParameterizedTest

@@ -130,9 +130,14 @@ public final class Finder {
               if (target.withReruns()) {
                 sum.setReruns(target.scope().getRerunsCount());
               }
-              return scan(target, scan);
-            })
-        .thenApply(_ -> sum.build());
+              return scan(target, scan)
+                  .thenApply(_ -> sum.build())
+                  .exceptionallyCompose(
+                      failure ->
+                          sum.getReruns() > 0 && Refusal.Kind.NOT_FOUND.explains(failure)
+                              ? count(named) // A rerun was withdrawn meanwhile.
+                              : CompletableFuture.failedFuture(failure));
+            });
   }
 
   /** The reruns of some sweeps that share a home, and theirs. */

@@ -1,0 +1,43 @@
+# A dependency judges as a gate does
+
+## The problem
+
+Build, test, post-process and report could not be expressed: a job waited for one other, and the first failure of a sweep cancelled all that came after it.
+Dependencies were to count reruns and waivers, but their design rested on answers being final facts. We had written that it "leaves room" for that. It did not:
+with a waiver, a failure can turn into a pass, and with a rerun a pass into a failure.
+
+## When to decide
+
+| Option | What goes wrong |
+|---|---|
+| At the first failure, as before | Nothing that is waived or rerun during an eight-hour sweep can count |
+| Never cancel: wait until somebody mends the failure | A pipeline never ends, and `wait` on its report hangs |
+| Revive cancelled dependants | A job leaves a final state |
+| **When the last awaited run ends** | Taken. It is the moment at which `wait --with-reruns` exits. A doomed dependant stays queued for longer |
+
+For a spread sweep no partition sees that moment. If each answered once, a part that ended early would be judged without the waivers that came later.
+So the dependant's partition asks all of them in rounds, and only a round in which none had to wait decides. That is usually the second.
+Having the sweep's home decide would save little: it would need the same rounds, and one more hop.
+
+An answer can also be stale: "failed" is on its way, the user waives, and submits a new report. Each answer therefore says which of the asker's notices had been
+heard, and counts only for dependants that came before. The side that answers keeps nothing for this.
+
+## Each after its own
+
+A key for each waiting job would be 3 million writes in one entry. Instead a part keeps its waiting jobs as one more set of indexes, in no lane, so holds, cancels and
+priorities need no new code. It asks about them in one notice for each partition. An entry looks only at the jobs that it ended, not at all that are awaited.
+
+| 3 million tests and 3 million dependants; three servers on an overloaded machine, one run | |
+|---|---|
+| Submitting the dependants, with the command's start | 0.8 s |
+| Jobs of both sweeps ended in 100 s, with a server killed after 30 | 3.85 million; no dependant started early |
+| Waiving 3,000 failures; rerunning their cancelled dependants | 0.4 s; 0.6 s |
+| Cancelling 3 million jobs, until two sweeps behind them had followed | under 1 s |
+
+One miss: dependants with estimates ran at about 1,700 a second under the same four serial pulls, against 17,000 for the same rows with no dependency. Samples showed
+the replica loops idle. We suppose that each grant stops early, at the few long jobs that have just been freed, but did not confirm it.
+
+## Going on after a failure
+
+A rerun used to wait for nothing, so rerunning cancelled post-processing would have run it beside the rerun of its test. Keeping every dependency is simplest, but then
+tests whose build was resubmitted as a new job could never be rerun, which worked before. So a rerun keeps `after_each`, and an `after` only while that has not ended.
