@@ -11,6 +11,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * A list of system calls for a new process to make, which ends at an exec or at the first failure.
@@ -83,6 +86,9 @@ final class ChildSteps implements AutoCloseable {
   private static final int PROT_READ_EXEC = 1 | 4;
   private static final int MAP_PRIVATE_ANONYMOUS = 2 | 0x20;
   private static final long CODE = load(Libc.IS_ARM ? AARCH64 : X86_64);
+
+  /** Read while a child has copies of all our descriptors. */
+  static final ReadWriteLock DESCRIPTORS = new ReentrantReadWriteLock();
 
   /** A child could not be made, or is gone because a step failed. */
   static final class Failure extends IOException {
@@ -182,6 +188,8 @@ final class ChildSteps implements AutoCloseable {
     blocked.set(JAVA_LONG, 0, FROM_OUTSIDE);
     long usual = arena.allocate(SIGSET_BYTES, 8).address();
     Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, blocked.address(), usual);
+    Lock turn = DESCRIPTORS.readLock();
+    turn.lock();
     try {
       int pid =
           Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), LIKE_VFORK, table.address());
@@ -190,6 +198,7 @@ final class ChildSteps implements AutoCloseable {
       }
       return pid;
     } finally {
+      turn.unlock();
       Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, usual, 0);
     }
   }

@@ -2,12 +2,18 @@ package squall.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 
 /**
  * Starts processes, each in a session of its own, with default signal handling, three descriptors
@@ -78,6 +84,20 @@ public final class Spawner {
         case CHDIR -> new CannotRun(command.folder() + ": " + Libc.describe(e.errno));
         default -> e;
       };
+    }
+  }
+
+  /**
+   * Writes a file while no process is being started. One that is would hold it open for a moment,
+   * during which it could not be run ("Text file busy") or count as closed.
+   */
+  public static void writeNew(Path file, ByteString data) throws IOException {
+    Lock alone = ChildSteps.DESCRIPTORS.writeLock();
+    alone.lock();
+    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+      data.writeTo(out);
+    } finally {
+      alone.unlock();
     }
   }
 

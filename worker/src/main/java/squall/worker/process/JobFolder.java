@@ -1,11 +1,11 @@
 package squall.worker.process;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import squall.api.Lease;
+import squall.worker.linux.Spawner;
 
 /** An attempt's folder: the one that it runs in, and beside that the files it shares with us. */
 record JobFolder(Path root) {
@@ -30,9 +30,7 @@ record JobFolder(Path root) {
     Files.createDirectory(root);
     ShippedFiles.layOut(files, work(), user);
     if (lease.getCheckpoint().getSequence() > 0) {
-      try (OutputStream file = Files.newOutputStream(checkpoint(), StandardOpenOption.CREATE_NEW)) {
-        lease.getCheckpoint().getData().writeTo(file);
-      }
+      Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());
       user.give(checkpoint());
     }
     // Nothing but the finally script could ever read the whole output.

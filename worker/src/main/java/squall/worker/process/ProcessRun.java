@@ -41,9 +41,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final ProcessTree.Result UNSTARTED =
       new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0);
 
-  /** Descriptors that no new job may take: for checkpoints, results, /proc and connections. */
-  private static final int SPARE_DESCRIPTORS = 16;
-
   private static final long RETRY_MS = 200;
   private static final long RESULT_PATIENCE_MS = 30_000;
 
@@ -254,19 +251,40 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
           new ProcessTree.Bounds(
               Duration.ofMillis(spec.getTimeoutMs()), Slices.spentMs(lease), spec.getMemoryMib());
       try {
-        Descriptor.requireSpare(SPARE_DESCRIPTORS);
+        Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);
         machine.workspace().restore();
         cleaningsBefore = machine.workspace().cleanings();
         folder.create(lease, files, output, settings.user());
         checkpoint =
             new CheckpointFile(
                 folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
-        tree = machine.supervisor().start(command(lease.getCommandList()), bounds, output, this);
-      } catch (CannotRun | IllegalArgumentException e) {
+        machine
+            .supervisor()
+            .startAside(
+                command(lease.getCommandList()),
+                bounds,
+                output,
+                this,
+                this::onStarted,
+                this::onNotStarted);
+      } catch (IOException | IllegalArgumentException e) {
+        onNotStarted(e);
+      }
+    }
+
+    private void onStarted(ProcessTree started) {
+      tree = started;
+      if (interruption != Outcome.OUTCOME_UNSPECIFIED || checkpointTooLarge) {
+        started.stop();
+      }
+    }
+
+    private void onNotStarted(Exception e) {
+      if (e instanceof CannotRun || e instanceof IllegalArgumentException) {
         output.note("cannot run " + lease.getCommand(0) + ": " + e.getMessage() + ".");
         onDecided(UNSTARTED);
         onGone(UNSTARTED);
-      } catch (IOException e) {
+      } else {
         String why = e instanceof AccessDeniedException ? ": Permission denied" : "";
         trouble = new Trouble("a job could not be started (" + e.getMessage() + why + ")", false);
         closeFiles();

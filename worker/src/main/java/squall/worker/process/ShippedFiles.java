@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +20,7 @@ import squall.api.File;
 import squall.api.Files;
 import squall.api.Lease;
 import squall.worker.linux.EventLoop;
+import squall.worker.linux.Spawner;
 import squall.worker.linux.Spawner.CannotRun;
 
 /** Fetches the files of a submission once, and keeps the latest few. Lives on the event loop. */
@@ -115,10 +114,7 @@ public final class ShippedFiles {
   private static void write(File file, Path folder) throws IOException {
     Path path = folder.resolve(file.getPath()).normalize();
     java.nio.file.Files.createDirectories(path.getParent());
-    try (OutputStream out =
-        java.nio.file.Files.newOutputStream(path, StandardOpenOption.CREATE_NEW)) {
-      file.getData().writeTo(out);
-    }
+    Spawner.writeNew(path, file.getData());
     if (file.getExecutable()) {
       path.toFile().setExecutable(true, false);
     }

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
@@ -21,8 +23,14 @@ final class Supervisor {
   /** An orphan that has ended looks alive to its job until we reap it. */
   private static final long REAP_MS = 1_000;
 
+  /** Descriptors that no new job may take: for checkpoints, results, /proc and connections. */
+  static final int SPARE_DESCRIPTORS = 16;
+
+  private static final int STARTERS = 4;
   private static final int REMOVERS = 4;
   private static final long REMOVE_AGAIN_MS = 5_000;
+
+  private record Spawned(long mark, Child root, Descriptor pipe) {}
 
   final EventLoop loop;
   final Duration grace;
@@ -34,14 +42,8 @@ final class Supervisor {
   private final Marks marks;
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
-  private final ThreadPoolExecutor removers =
-      new ThreadPoolExecutor(
-          REMOVERS,
-          REMOVERS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("squall-remover").daemon().factory());
+  private final ExecutorService removers = threads("squall-remover", REMOVERS);
+  private final ExecutorService starters = threads("squall-starter", STARTERS);
   private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
@@ -50,29 +52,59 @@ final class Supervisor {
     this.grace = grace;
     orphans = new Orphans(loop, this::charge);
     nothing = Descriptor.open(Path.of("/dev/null"));
-    // Later the machine may have no room for a thread.
-    removers.prestartAllCoreThreads();
   }
 
   /** Starts a command, whose output and errors share one pipe. */
   ProcessTree start(
       Command command, ProcessTree.Bounds bounds, Output output, ProcessTree.Listener listener)
       throws IOException {
+    return adopt(spawn(command, marks.next()), bounds, output, listener);
+  }
+
+  /**
+   * The same on another thread. The one that starts a process waits until that has confined itself,
+   * which would hold up every job. One of the two callbacks is then run on the loop.
+   */
+  void startAside(
+      Command command,
+      ProcessTree.Bounds bounds,
+      Output output,
+      ProcessTree.Listener listener,
+      Consumer<ProcessTree> onStarted,
+      Consumer<Exception> onFailed) {
     long mark = marks.next();
+    starters.execute(
+        () -> {
+          try {
+            Descriptor.requireSpare(SPARE_DESCRIPTORS);
+            Spawned spawned = spawn(command, mark);
+            loop.execute(() -> onStarted.accept(adopt(spawned, bounds, output, listener)));
+          } catch (IOException | RuntimeException e) {
+            loop.execute(() -> onFailed.accept(e));
+          }
+        });
+  }
+
+  private Spawned spawn(Command command, long mark) throws IOException {
     Descriptor.Pipe pipe = Descriptor.Pipe.open();
     try (Descriptor writer = pipe.writer()) {
       writer.allowAnyUser();
       pipe.reader().neverBlock();
-      Child root = Spawner.spawn(command, mark, nothing, writer);
-      ProcessTree tree = new ProcessTree(this, mark, root, pipe.reader(), output, listener);
-      trees.put(mark, tree);
-      tree.enforce(bounds);
-      keepReaping();
-      return tree;
-    } catch (IOException e) {
+      return new Spawned(mark, Spawner.spawn(command, mark, nothing, writer), pipe.reader());
+    } catch (IOException | RuntimeException e) {
       pipe.reader().close();
       throw e;
     }
+  }
+
+  private ProcessTree adopt(
+      Spawned spawned, ProcessTree.Bounds bounds, Output output, ProcessTree.Listener listener) {
+    var tree =
+        new ProcessTree(this, spawned.mark(), spawned.root(), spawned.pipe(), output, listener);
+    trees.put(spawned.mark(), tree);
+    tree.enforce(bounds);
+    keepReaping();
+    return tree;
   }
 
   /** Runs a script of the worker's own, and then a task, whether or not it worked. */
@@ -98,8 +130,26 @@ final class Supervisor {
         });
   }
 
-  void close() {
+  /** No process starts after this. */
+  void close() throws InterruptedException {
     removers.shutdown();
+    var _ = starters.shutdownNow();
+    var _ = starters.awaitTermination(1, TimeUnit.SECONDS);
+  }
+
+  private static ExecutorService threads(String name, int count) {
+    var pool =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    // Later the machine may have no room for a thread.
+    pool.prestartAllCoreThreads();
+    return pool;
   }
 
   private static boolean removes(Path folder) {
