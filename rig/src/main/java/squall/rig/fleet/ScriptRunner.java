@@ -54,6 +54,19 @@ final class ScriptRunner implements Runner {
             events.saved(checkpoint);
           }
 
+          // Other jobs report at once, as the simulated ones do.
+          @Override
+          public void decided(Ending soFar) {
+            if (Workload.finallyMs(lease.getSpec()) > 0) {
+              events.decided(soFar);
+            }
+          }
+
+          @Override
+          public void beforeFinally(Ending ifLost, Runnable begin) {
+            events.beforeFinally(ifLost, begin);
+          }
+
           @Override
           public void ended(Ending ending) {
             room++;

@@ -61,6 +61,7 @@ final class SleepingRunner implements Runner {
     private final int epoch;
     private final Behaviour behaviour;
     private final Events events;
+    private final long finallyMs;
 
     /** When it would have started, had it done all its work here. */
     private final long originMs;
@@ -76,6 +77,7 @@ final class SleepingRunner implements Runner {
       this.epoch = lease.getEpoch();
       this.behaviour = behaviour;
       this.events = events;
+      finallyMs = Workload.finallyMs(lease.getSpec());
       resumedMs =
           lease.hasCheckpoint()
               ? Evidence.savePoint(job, 0, lease.getCheckpoint().getData()).getWorkMs()
@@ -96,7 +98,7 @@ final class SleepingRunner implements Runner {
       }
       int doneMs = doneMs();
       if (doneMs == behaviour.runMs()) {
-        end(Ending.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour)));
+        exit(Ending.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour)));
         return;
       }
       if (doneMs >= nextStopMs) {
@@ -134,6 +136,16 @@ final class SleepingRunner implements Runner {
       if (!over) {
         int size = behaviour.recipe().checkpointBytes();
         events.saved(Evidence.checkpoint(job, epoch, doneMs(), size));
+      }
+    }
+
+    private void exit(Ending ending) {
+      if (finallyMs == 0) {
+        end(ending);
+      } else {
+        events.decided(ending);
+        events.beforeFinally(
+            ending, () -> harness.scheduler().schedule(finallyMs, () -> end(ending)));
       }
     }
 

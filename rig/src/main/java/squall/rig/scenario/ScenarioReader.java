@@ -218,6 +218,7 @@ public final class ScenarioReader {
         sliceMs,
         table.flag("preempt"),
         checkpointS > 0 && (sliceMs > 0 || anyPreempts),
+        pace.ms(table.number("finally_s", 0)),
         table.share("cancel", 0),
         pace.ms(table.number("cancel_within_s", 60)),
         table.flag("flood"));

@@ -11,6 +11,7 @@ import java.util.OptionalDouble;
  * @param estimateSigma of the log-normal error of its estimates, if it has any
  * @param sliceMs 0 for no slices
  * @param signalled whether its jobs have a checkpoint signal, as slices and victims need
+ * @param finallyMs 0 if its jobs have no finally script
  * @param flood whether it is meant to be more than the servers can take
  */
 public record Source(
@@ -32,6 +33,7 @@ public record Source(
     long sliceMs,
     boolean preempt,
     boolean signalled,
+    long finallyMs,
     double cancel,
     long cancelWithinMs,
     boolean flood) {

@@ -18,6 +18,7 @@ import squall.api.JobSpec;
  */
 public final class Workload {
   private static final String PROGRAM = "squall-rig-job";
+  private static final String SLEEP = "sleep ";
 
   /** Brings a command to about 200 bytes. */
   private static final String PADDING =
@@ -96,6 +97,14 @@ public final class Workload {
     }
   }
 
+  /** How long the finally script of one of the rig's jobs takes, or 0 if it has none. */
+  public static long finallyMs(JobSpec job) {
+    String script = job.getFinallyScript();
+    return script.startsWith(SLEEP)
+        ? Math.round(Double.parseDouble(script.substring(SLEEP.length())) * 1e3)
+        : 0;
+  }
+
   private static String value(String name, long seed) {
     String path = "/opt/tests/" + HexFormat.of().toHexDigits(seed) + "/release/config.toml.d/";
     return path.substring(0, VARIABLE_BYTES - name.length());
@@ -110,6 +119,7 @@ public final class Workload {
         .setSliceMs(source.sliceMs())
         .setPreempt(source.preempt())
         .setCheckpointSignal(source.signalled() ? "USR1" : "")
+        .setFinallyScript(source.finallyMs() == 0 ? "" : SLEEP + source.finallyMs() / 1e3)
         .addCommand(PROGRAM)
         .addCommand(recipe)
         .addCommand(Integer.toString(queue))
