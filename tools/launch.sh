@@ -58,11 +58,15 @@ choose_flags() {
       return
       ;;
     worker)
-      flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms8m -Xmn2m -Xmx1g -Xss512k
+      flags+=(-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms12m -Xmn4m -XX:MaxTenuringThreshold=1 -Xmx1g -Xss512k
         -XX:MinHeapFreeRatio=20 -XX:MaxHeapFreeRatio=40 -XX:-ShrinkHeapInSteps
         -XX:TrimNativeHeapInterval=6000 -Dio.netty.allocator.maxOrder=4
         # At its usual address the cache needs no patching, so a host's workers share its pages.
-        -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0)
+        -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0
+        # Most of what is hot at the start never runs again. TLS's arithmetic repays compiling at once.
+        -XX:CompileThresholdScaling=5 -XX:CompileCommand=quiet
+        '-XX:CompileCommand=CompileThresholdScaling,sun.security.util.math.*::*,0.05'
+        '-XX:CompileCommand=CompileThresholdScaling,java.lang.Math::*ultiplyHigh,0.05')
       # Every open jar and cached class costs memory, so a worker has only those that it needs.
       if [[ -f $1/worker.classpath ]]; then
         classpath=$(<"$1/worker.classpath")
@@ -111,7 +115,7 @@ make_worker_cache() {
   coproc "$jdk/bin/java" -cp "${2:-$1}/lib/squall.jar" squall.cli.training.StandIn 2>/dev/null
   choose_flags "$1" worker
   { read -r _ && read -r url && read -r token; } <&"${COPROC[0]}" &&
-    SQUALL_TOKEN=$token "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/worker.aot" -cp "$classpath" \
+    SQUALL_TOKEN=$token "$jdk/bin/java" "${flags[@]}" "-XX:AOTCacheOutput=$1/worker.aot" -XX:-AOTRecordTraining -cp "$classpath" \
       squall.cli.Main worker --servers "$url" --idle-exit 2s \
       </dev/null >"$1/worker-training.log" 2>&1 ||
     echo "squall: workers will start slowly; see $1/worker-training.log." >&2

@@ -1,6 +1,5 @@
 package squall.api;
 
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -11,7 +10,8 @@ import java.util.regex.Pattern;
 public final class Durations {
   public static final Duration LONGEST = Duration.ofDays(Limits.DURATION_DAYS);
 
-  private static final Pattern PART = Pattern.compile("\\G(\\d{1,9}(?:\\.\\d{1,9})?) ?(ms|[smhd])");
+  private static final Pattern PART =
+      Pattern.compile("\\G(\\d{1,9})(?:\\.(\\d{1,9}))? ?(ms|[smhd])");
   private static final Map<String, Long> UNIT_MS =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -40,9 +40,13 @@ public final class Durations {
     Duration sum = Duration.ZERO;
     int end = 0;
     while (part.find()) {
-      BigDecimal unit = BigDecimal.valueOf(UNIT_MS.getOrDefault(part.group(2), 0L));
+      long unitMs = UNIT_MS.getOrDefault(part.group(3), 0L);
+      String fraction = part.group(2) == null ? "" : part.group(2);
+      long billionths = Long.parseLong((fraction + "000000000").substring(0, 9));
       if (sum.compareTo(LONGEST) <= 0) {
-        sum = sum.plusMillis(new BigDecimal(part.group(1)).multiply(unit).longValue());
+        sum =
+            sum.plusMillis(
+                Long.parseLong(part.group(1)) * unitMs + billionths * unitMs / 1_000_000_000);
       }
       end = part.end();
     }

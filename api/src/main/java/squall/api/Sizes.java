@@ -1,7 +1,5 @@
 package squall.api;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,14 +18,11 @@ public final class Sizes {
       throw new IllegalArgumentException(
           "'" + text + "' is not a size. Give a unit, as in 512M or 2G.");
     }
-    BigDecimal kibibytes = BigDecimal.valueOf(1L << (10 * "KMGT".indexOf(size.group(2))));
-    BigDecimal mebibytes =
-        new BigDecimal(size.group(1))
-            .multiply(kibibytes)
-            .divide(BigDecimal.valueOf(1024), 0, RoundingMode.CEILING);
-    if (mebibytes.compareTo(BigDecimal.valueOf(Integer.MAX_VALUE)) > 0) {
+    int doublings = 10 * ("KMGT".indexOf(size.group(2)) - 1);
+    double mebibytes = Math.ceil(Math.scalb(Double.parseDouble(size.group(1)), doublings));
+    if (mebibytes > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(text + " is more than any machine has.");
     }
-    return mebibytes.intValue();
+    return (int) mebibytes;
   }
 }

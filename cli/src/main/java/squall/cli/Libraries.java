@@ -2,10 +2,7 @@ package squall.cli;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.grpc.LoadBalancerRegistry;
-import io.grpc.NameResolverRegistry;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.DefaultChannelId;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
@@ -22,6 +19,8 @@ import squall.cli.output.Text;
  * other threads while the command line is being parsed.
  */
 public final class Libraries {
+  private static final String TRUST_STORE = "javax.net.ssl.trustStore";
+
   private static volatile CompletableFuture<Void> messages = completedFuture(null);
 
   /** Apart, because the first logger opens every jar in search of a back end. */
@@ -32,6 +31,11 @@ public final class Libraries {
 
   private Libraries() {}
 
+  /** A worker lives long, so there is no hurry that would repay work which it may never need. */
+  static void prepareForWorker() {
+    InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
+  }
+
   public static void prepare() {
     // Or Netty would start the server's logging library, which is slow to start.
     InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
@@ -39,6 +43,24 @@ public final class Libraries {
     threads.execute(Libraries::preloadNetwork);
     messages = CompletableFuture.runAsync(Libraries::preloadMessages, threads);
     threads.execute(Libraries::preloadText);
+  }
+
+  /**
+   * Netty's first use of TLS reads all the system's authorities, for contexts that it throws away.
+   * This takes that step with none. Later contexts still get them.
+   */
+  public static void prepareTls() {
+    if (System.getProperty(TRUST_STORE) == null) {
+      System.setProperty(TRUST_STORE, "NONE");
+      try {
+        Class.forName("io.netty.handler.ssl.JdkSslContext");
+        Class.forName("io.netty.handler.ssl.JdkAlpnApplicationProtocolNegotiator");
+      } catch (ClassNotFoundException e) {
+        throw new LinkageError("Netty has changed.", e);
+      } finally {
+        System.clearProperty(TRUST_STORE);
+      }
+    }
   }
 
   /** Protobuf's classes set each other up in circles, so two threads must not start on them. */
@@ -50,10 +72,7 @@ public final class Libraries {
     // Commands report a failed connection in their own words.
     GrpcLog.LOGGER.setLevel(Level.SEVERE);
     var _ = DefaultChannelId.newInstance();
-    var _ = NameResolverRegistry.getDefaultRegistry();
-    var _ = LoadBalancerRegistry.getDefaultRegistry();
     var _ = ByteBufAllocator.DEFAULT;
-    PooledByteBufAllocator.DEFAULT.directBuffer(1).release();
   }
 
   private static void preloadMessages() {

@@ -15,8 +15,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    if (args.length > 0 && !args[0].equals("server")) {
-      Libraries.prepare();
+    switch (args.length == 0 ? "" : args[0]) {
+      case "", "server" -> {}
+      case "worker" -> Libraries.prepareForWorker();
+      default -> Libraries.prepare();
     }
     restoreToken(args);
     System.exit(run(Terminal.system(), args));

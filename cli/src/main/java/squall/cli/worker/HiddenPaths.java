@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
@@ -22,6 +24,8 @@ import squall.client.ServerUrl;
 final class HiddenPaths {
   /** Where the unit in deploy/systemd keeps the worker's token. */
   private static final Path UNIT_ENVIRONMENT = Path.of("/etc/squall/worker.env");
+
+  private static final int LONGEST_SERVER_COMMAND = 32 << 10;
 
   private final Set<Path> paths = new LinkedHashSet<>();
 
@@ -72,10 +76,11 @@ final class HiddenPaths {
   private static List<Path> configsOfRunningServers() {
     List<Path> configs = new ArrayList<>();
     String before = String.join("\0", Main.class.getName(), "server", "--config", "");
+    byte[] start = new byte[LONGEST_SERVER_COMMAND];
     String[] pids = new File("/proc").list((_, name) -> Character.isDigit(name.charAt(0)));
     for (String pid : pids == null ? new String[0] : pids) {
-      try {
-        String line = new String(Files.readAllBytes(Path.of("/proc", pid, "cmdline")), UTF_8);
+      try (InputStream file = new FileInputStream("/proc/" + pid + "/cmdline")) {
+        String line = new String(start, 0, file.readNBytes(start, 0, start.length), UTF_8);
         int at = line.indexOf(before);
         if (at >= 0) {
           configs.add(Path.of(line.substring(at + before.length()).split("\0", 2)[0]));

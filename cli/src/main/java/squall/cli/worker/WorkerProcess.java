@@ -11,10 +11,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 import squall.cli.ExitCode;
+import squall.cli.Libraries;
 import squall.cli.Main;
 import squall.cli.Terminal;
 import squall.client.Channels;
 import squall.client.ConnectionSettings;
+import squall.client.ServerUrl;
 import squall.rig.fleet.Rehearsal;
 import squall.worker.Exit;
 import squall.worker.Observer;
@@ -55,6 +57,9 @@ final class WorkerProcess implements Observer {
   /** Returns the exit code. The process must then end, which is what stops its threads. */
   int run(ConnectionSettings cluster, @Nullable Notices notices, @Nullable String rehearsal)
       throws IOException, InterruptedException {
+    if (cluster.servers().stream().anyMatch(ServerUrl::tls)) {
+      Libraries.prepareTls();
+    }
     NetworkLink link = new NetworkLink(new Channels(cluster, 1), scheduler);
     ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
     try {
@@ -102,7 +107,7 @@ final class WorkerProcess implements Observer {
 
   private void greet(ProcessRunner runner) {
     onNote(
-        "Worker %s offers %d slots and %d MiB."
+        "Worker %s offers %s slots and %s MiB."
             .formatted(settings.name(), settings.slots(), settings.memoryMib()));
     onNote(runner.describeConfinement());
     if (running.user().isRoot()) {
