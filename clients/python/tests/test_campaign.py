@@ -142,6 +142,20 @@ class CampaignTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "no column 'seed'"):
             self.client.sweep(nap, rows=rows, options=SweepOptions(like=earlier, match=["seed"]))
 
+    def test_jobs_take_turns_in_slices(self) -> None:
+        script = (
+            '[ -e "$SQUALL_CHECKPOINT" ] && exit; trap \'echo 1 > "$SQUALL_CHECKPOINT"\' USR1;'
+            " while :; do sleep 0.05; done"
+        )
+        job = JobSpec(["sh", "-c", script], checkpoint_signal="USR1", slice_s=0.5, preempt=True)
+        sweep = self.client.sweep(job, array="1-2", options=SweepOptions(max_running=1))
+
+        first = next(iter(self.client.as_ended(sweep)))
+        self.client.cancel(sweep)
+
+        self.assertEqual(first.raw["attempts"][0]["detail"], "its slice was over")
+        self.assertTrue(first.raw["spec"]["preempt"])
+
     def test_a_key_makes_a_repeat_harmless(self) -> None:
         ids = self.client.submit_all([WAITS, WAITS], key="nightly")
         self.assertEqual(self.client.submit_all([WAITS, WAITS], key="nightly"), ids)

@@ -39,7 +39,8 @@ def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) ->
         # The digest leaves estimates out, so that a repeat may differ in them.
         digest.update(line)
         if past:
-            line = encode(values | {"estimateMs": past.estimate_ms(row or {"index": count})}) + b"\n"
+            estimate_ms = past.estimate_ms(row or {"index": count})
+            line = encode(values | {"estimateMs": estimate_ms}) + b"\n"
         file.write(line)
     if count == 0:
         raise ValueError("There are no rows. Give at least one.")
