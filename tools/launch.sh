@@ -83,8 +83,6 @@ choose_flags() {
   flags+=(-XX:+UseSerialGC -XX:-UsePerfData -Dio.netty.transport.noNative=true
     -Dio.netty.jfr.enabled=false -Dpicocli.disable.closures=true
     '-Dpicocli.converters.excludes=java.sql.*')
-  # Compiling all that training found hot would cost a short command more than it saves.
-  flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
   use_cache "$cache"
 }
 
@@ -92,7 +90,9 @@ choose_flags() {
 use_cache() {
   # Adapters are machine code for one processor, and a release's caches move to others.
   flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
-  [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr')
+  # Compiling all that training found hot would cost a short command more than it saves, and a
+  # server would be slow to optimise what training did not.
+  [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr' -XX:-AOTReplayTraining)
 }
 
 # Makes the cache that starts commands quickly, for the build in the folder $1. They run

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import squall.api.ListJobsReply;
 import squall.api.Token;
+import squall.core.model.Codecs;
 import squall.platform.sim.World;
 import squall.replication.Machine;
 import squall.server.call.Caller;
@@ -130,7 +132,7 @@ public final class TestCluster {
         new StreamObserver<>() {
           @Override
           public void onNext(R value) {
-            reply.complete(value);
+            reply.complete(asReceived(value));
           }
 
           @Override
@@ -143,6 +145,14 @@ public final class TestCluster {
         };
     Context.current().withValue(Caller.TOKEN, token).run(() -> method.accept(request, caller));
     return reply;
+  }
+
+  /** A service may leave part of its reply as bytes. */
+  @SuppressWarnings("unchecked") // A message's own parser gives its own type.
+  private static <R> R asReceived(R reply) {
+    return reply instanceof ListJobsReply page
+        ? (R) Codecs.parse(ListJobsReply.parser(), page.toByteString())
+        : reply;
   }
 
   /** Lets time pass until a future is done, and throws its failure as it is. */

@@ -42,7 +42,7 @@ final class JsonReplies implements ServerErrorHandler {
 
   static HttpResponse of(Message reply) {
     try {
-      return respond(ResponseHeaders.builder(HttpStatus.OK), print(reply)).toHttpResponse();
+      return respond(ResponseHeaders.builder(HttpStatus.OK), print(whole(reply))).toHttpResponse();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A reply has no form in JSON.", e);
     }
@@ -137,5 +137,12 @@ final class JsonReplies implements ServerErrorHandler {
       case DEADLINE_EXCEEDED -> 504;
       default -> 500;
     };
+  }
+
+  /** A service may leave part of its reply as bytes, which only JSON needs to have parsed. */
+  private static Message whole(Message reply) throws InvalidProtocolBufferException {
+    return reply.getUnknownFields().asMap().isEmpty()
+        ? reply
+        : reply.getParserForType().parseFrom(reply.toByteString());
   }
 }

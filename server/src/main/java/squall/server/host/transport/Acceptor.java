@@ -2,6 +2,7 @@ package squall.server.host.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +15,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -44,6 +46,21 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final long LONGEST_REST_NANOS = 5_000_000;
   private static final int RUSH_MS = 250;
   private static final int SILENT_S = 90;
+
+  /** A plain HTTP/1 caller that has waited this long for its turn is told to go elsewhere. */
+  private static final int LONGEST_WAIT_MS = 750;
+
+  private static final ByteBuf HTTP_2 = name("PRI ");
+  private static final ByteBuf BUSY =
+      name(
+          """
+          HTTP/1.1 503 Service Unavailable\r
+          content-type: application/json\r
+          connection: close\r
+          \r
+          {"code": "UNAVAILABLE", "message": "This server has more new connections than it can \
+          take. This call was not saved. Use another server, or repeat it."}
+          """);
 
   /** One TLS record for each turn of a loop, or one connection's calls could fill seconds. */
   private static final RecvByteBufAllocator ONE_RECORD =
@@ -121,6 +138,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     private boolean framed;
     private boolean admitted;
     private boolean moved;
+    private boolean turnedAway;
 
     Arrival(ChannelHandlerContext listener, Channel channel) {
       this.listener = listener;
@@ -132,9 +150,11 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf bytes = (ByteBuf) message;
-      first.writeBytes(bytes);
+      if (!turnedAway) {
+        first.writeBytes(bytes);
+      }
       bytes.release();
-      if (first.readableBytes() >= FIRST_BYTES) {
+      if (!turnedAway && first.readableBytes() >= FIRST_BYTES) {
         channel.config().setAutoRead(false);
       }
     }
@@ -149,6 +169,23 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         line = worker ? workers : callers;
         line.waiting.add(this);
         listener.executor().execute(line::advance);
+        if (tls == null && !framed && !speaks(HTTP_2)) {
+          var _ = listener.executor().schedule(this::turnAway, LONGEST_WAIT_MS, MILLISECONDS);
+        }
+      }
+    }
+
+    /** It reads on, since closing with a body unread would destroy the answer. */
+    private void turnAway() {
+      if (callers.waiting.remove(this)) {
+        turnedAway = true;
+        channel.config().setAutoRead(true);
+        channel
+            .writeAndFlush(BUSY.duplicate())
+            .addListener(
+                _ -> {
+                  var _ = ((DuplexChannel) channel).shutdownOutput();
+                });
       }
     }
 

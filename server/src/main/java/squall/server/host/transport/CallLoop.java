@@ -81,9 +81,11 @@ final class CallLoop {
 
   private void dispatch() {
     dispatchDue = false;
+    CallQueue changes = queueOf(CallClass.CHANGE);
     for (CallQueue queue : queues.values()) {
       queue.dispatch();
-      if (queue.resumeOne()) {
+      // A heavy reader's next calls would take the processor that waiting changes need.
+      if (!(queue.isForReads() && changes.holdsUpLightCallers()) && queue.resumeOne()) {
         wake();
       }
       if (queue.needsCredit()) {

@@ -2,6 +2,7 @@ package squall.server.host.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -45,16 +46,27 @@ final class CallQueue {
   /** A call that takes longer is waiting, for a leader or for a job, and leaves the window. */
   private static final int IN_WINDOW_MS = 200;
 
-  private static final int FLOODED_SHARE = 3;
+  /**
+   * A flood of changes would keep every replica's loop and collector at their limit. So heavy
+   * connections get a part of the window, and half as much while there are others to delay.
+   */
+  private static final int HEAVY_SHARE = 3;
+
+  private static final Comparator<Flow> BY_TURN = Comparator.comparingLong(flow -> flow.turn);
 
   private final CallClass callClass;
-  private final PriorityQueue<Flow> flows =
-      new PriorityQueue<>(Comparator.comparingLong(flow -> flow.turn));
+  private final PriorityQueue<Flow> flows = new PriorityQueue<>(BY_TURN);
+
+  /** Of changes, the connections that have lately had too many waiting. They go after the rest. */
+  private final PriorityQueue<Flow> heavyFlows = new PriorityQueue<>(BY_TURN);
+
   private final SequencedSet<Flow> paused = new LinkedHashSet<>();
   private final ArrayDeque<IncomingCall> begun = new ArrayDeque<>();
   private long turn;
   private int waiting;
   private int inWindow;
+  private int heavyInWindow;
+  private long lightCallMs = Long.MIN_VALUE / 2;
   private int credit;
   private int answersSinceRefusal;
   private long emptyMs;
@@ -82,10 +94,11 @@ final class CallQueue {
     Flow flow = flowOf(call.connection);
     if (flow.calls.isEmpty()) {
       flow.turn = Math.max(flow.turn, turn);
-      flows.add(flow);
+      enlist(flow, call.queuedMs);
     }
     flow.calls.add(call);
     if (flow.calls.size() >= CALLS_TO_PAUSE) {
+      flow.crowdedMs = call.queuedMs;
       flow.pause();
     }
   }
@@ -102,18 +115,18 @@ final class CallQueue {
     while (!begun.isEmpty() && !staysInWindow(begun.getFirst(), nowMs)) {
       leaveWindow(begun.remove());
     }
-    while (credit > 0 && !flows.isEmpty() && inWindow < window(nowMs)) {
-      Flow flow = flows.remove();
+    while (credit > 0 && inWindow < callClass.window && hasNext(nowMs)) {
+      Flow flow = (flows.isEmpty() ? heavyFlows : flows).remove();
       IncomingCall call = flow.calls.remove();
       waiting--;
-      turn = flow.turn++;
+      turn = Math.max(turn, flow.turn++);
       if (!flow.calls.isEmpty()) {
-        flows.add(flow);
+        enlist(flow, nowMs);
       }
       if (call.isWanted()) {
         credit--;
         answersSinceRefusal = Math.min(answersSinceRefusal + 1, SHORT);
-        enterWindow(call, nowMs);
+        enterWindow(call, flow.isHeavy(nowMs), nowMs);
         call.begin();
       }
     }
@@ -122,18 +135,29 @@ final class CallQueue {
   /** A call that was begun has its answer. */
   void answered(IncomingCall call) {
     leaveWindow(call);
-    if (!flows.isEmpty()) {
+    if (waiting > 0) {
       call.loop.wake();
     }
   }
 
-  /** A flood of changes would keep every replica's loop and collector at their limit. */
-  private int window(long nowMs) {
-    boolean flooded = callClass == CallClass.CHANGE && nowMs - emptyMs > LASTING_MS;
-    return flooded ? callClass.window / FLOODED_SHARE : callClass.window;
+  /** Whether calls wait that are no part of a flood. */
+  boolean holdsUpLightCallers() {
+    return !flows.isEmpty();
   }
 
-  private void enterWindow(IncomingCall call, long nowMs) {
+  private void enlist(Flow flow, long nowMs) {
+    (flow.isHeavy(nowMs) ? heavyFlows : flows).add(flow);
+  }
+
+  private boolean hasNext(long nowMs) {
+    int share = nowMs - lightCallMs < LASTING_MS ? 2 * HEAVY_SHARE : HEAVY_SHARE;
+    return !flows.isEmpty() || (!heavyFlows.isEmpty() && heavyInWindow < callClass.window / share);
+  }
+
+  private void enterWindow(IncomingCall call, boolean heavy, long nowMs) {
+    lightCallMs = heavy ? lightCallMs : nowMs;
+    heavyInWindow += heavy ? 1 : 0;
+    call.heavy = heavy;
     call.inWindow = true;
     call.begunMs = nowMs;
     inWindow++;
@@ -147,6 +171,7 @@ final class CallQueue {
 
   private void leaveWindow(IncomingCall call) {
     inWindow -= call.inWindow ? 1 : 0;
+    heavyInWindow -= call.inWindow && call.heavy ? 1 : 0;
     call.inWindow = false;
   }
 
@@ -161,7 +186,7 @@ final class CallQueue {
 
   /** Refuses the calls that have waited too long, and ends the pauses that have. */
   void expire(long nowMs) {
-    for (Flow flow : flows) {
+    for (Flow flow : Iterables.concat(flows, heavyFlows)) {
       while (!flow.calls.isEmpty()
           && nowMs - flow.calls.getFirst().queuedMs > callClass.longestWaitMs) {
         waiting--;
@@ -170,11 +195,16 @@ final class CallQueue {
       }
     }
     flows.removeIf(flow -> flow.calls.isEmpty());
+    heavyFlows.removeIf(flow -> flow.calls.isEmpty());
     for (Flow flow : List.copyOf(paused)) {
       if (nowMs - flow.pausedMs > flow.longestPauseMs) {
         flow.resume();
       }
     }
+  }
+
+  boolean isForReads() {
+    return callClass.isRead();
   }
 
   int waiting() {
@@ -211,6 +241,7 @@ final class CallQueue {
     private long turn = CallQueue.this.turn + 1;
 
     private long pausedMs = Long.MIN_VALUE / 2;
+    private long crowdedMs = Long.MIN_VALUE / 2;
     private final StreamLimit streams;
     private int longestPauseMs;
     private boolean resting;
@@ -218,6 +249,11 @@ final class CallQueue {
     private Flow(ClientConnection connection) {
       this.connection = connection;
       streams = new StreamLimit(connection.channel);
+    }
+
+    private boolean isHeavy(long nowMs) {
+      return callClass == CallClass.CHANGE
+          && nowMs - crowdedMs < callClass.longestWaitMs + LASTING_MS;
     }
 
     private void pause() {

@@ -34,6 +34,7 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   long queuedMs;
   long begunMs;
   boolean inWindow;
+  boolean heavy;
   long charged;
   int pageBytes = Limits.PAGE_BYTES;
 

@@ -1,8 +1,8 @@
 package squall.server.jobs.read;
 
+import com.google.protobuf.UnknownFieldSet;
 import java.util.List;
 import squall.api.Job;
-import squall.core.model.Codecs;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
 
@@ -24,7 +24,10 @@ final class Encoded {
     return EncodedJob.newBuilder().setIndex(job.getIndex()).setJob(job.toByteString()).build();
   }
 
-  static Job parse(EncodedJob job) {
-    return Codecs.parse(Job.parser(), job.getJob());
+  /** On the wire it is a field of jobs like any other. */
+  static UnknownFieldSet asField(int number, List<EncodedJob> jobs) {
+    UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
+    jobs.forEach(job -> field.addLengthDelimited(job.getJob()));
+    return UnknownFieldSet.newBuilder().addField(number, field.build()).build();
   }
 }

@@ -52,7 +52,7 @@ public record Listing(Finder finder) {
     ListJobsReply.Builder reply = ListJobsReply.newBuilder().setNextPageToken(next);
     return encoded
         ? reply.addAllEncodedJobs(Lists.transform(jobs, EncodedJob::getJob)).build()
-        : reply.addAllJobs(Lists.transform(jobs, Encoded::parse)).build();
+        : reply.setUnknownFields(Encoded.asField(ListJobsReply.JOBS_FIELD_NUMBER, jobs)).build();
   }
 
   /** Gives the token of the next page. */

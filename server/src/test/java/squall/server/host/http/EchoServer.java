@@ -135,8 +135,8 @@ final class EchoServer implements AutoCloseable {
 
   private final class Jobs extends JobsGrpc.JobsImplBase {
     /**
-     * Answers with the caller's name. The key may ask for a refusal, to be held, or to wait for the
-     * loop.
+     * Answers with the caller's name. The key may ask for a refusal, to be held, to block its
+     * thread, or to wait for the loop.
      */
     @Override
     public void submit(SubmitRequest request, StreamObserver<SubmitReply> caller) {
@@ -154,6 +154,11 @@ final class EchoServer implements AutoCloseable {
                 return CompletableFuture.completedFuture(reply);
               });
           events.add("queued");
+        }
+        case "block" -> {
+          events.add("blocked");
+          release.join();
+          answer(caller, reply);
         }
         case "hold" -> {
           events.add("held");

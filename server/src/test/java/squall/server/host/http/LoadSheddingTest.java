@@ -10,6 +10,7 @@ import static squall.server.host.http.EchoServer.WORKER;
 
 import io.grpc.Status;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +147,28 @@ class LoadSheddingTest {
       patiently.until(page, body -> body.contains("" + Limits.PAGE_BYTES / 2));
     }
     patiently.until(page, body -> body.contains("" + Limits.PAGE_BYTES));
+  }
+
+  @Test
+  void aNewConnectionThatCannotBeServedSoonIsToldToGoElsewhere() {
+    try {
+      var blocking = server.postAsync(USER, "/v1/jobs", "{\"key\": \"block\"}");
+      await().atMost(Duration.ofSeconds(30)).until(() -> server.events.contains("blocked"));
+      String large = " ".repeat(1 << 20) + "{}";
+
+      HttpResponse<String> refusal =
+          server
+              .postAsync(USER, "/v1/jobs", large)
+              .applyToEither(server.postAsync(USER, "/v1/jobs", large), first -> first)
+              .join();
+
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("UNAVAILABLE", "was not saved");
+      server.release.complete(true);
+      assertThat(blocking.join().statusCode()).isEqualTo(200);
+    } finally {
+      server.release.complete(true);
+    }
   }
 
   @Test
