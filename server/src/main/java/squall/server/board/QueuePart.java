@@ -16,7 +16,7 @@ public final class QueuePart {
   public static final Comparator<LaneView> FIRST_SERVED =
       Comparator.comparingInt(LaneView::priority)
           .reversed()
-          .thenComparingDouble(lane -> lane.queue().share())
+          .thenComparingDouble(lane -> lane.queue().runningShare())
           .thenComparing(LaneView.NEXT_FIRST);
 
   final QueueView owner;

@@ -109,8 +109,16 @@ public final class QueueView {
   }
 
   /** Slots held for each unit of weight. The queue with the least is served first. */
-  public double share() {
+  double share() {
     return (double) (runningSlots + pendingSlots) / weight();
+  }
+
+  /**
+   * The same without grants on their way. If those counted, each would send away the very permits
+   * that it is about to use.
+   */
+  public double runningShare() {
+    return (double) runningSlots / weight();
   }
 
   boolean isPool() {

@@ -184,7 +184,8 @@ public final class PermitBroker {
    */
   private static boolean isBelowShare(LaneView first, LaneView second) {
     QueueView queue = first.queue();
-    return queue.share() + (double) first.slots() / queue.weight() <= second.queue().share();
+    return queue.runningShare() + (double) first.slots() / queue.weight()
+        <= second.queue().runningShare();
   }
 
   private void lend(

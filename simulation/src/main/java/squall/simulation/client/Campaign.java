@@ -10,7 +10,6 @@ import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.SweepOptions;
 import squall.server.FrontConfig;
-import squall.server.Thresholds;
 import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Stage;
@@ -100,9 +99,8 @@ public final class Campaign {
     }
     boolean hasEstimates = stage.oneIn(2);
     stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
-    // A server with room for only a few lanes would rightly refuse it for good.
-    if (stage.setup().front().thresholds().lanesShare() == Thresholds.DEFAULT.lanesShare()
-        && stage.oneIn(2)) {
+
+    if (stage.setup().hasRoomForManyLanes() && stage.oneIn(2)) {
       stage.trace().count("sweeps with settings by row", 1);
       options.setSlotsColumn("slots").setPriorityColumn("priority");
     }

@@ -64,4 +64,11 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
             front.thresholds());
     return new Setup(servers, replicas, partitions, other, tuning);
   }
+
+  /**
+   * Otherwise a few idle pools, or one sweep with settings by row, could rightly fill it for good.
+   */
+  public boolean hasRoomForManyLanes() {
+    return front.thresholds().lanesShare() == Thresholds.DEFAULT.lanesShare();
+  }
 }
