@@ -39,11 +39,11 @@ These were weighed, and only the last was built.
 |---|---|
 | The client sorts the rows | Indexes would change, and partitions would still drift apart |
 | A priority for each class | It would pass other sweeps and other queues' shares |
-| A pool and a lane for each class | 43 times the lanes for 1 to 40 minutes, and each hold, cancel and save would handle them all |
-| Staging lists the rows by class in the store, and a pool remembers one block of that list | |
+| A bucket and a lane for each class | 43 times the lanes for 1 to 40 minutes, and each hold, cancel and save would handle them all |
+| Staging lists the rows by class in the store, and a bucket remembers one block of that list | |
 
-The next job is a function of the pool and the list, so the place in the list is never saved, and a release or a restart simply finds it again.
-Reruns share their original's rows, and so its list. The price is that a pool is no longer a few ranges: while the sweep runs it takes up to
+The next job is a function of the bucket and the list, so the place in the list is never saved, and a release or a restart simply finds it again.
+Reruns share their original's rows, and so its list. The price is that a bucket is no longer a few ranges: while the sweep runs it takes up to
 2 bytes for each job, as its set of results does.
 
 A lane's hint has the class of its next job, and a grant stops where another partition's is longer. Without that stop, a machine with 64 free slots

@@ -16,10 +16,10 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
+import squall.core.state.Bucket;
 import squall.core.state.LengthIndex;
 import squall.core.state.Now;
 import squall.core.state.PartitionView;
-import squall.core.state.Pool;
 import squall.core.state.Settings;
 import squall.core.state.Started;
 
@@ -77,7 +77,7 @@ final class PackagesTest {
             Now.class,
             Batch.class,
             Batches.Slice.class,
-            Pool.class,
+            Bucket.class,
             Settings.class,
             Started.class,
             LengthIndex.Block.class);

@@ -7,9 +7,9 @@ import squall.core.proto.Granted;
 import squall.core.query.JobViews;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
+import squall.core.state.Bucket;
 import squall.core.state.Lane;
 import squall.core.state.Ledger;
-import squall.core.state.Pool;
 import squall.core.state.QueueState;
 import squall.core.state.Queues;
 import squall.core.state.Started;
@@ -69,13 +69,13 @@ public final class Grants {
         break;
       }
       Batch batch = batches.find(lane.firstBatch());
-      Pool pool = batch == null ? null : batch.pool(lane.poolKind(batch));
-      if (batch == null || pool == null) {
+      Bucket bucket = batch == null ? null : batch.bucket(lane.bucketKind(batch));
+      if (batch == null || bucket == null) {
         lane.removeFirst();
         skipsLeft--;
         continue;
       }
-      Started job = ledger.start(lane, batch, pool, grant.getWorker());
+      Started job = ledger.start(lane, batch, bucket, grant.getWorker());
       left--;
       bytesLeft -= views.leaseBytesAtMost(job);
       if (answer != null) {

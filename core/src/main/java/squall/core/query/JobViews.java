@@ -30,8 +30,8 @@ import squall.core.model.Templates;
 import squall.core.proto.Ended;
 import squall.core.proto.Verdict;
 import squall.core.state.Batch;
+import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
-import squall.core.state.Pool;
 import squall.core.state.Settings;
 import squall.core.state.Started;
 
@@ -134,19 +134,21 @@ public final class JobViews {
       job.setIndex(index);
     }
     Started started = batch.started(index);
-    Pool.Kind ofRow =
+    Bucket.Kind ofRow =
         started == null && batch.hasRowSettings()
-            ? Pool.Kind.ofRow(withRowSettings(batch, batch.spec(), params(batch, index)))
+            ? Bucket.Kind.ofRow(withRowSettings(batch, batch.spec(), params(batch, index)))
             : null;
-    Pool pool =
-        started != null ? null : ofRow == null ? batch.poolOf(index) : batch.poolOf(index, ofRow);
+    Bucket bucket =
+        started != null
+            ? null
+            : ofRow == null ? batch.bucketOf(index) : batch.bucketOf(index, ofRow);
     int priority;
     if (started != null) {
       describe(job, started);
       priority = started.priority();
-    } else if (pool != null) {
-      job.setState(JobState.JOB_STATE_QUEUED).setHeld(pool.kind().held());
-      priority = pool.kind().priority();
+    } else if (bucket != null) {
+      job.setState(JobState.JOB_STATE_QUEUED).setHeld(bucket.kind().held());
+      priority = bucket.kind().priority();
     } else {
       Ended record = state.record(batch.id, index);
       describe(job, batch, index, record);

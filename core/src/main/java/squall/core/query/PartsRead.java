@@ -14,19 +14,19 @@ import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.UsageHistograms;
 import squall.core.state.Batch;
+import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
-import squall.core.state.Pool;
 import squall.core.state.Started;
 import squall.core.state.Usage;
 
 /** Describes what this partition holds of some batches, one batch in a step. */
 final class PartsRead extends Read {
   private static final int AGES_IN_STEP = 1_024;
-  private static final List<Comparator<Pool.Kind>> EXTREMES =
+  private static final List<Comparator<Bucket.Kind>> EXTREMES =
       List.of(
-          comparingInt(Pool.Kind::priority),
-          comparingInt(Pool.Kind::slots),
-          comparingInt(Pool.Kind::memoryMib));
+          comparingInt(Bucket.Kind::priority),
+          comparingInt(Bucket.Kind::slots),
+          comparingInt(Bucket.Kind::memoryMib));
 
   private final PartitionView state;
   private final PartsQuery query;
@@ -61,8 +61,8 @@ final class PartsRead extends Read {
     }
     part.setAwaiting(batch.awaitingCount());
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
-    List<Pool.Kind> startable =
-        batch.pools().stream().map(Pool::kind).filter(batch::isStartable).toList();
+    List<Bucket.Kind> startable =
+        batch.buckets().stream().map(Bucket::kind).filter(batch::isStartable).toList();
     EXTREMES.stream()
         .flatMap(order -> startable.stream().max(order).stream())
         .distinct()
@@ -78,8 +78,8 @@ final class PartsRead extends Read {
       heldMs = Codecs.histogram(ByteString.EMPTY);
       hasMoreLengths = batch.hasEstimates();
       part.setUnfinishedSlots(
-          batch.pools().stream()
-              .mapToLong(pool -> pool.kind().slots() * pool.jobs().getLongCardinality())
+          batch.buckets().stream()
+              .mapToLong(bucket -> bucket.kind().slots() * bucket.jobs().getLongCardinality())
               .sum());
     }
   }

@@ -17,8 +17,8 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
 import squall.core.state.Batch;
+import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
-import squall.core.state.Pool;
 import squall.core.state.Started;
 
 /** Answers reads. Nothing here changes what the partition would do next. */
@@ -128,10 +128,10 @@ public final class Queries {
       return;
     }
     Place.Builder place = reply.getPlaceBuilder().setBlocked(batch.blocked());
-    Pool pool = batch.poolOf(ref.getIndex());
-    place.setAwaiting(pool != null && pool.kind().awaiting());
-    if (pool != null && batch.isStartable(pool.kind())) {
-      place.setLane(batch.laneKey(pool.kind()));
+    Bucket bucket = batch.bucketOf(ref.getIndex());
+    place.setAwaiting(bucket != null && bucket.kind().awaiting());
+    if (bucket != null && batch.isStartable(bucket.kind())) {
+      place.setLane(batch.laneKey(bucket.kind()));
     }
     Started job = batch.started(ref.getIndex());
     if (job != null && job.phase() == Phase.PHASE_BACKING_OFF) {

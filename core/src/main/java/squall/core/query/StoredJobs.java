@@ -64,9 +64,9 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch) impleme
 
   private RoaringBitmap queued(RoaringBitmap among, boolean heldOnly) {
     RoaringBitmap found = started(among, job -> !job.isRunning() && (job.held() || !heldOnly));
-    batch.pools().stream()
-        .filter(pool -> pool.kind().held() || !heldOnly)
-        .forEach(pool -> found.or(RoaringBitmap.and(among, pool.jobs())));
+    batch.buckets().stream()
+        .filter(bucket -> bucket.kind().held() || !heldOnly)
+        .forEach(bucket -> found.or(RoaringBitmap.and(among, bucket.jobs())));
     return found;
   }
 

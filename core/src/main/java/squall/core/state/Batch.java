@@ -70,7 +70,7 @@ public final class Batch {
   public final long journalStart;
 
   // Only this class changes these.
-  List<Pool> pools;
+  List<Bucket> buckets;
   RoaringBitmap succeeded;
   RoaringBitmap failed;
   RoaringBitmap flaky;
@@ -81,7 +81,7 @@ public final class Batch {
   final List<Long> reruns;
   final @Nullable Usage usage;
 
-  /** It waits for its `after`, so its pools are in no lane. */
+  /** It waits for its `after`, so its buckets are in no lane. */
   boolean blocked;
 
   /** It reflects the {@link Decrees} up to this entry of the log. */
@@ -165,7 +165,7 @@ public final class Batch {
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() ? ONLY_JOB : null;
     usage = header.hasSweep() ? new Usage(progress.getUsage()) : null;
-    pools = progress.getPoolsList().stream().map(Batch::decode).toList();
+    buckets = progress.getBucketsList().stream().map(Batch::decode).toList();
     for (Cancelled group : progress.getCancelledList()) {
       addCancelled(group.getReason(), Codecs.bitmap(group.getJobs()));
     }
@@ -194,16 +194,16 @@ public final class Batch {
     if (holdsHeader) {
       progress.setHeader(header());
     }
-    for (Pool pool : pools) {
-      progress.addPools(
+    for (Bucket bucket : buckets) {
+      progress.addBuckets(
           StoredPool.newBuilder()
-              .setPriority(pool.kind().priority())
-              .setHeld(pool.kind().held())
-              .setSuspect(pool.kind().suspect())
-              .setAwaiting(pool.kind().awaiting())
-              .setSlots(pool.kind().slots())
-              .setMemoryMib(pool.kind().memoryMib())
-              .setJobs(Codecs.encode(pool.jobs())));
+              .setPriority(bucket.kind().priority())
+              .setHeld(bucket.kind().held())
+              .setSuspect(bucket.kind().suspect())
+              .setAwaiting(bucket.kind().awaiting())
+              .setSlots(bucket.kind().slots())
+              .setMemoryMib(bucket.kind().memoryMib())
+              .setJobs(Codecs.encode(bucket.jobs())));
     }
     cancelledByReason.forEach(
         (reason, jobs) ->
@@ -243,7 +243,7 @@ public final class Batch {
   }
 
   /**
-   * Its rows give slots, memory or priority. It may have thousands of pools, so they are sorted.
+   * Its rows give slots, memory or priority. It may have thousands of buckets, so they are sorted.
    */
   public boolean hasRowSettings() {
     return traits.rowSettings;
@@ -269,7 +269,7 @@ public final class Batch {
     return ended == total;
   }
 
-  public LaneKey laneKey(Pool.Kind kind) {
+  public LaneKey laneKey(Bucket.Kind kind) {
     boolean ownLanes = cap() != 0 || showsLength() || header().getSweep().getTotal() > LARGE_SWEEP;
     Shape shape = settings().shape();
     if (traits.rowSettings) {
@@ -285,96 +285,107 @@ public final class Batch {
   }
 
   /** Whether its jobs of this kind wait in a lane. */
-  public boolean isStartable(Pool.Kind kind) {
+  public boolean isStartable(Bucket.Kind kind) {
     return !blocked && !kind.held() && !kind.awaiting();
   }
 
   /** How many of its jobs wait for their own in its {@code after_each}. */
   public int awaitingCount() {
-    return awaitingPools().mapToInt(pool -> pool.jobs().getCardinality()).sum();
+    return awaitingBuckets().mapToInt(bucket -> bucket.jobs().getCardinality()).sum();
   }
 
   boolean hasAwaiting() {
-    return awaitingPools().findAny().isPresent();
+    return awaitingBuckets().findAny().isPresent();
   }
 
   RoaringBitmap awaitingAmong(RoaringBitmap indexes) {
     return RoaringBitmap.or(
-        awaitingPools().map(pool -> RoaringBitmap.and(indexes, pool.jobs())).iterator());
+        awaitingBuckets().map(bucket -> RoaringBitmap.and(indexes, bucket.jobs())).iterator());
   }
 
-  private Stream<Pool> awaitingPools() {
-    return pools.stream().filter(pool -> pool.kind().awaiting());
+  private Stream<Bucket> awaitingBuckets() {
+    return buckets.stream().filter(bucket -> bucket.kind().awaiting());
   }
 
-  /** Whether any of its jobs are in a pool but in no lane, being held, blocked or awaiting. */
+  /** Whether any of its jobs are in a bucket but in no lane, being held, blocked or awaiting. */
   boolean hasSetAside() {
-    return pools.stream().anyMatch(pool -> !isStartable(pool.kind()));
+    // An act empties them from the first on, and asks this after each.
+    return buckets.reversed().stream().anyMatch(bucket -> !isStartable(bucket.kind()));
   }
 
-  public @Nullable Pool pool(Pool.Kind kind) {
+  public @Nullable Bucket bucket(Bucket.Kind kind) {
     if (traits.rowSettings) {
       int place = placeOf(kind);
-      return place < 0 ? null : pools.get(place);
+      return place < 0 ? null : buckets.get(place);
     }
-    for (Pool pool : pools) {
-      if (pool.kind().equals(kind)) {
-        return pool;
+    for (Bucket bucket : buckets) {
+      if (bucket.kind().equals(kind)) {
+        return bucket;
       }
     }
     return null;
   }
 
-  public @Nullable Pool poolOf(int index) {
-    return pools.stream().filter(pool -> pool.jobs().contains(index)).findFirst().orElse(null);
+  public @Nullable Bucket bucketOf(int index) {
+    return buckets.stream()
+        .filter(bucket -> bucket.jobs().contains(index))
+        .findFirst()
+        .orElse(null);
   }
 
-  /** The same, with settings by row. It looks first among the pools that are most like the row. */
-  public @Nullable Pool poolOf(int index, Pool.Kind ofRow) {
+  /**
+   * The same, with settings by row. It looks first among the buckets that are most like the row.
+   */
+  public @Nullable Bucket bucketOf(int index, Bucket.Kind ofRow) {
     if (succeeded.contains(index) || failed.contains(index) || cancelReason(index) != null) {
       return null;
     }
     int place = placeOf(ofRow);
     for (int up = place < 0 ? ~place : place, down = up - 1;
-        up < pools.size() || down >= 0;
+        up < buckets.size() || down >= 0;
         up++, down--) {
-      if (up < pools.size() && pools.get(up).jobs().contains(index)) {
-        return pools.get(up);
+      if (up < buckets.size() && buckets.get(up).jobs().contains(index)) {
+        return buckets.get(up);
       }
-      if (down >= 0 && pools.get(down).jobs().contains(index)) {
-        return pools.get(down);
+      if (down >= 0 && buckets.get(down).jobs().contains(index)) {
+        return buckets.get(down);
       }
     }
     return null;
   }
 
-  private int placeOf(Pool.Kind kind) {
-    return Collections.binarySearch(Lists.transform(pools, Pool::kind), kind, Pool.Kind.ORDER);
+  private int placeOf(Bucket.Kind kind) {
+    return Collections.binarySearch(
+        Lists.transform(buckets, Bucket::kind), kind, Bucket.Kind.ORDER);
   }
 
-  void addPool(Pool pool) {
-    if (pools.isEmpty()) {
-      pools = List.of(pool);
+  void addBucket(Bucket bucket) {
+    if (buckets.isEmpty()) {
+      buckets = List.of(bucket);
     } else {
-      List<Pool> more = new ArrayList<>(pools);
-      more.add(traits.rowSettings ? ~placeOf(pool.kind()) : more.size(), pool);
-      pools = Collections.unmodifiableList(more);
+      editableBuckets().add(traits.rowSettings ? ~placeOf(bucket.kind()) : buckets.size(), bucket);
     }
   }
 
-  /** It must be one of its pools. */
-  void removePool(Pool pool) {
-    if (pools.size() == 1) {
-      clearPools();
+  /** It must be one of its buckets. */
+  void removeBucket(Bucket bucket) {
+    if (buckets.size() == 1) {
+      clearBuckets();
     } else {
-      List<Pool> fewer = new ArrayList<>(pools);
-      fewer.remove(/* index */ traits.rowSettings ? placeOf(pool.kind()) : fewer.indexOf(pool));
-      pools = Collections.unmodifiableList(fewer);
+      editableBuckets()
+          .remove(
+              /* index */ traits.rowSettings ? placeOf(bucket.kind()) : buckets.indexOf(bucket));
     }
   }
 
-  void clearPools() {
-    pools = List.of();
+  /** Most batches have one or none, in a list that is smaller and cannot change. */
+  private List<Bucket> editableBuckets() {
+    buckets = buckets instanceof ArrayList ? buckets : new ArrayList<>(buckets);
+    return buckets;
+  }
+
+  void clearBuckets() {
+    buckets = List.of();
   }
 
   void addSucceeded(int index, boolean wasFlaky, boolean wasSkipped) {
@@ -420,8 +431,8 @@ public final class Batch {
   int footprint() {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
     sets += waivers == null ? 0 : waivers.footprint();
-    for (Pool pool : pools) {
-      sets += footprint(pool.jobs());
+    for (Bucket bucket : buckets) {
+      sets += footprint(bucket.jobs());
     }
     for (RoaringBitmap jobs : cancelledByReason.values()) {
       sets += footprint(jobs);
@@ -443,6 +454,11 @@ public final class Batch {
     return null;
   }
 
+  /** A new set. One union of them all is far quicker than adding thousands in turn. */
+  RoaringBitmap queuedInBuckets() {
+    return RoaringBitmap.or(Lists.transform(buckets, Bucket::jobs).iterator());
+  }
+
   RoaringBitmap cancelled() {
     return RoaringBitmap.or(cancelledByReason.values().iterator());
   }
@@ -456,10 +472,11 @@ public final class Batch {
   /** The indexes of all its jobs. Callers must not change it. */
   public RoaringBitmap all() {
     if (all == null) {
-      RoaringBitmap union = cancelled();
+      RoaringBitmap union = queuedInBuckets();
+      union.or(cancelled());
       union.or(succeeded);
       union.or(failed);
-      pools.forEach(pool -> union.or(pool.jobs()));
+
       started().forEach(job -> union.add(job.index));
       union.runOptimize();
       all = union;
@@ -474,7 +491,7 @@ public final class Batch {
     }
     RoaringBitmap rest = RoaringBitmap.andNot(all(), succeeded);
     rest.andNot(failed);
-    pools.forEach(pool -> rest.andNot(pool.jobs()));
+    rest.andNot(queuedInBuckets());
     cancelledByReason.values().forEach(rest::andNot);
     return rest;
   }
@@ -519,14 +536,14 @@ public final class Batch {
   }
 
   private int heldCount(int queued) {
-    int pooled = 0;
+    int inBuckets = 0;
     int held = 0;
-    for (Pool pool : pools) {
-      int jobs = pool.jobs().getCardinality();
-      pooled += jobs;
-      held += pool.kind().held() ? jobs : 0;
+    for (Bucket bucket : buckets) {
+      int jobs = bucket.jobs().getCardinality();
+      inBuckets += jobs;
+      held += bucket.kind().held() ? jobs : 0;
     }
-    if (pooled < queued) {
+    if (inBuckets < queued) {
       held +=
           (int)
               started().stream()
@@ -536,16 +553,16 @@ public final class Batch {
     return held;
   }
 
-  private static Pool decode(StoredPool stored) {
-    Pool.Kind kind =
-        new Pool.Kind(
+  private static Bucket decode(StoredPool stored) {
+    Bucket.Kind kind =
+        new Bucket.Kind(
             stored.getPriority(),
             stored.getHeld(),
             stored.getSuspect(),
             stored.getSlots(),
             stored.getMemoryMib(),
             stored.getAwaiting());
-    return new Pool(kind, Codecs.bitmap(stored.getJobs()));
+    return new Bucket(kind, Codecs.bitmap(stored.getJobs()));
   }
 
   private static RoaringBitmap indexes(ByteString stored) {
@@ -566,8 +583,9 @@ public final class Batch {
     return cancelledByReason.values().stream().mapToInt(RoaringBitmap::getCardinality).sum();
   }
 
-  public List<Pool> pools() {
-    return pools;
+  /** A copy, which stays as it is while jobs move. */
+  public List<Bucket> buckets() {
+    return List.copyOf(buckets);
   }
 
   public RoaringBitmap succeeded() {

@@ -85,16 +85,15 @@ public final class Decrees {
     batch.asOf = pending.isEmpty() ? 0 : now.index;
   }
 
-  /** Only its pools are concerned: started jobs were dealt with when the decree was issued. */
+  /** Only its buckets are concerned: started jobs were dealt with when the decree was issued. */
   private static void obey(Batch batch, Decree decree) {
     Act act = decree.getAct();
-    List<Pool> pools = batch.pools;
-    batch.clearPools();
+    List<Bucket> buckets = batch.buckets;
+    batch.clearBuckets();
     if (!isCancel(act)) {
-      pools.forEach(pool -> rejoin(batch, pool, act.getPriority()));
-    } else if (!pools.isEmpty()) {
-      RoaringBitmap jobs = new RoaringBitmap();
-      pools.forEach(pool -> jobs.or(pool.jobs()));
+      buckets.forEach(bucket -> rejoin(batch, bucket, act.getPriority()));
+    } else if (!buckets.isEmpty()) {
+      RoaringBitmap jobs = RoaringBitmap.or(buckets.stream().map(Bucket::jobs).iterator());
       batch.addCancelled(act.getReason(), jobs);
       batch.ended += jobs.getCardinality();
       batch.unlisted = jobs;
@@ -102,13 +101,13 @@ public final class Decrees {
     }
   }
 
-  private static void rejoin(Batch batch, Pool pool, int priority) {
-    Pool.Kind kind = pool.kind().withPriority(priority);
-    Pool alike = batch.pool(kind);
+  private static void rejoin(Batch batch, Bucket bucket, int priority) {
+    Bucket.Kind kind = bucket.kind().withPriority(priority);
+    Bucket alike = batch.bucket(kind);
     if (alike == null) {
-      batch.addPool(new Pool(kind, pool.jobs()));
+      batch.addBucket(new Bucket(kind, bucket.jobs()));
     } else {
-      alike.jobs().or(pool.jobs());
+      alike.jobs().or(bucket.jobs());
     }
   }
 

@@ -267,7 +267,7 @@ public final class Dependants {
   /** Blocks a batch that has no job in a lane, if there is no room for its lanes. */
   public void beforeRelease(Batch batch) {
     if (!batch.blocked
-        && batch.pools.stream().noneMatch(pool -> batch.isStartable(pool.kind()))
+        && batch.buckets.stream().noneMatch(bucket -> batch.isStartable(bucket.kind()))
         && waitForRoom(batch)) {
       batch.blocked = true;
       batches.changed(batch);

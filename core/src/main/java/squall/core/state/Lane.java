@@ -78,12 +78,12 @@ public final class Lane {
         .build();
   }
 
-  public Pool.Kind poolKind(Batch batch) {
+  public Bucket.Kind bucketKind(Batch batch) {
     Shape shape = key.getShape();
     return batch.hasRowSettings()
-        ? new Pool.Kind(
+        ? new Bucket.Kind(
             key.getPriority(), false, shape.getSuspect(), shape.getSlots(), shape.getMemoryMib())
-        : new Pool.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
+        : new Bucket.Kind(key.getPriority(), false, shape.getSuspect(), 0, 0);
   }
 
   void addFirst(Batch batch) {

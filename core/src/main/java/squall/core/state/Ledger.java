@@ -1,6 +1,8 @@
 package squall.core.state;
 
 import com.google.common.base.Preconditions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -107,11 +109,12 @@ public final class Ledger {
       Totals.Builder totals = queues.changeTotals();
       totals.setSubmitted(totals.getSubmitted() + batch.total);
       boolean awaiting = !batch.spec().getAfterEach().isEmpty();
-      Map<Pool.Kind, RoaringBitmap> byKind =
+      Map<Bucket.Kind, RoaringBitmap> byKind =
           batch.hasRowSettings()
               ? rowGroups.split(batch, jobs)
-              : Map.of(new Pool.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs);
-      byKind.forEach((kind, alike) -> addToPool(batch, kind.withAwaiting(awaiting), alike, false));
+              : Map.of(new Bucket.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs);
+      byKind.forEach(
+          (kind, alike) -> addToBucket(batch, kind.withAwaiting(awaiting), alike, false));
       batches.recount(batch);
     }
   }
@@ -120,23 +123,23 @@ public final class Ledger {
     if (batch.blocked) {
       batch.blocked = false;
       batches.changed(batch);
-      for (Pool pool : batch.pools) {
-        joinLane(batch, pool.kind(), pool.jobs().getCardinality(), true, false);
-        updateLength(batch, pool);
+      for (Bucket bucket : batch.buckets) {
+        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), true, false);
+        updateLength(batch, bucket);
       }
       queues.noteSetAside(batch, batch.hasSetAside());
     }
   }
 
-  /** Leases the next job of a pool, which is at the head of the lane. */
-  public Started start(Lane lane, Batch batch, Pool pool, String worker) {
-    int index = order.next(batch, pool);
-    pool.jobs().remove(index);
+  /** Leases the next job of a bucket, which is at the head of the lane. */
+  public Started start(Lane lane, Batch batch, Bucket bucket, String worker) {
+    int index = order.next(batch, bucket);
+    bucket.jobs().remove(index);
     if (batch.sliceMs() != 0) {
-      StartOrder.left(pool, RoaringBitmap.bitmapOf(index));
+      StartOrder.left(bucket, RoaringBitmap.bitmapOf(index));
     }
-    if (pool.jobs().isEmpty()) {
-      batch.removePool(pool);
+    if (bucket.jobs().isEmpty()) {
+      batch.removeBucket(bucket);
       lane.removeFirst();
     }
     lane.waiting--;
@@ -147,14 +150,14 @@ public final class Ledger {
       job = batches.started().add(batch, index);
     }
     Branches.raiseEpoch(job, now.branch);
-    job.setPriority(pool.kind().priority());
-    job.setSize(pool.kind().slots(), pool.kind().memoryMib());
+    job.setPriority(bucket.kind().priority());
+    job.setSize(bucket.kind().slots(), bucket.kind().memoryMib());
     job.beginAttempt(worker, now);
     timed++;
     extendLease(job);
     countRunning(job, 1, Permits::take);
     updateRoom(batch);
-    updateLength(batch, pool);
+    updateLength(batch, bucket);
     return job;
   }
 
@@ -231,7 +234,7 @@ public final class Ledger {
   /** Puts a job that is not running at the head of its lane. */
   public void resume(Started job) {
     halt(job);
-    addToPool(job.batch, job.poolKind(), RoaringBitmap.bitmapOf(job.index), true);
+    addToBucket(job.batch, job.bucketKind(), RoaringBitmap.bitmapOf(job.index), true);
   }
 
   /** Records a running job's one result. A success with an exit code is a skip. */
@@ -255,10 +258,11 @@ public final class Ledger {
   /** Cancels those of the jobs that have not ended, and returns how many. */
   public int cancel(Batch batch, RoaringBitmap chosen, String reason) {
     boolean endedSlices = StartOrder.endsSlices(batch);
-    RoaringBitmap cancelled = new RoaringBitmap();
-    for (Pool pool : batch.pools) {
-      cancelled.or(takeFromPool(batch, pool, chosen));
+    List<RoaringBitmap> taken = new ArrayList<>();
+    for (Bucket bucket : batch.buckets()) {
+      taken.add(takeFromBucket(batch, bucket, chosen));
     }
+    RoaringBitmap cancelled = RoaringBitmap.or(taken.iterator());
     for (Started job : batch.startedAmong(chosen)) {
       cancelled.add(job.index);
       retire(job, job.isRunning() ? CANCELLED : null, false);
@@ -275,22 +279,22 @@ public final class Ledger {
   }
 
   /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
-  public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Pool.Kind> change) {
+  public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Bucket.Kind> change) {
     boolean endedSlices = StartOrder.endsSlices(batch);
     int changed = 0;
-    for (Pool pool : batch.pools) {
-      Pool.Kind kind = change.apply(pool.kind());
-      if (!kind.equals(pool.kind())) {
-        RoaringBitmap moved = takeFromPool(batch, pool, chosen);
+    for (Bucket bucket : batch.buckets()) {
+      Bucket.Kind kind = change.apply(bucket.kind());
+      if (!kind.equals(bucket.kind())) {
+        RoaringBitmap moved = takeFromBucket(batch, bucket, chosen);
         changed += moved.getCardinality();
-        addToPool(batch, kind, moved, false);
+        addToBucket(batch, kind, moved, false);
       }
     }
     // Only for such a job does its priority matter while it runs.
     boolean signalled = batch.running > 0 && !batch.spec().getCheckpointSignal().isEmpty();
     for (Started job : batch.startedAmong(chosen)) {
-      Pool.Kind kind = change.apply(job.poolKind());
-      changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.poolKind()) ? 1 : 0;
+      Bucket.Kind kind = change.apply(job.bucketKind());
+      changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.bucketKind()) ? 1 : 0;
       if (signalled && job.isRunning() && job.priority() != kind.priority()) {
         job.noteReprioritized();
       }
@@ -373,64 +377,64 @@ public final class Ledger {
 
   private void updateRoom(Batch batch) {
     if (batch.cap() != 0) {
-      batch.pools.forEach(pool -> joinLane(batch, pool.kind(), 0, false, false));
+      batch.buckets.forEach(bucket -> joinLane(batch, bucket.kind(), 0, false, false));
     }
   }
 
   /**
    * Dispatchers compare a sweep's lanes by their next jobs, with each other and with running jobs.
    */
-  private void updateLength(Batch batch, Pool pool) {
-    if (batch.showsLength() && batch.isStartable(pool.kind()) && !pool.jobs().isEmpty()) {
-      Lane lane = queues.change(batch.laneKey(pool.kind()));
-      lane.length = order.nextLength(batch, pool);
-      lane.sliceTakers = order.sliceTakers(batch, pool);
+  private void updateLength(Batch batch, Bucket bucket) {
+    if (batch.showsLength() && batch.isStartable(bucket.kind()) && !bucket.jobs().isEmpty()) {
+      Lane lane = queues.change(batch.laneKey(bucket.kind()));
+      lane.length = order.nextLength(batch, bucket);
+      lane.sliceTakers = order.sliceTakers(batch, bucket);
     }
   }
 
   /** An act may bring a sweep near its end, or take it back, with no grant to tell its lanes. */
   private void updateSliceTakers(Batch batch, boolean endedSlices) {
     if (StartOrder.endsSlices(batch) != endedSlices) {
-      batch.pools.forEach(pool -> updateLength(batch, pool));
+      batch.buckets.forEach(bucket -> updateLength(batch, bucket));
     }
   }
 
-  private void addToPool(Batch batch, Pool.Kind kind, RoaringBitmap jobs, boolean atHead) {
+  private void addToBucket(Batch batch, Bucket.Kind kind, RoaringBitmap jobs, boolean atHead) {
     if (jobs.isEmpty()) {
       return;
     }
-    Pool pool = batch.pool(kind);
-    joinLane(batch, kind, jobs.getCardinality(), pool == null, atHead);
-    if (pool == null) {
-      pool = new Pool(kind, jobs);
-      batch.addPool(pool);
+    Bucket bucket = batch.bucket(kind);
+    joinLane(batch, kind, jobs.getCardinality(), bucket == null, atHead);
+    if (bucket == null) {
+      bucket = new Bucket(kind, jobs);
+      batch.addBucket(bucket);
     } else if (jobs.cardinalityExceeds(1)) {
-      pool.jobs().or(jobs);
+      bucket.jobs().or(jobs);
     } else {
-      pool.jobs().add(jobs.first());
+      bucket.jobs().add(jobs.first());
     }
-    StartOrder.joined(batch, pool, jobs, atHead);
-    updateLength(batch, pool);
+    StartOrder.joined(batch, bucket, jobs, atHead);
+    updateLength(batch, bucket);
     batches.changed(batch);
   }
 
-  private RoaringBitmap takeFromPool(Batch batch, Pool pool, RoaringBitmap chosen) {
-    RoaringBitmap taken = RoaringBitmap.and(pool.jobs(), chosen);
+  private RoaringBitmap takeFromBucket(Batch batch, Bucket bucket, RoaringBitmap chosen) {
+    RoaringBitmap taken = RoaringBitmap.and(bucket.jobs(), chosen);
     if (!taken.isEmpty()) {
-      pool.jobs().andNot(taken);
-      StartOrder.left(pool, taken);
-      if (pool.jobs().isEmpty()) {
-        batch.removePool(pool);
+      bucket.jobs().andNot(taken);
+      StartOrder.left(bucket, taken);
+      if (bucket.jobs().isEmpty()) {
+        batch.removeBucket(bucket);
       }
-      joinLane(batch, pool.kind(), -taken.getCardinality(), false, false);
-      updateLength(batch, pool);
+      joinLane(batch, bucket.kind(), -taken.getCardinality(), false, false);
+      updateLength(batch, bucket);
       batches.changed(batch);
     }
     return taken;
   }
 
-  /** Counts jobs into their lane, or out of it. A pool that is new there gets an entry. */
-  private void joinLane(Batch batch, Pool.Kind kind, int jobs, boolean isNew, boolean atHead) {
+  /** Counts jobs into their lane, or out of it. A bucket that is new there gets an entry. */
+  private void joinLane(Batch batch, Bucket.Kind kind, int jobs, boolean isNew, boolean atHead) {
     if (!batch.isStartable(kind)) {
       queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
       return;

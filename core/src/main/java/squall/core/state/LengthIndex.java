@@ -79,7 +79,9 @@ public final class LengthIndex {
         });
   }
 
-  /** The same, but a sweep with many pools, each of which looks for its own jobs, is read once. */
+  /**
+   * The same, but a sweep with many buckets, each of which looks for its own jobs, is read once.
+   */
   void search(Batch sweep, int from, Predicate<Block> visitor) {
     if (!sweep.hasRowSettings()) {
       scan(sweep, from, visitor);

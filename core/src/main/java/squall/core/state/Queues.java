@@ -89,8 +89,8 @@ public final class Queues {
   /** The least room with which a batch's jobs may all join their lanes. */
   LaneRoom roomNeeded(Batch batch) {
     if (lanes.size() < FEW_LANES
-        || batch.pools.stream()
-            .allMatch(pool -> lanesByKey.containsKey(batch.laneKey(pool.kind())))) {
+        || batch.buckets.stream()
+            .allMatch(bucket -> lanesByKey.containsKey(batch.laneKey(bucket.kind())))) {
       return LaneRoom.LANE_ROOM_NONE;
     }
     return lanesByQueue.getOrDefault(batch.queue(), Set.of()).size() < FEW_LANES

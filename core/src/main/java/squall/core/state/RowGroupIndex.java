@@ -67,7 +67,7 @@ final class RowGroupIndex {
   }
 
   /** A new sweep's jobs, by where they are to wait. A rerun may have replaced a column's values. */
-  Map<Pool.Kind, RoaringBitmap> split(Batch batch, RoaringBitmap jobs) {
+  Map<Bucket.Kind, RoaringBitmap> split(Batch batch, RoaringBitmap jobs) {
     SweepDefinition sweep = batch.header().getSweep();
     JobSpec defaults =
         JobSpec.newBuilder()
@@ -87,21 +87,23 @@ final class RowGroupIndex {
                       byCombination.merge(combination, Codecs.bitmap(rows), RowGroupIndex::join));
           return true;
         });
-    Map<Pool.Kind, RoaringBitmap> kinds = new TreeMap<>(Pool.Kind.ORDER);
-    RoaringBitmap unlisted = jobs.clone();
+    Map<Bucket.Kind, RoaringBitmap> kinds = new TreeMap<>(Bucket.Kind.ORDER);
+
     byCombination.forEach(
         (combination, rows) -> {
           rows.and(jobs);
-          unlisted.andNot(rows);
+
           kinds.merge(kind(defaults, sweep, combination), rows, RowGroupIndex::join);
         });
     // Their rows had expired when the sweep arrived, so they are about to be cancelled.
-    kinds.merge(Pool.Kind.ofRow(defaults), unlisted, RowGroupIndex::join);
+    RoaringBitmap unlisted =
+        RoaringBitmap.andNot(jobs, RoaringBitmap.or(kinds.values().iterator()));
+    kinds.merge(Bucket.Kind.ofRow(defaults), unlisted, RowGroupIndex::join);
     return kinds;
   }
 
-  private static Pool.Kind kind(JobSpec defaults, SweepDefinition sweep, String combination) {
-    return Pool.Kind.ofRow(
+  private static Bucket.Kind kind(JobSpec defaults, SweepDefinition sweep, String combination) {
+    return Bucket.Kind.ofRow(
         RowSetting.applyAll(
             defaults.toBuilder(),
             sweep.getOptions(),

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Lengths;
 
-/** The jobs of a pool whose slices are over, with those that have run least at the front. */
+/** The jobs of a bucket whose slices are over, with those that have run least at the front. */
 final class SlicedJobs {
   private final TreeMap<Integer, RoaringBitmap> byLength = new TreeMap<>(Comparator.reverseOrder());
   private final RoaringBitmap all = new RoaringBitmap();

@@ -4,10 +4,10 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Lengths;
 
 /**
- * Says which job of a pool starts next. That is the lowest index, unless the sweep has estimates or
- * slices. Then requeued jobs come first, then new ones by class of length, and last those whose
- * slices are over. The answer follows from the pool alone, so a replica that has just read it from
- * the store gives the same.
+ * Says which job of a bucket starts next. That is the lowest index, unless the sweep has estimates
+ * or slices. Then requeued jobs come first, then new ones by class of length, and last those whose
+ * slices are over. The answer follows from the bucket alone, so a replica that has just read it
+ * from the store gives the same.
  */
 final class StartOrder {
   /**
@@ -18,7 +18,9 @@ final class StartOrder {
 
   private static final int FEW_WAITING = 1_024;
 
-  /** Where a pool has got to. Its two plain sets may still hold jobs that have left the pool. */
+  /**
+   * Where a bucket has got to. Its two plain sets may still hold jobs that have left the bucket.
+   */
   static final class Head {
     private final RoaringBitmap requeued = new RoaringBitmap();
     private RoaringBitmap block = new RoaringBitmap();
@@ -41,12 +43,12 @@ final class StartOrder {
     this.index = index;
   }
 
-  /** The pool must not be empty. */
-  int next(Batch batch, Pool pool) {
+  /** The bucket must not be empty. */
+  int next(Batch batch, Bucket bucket) {
     if (!batch.hasEstimates() && batch.sliceMs() == 0) {
-      return pool.jobs().first();
+      return bucket.jobs().first();
     }
-    Head head = head(batch, pool);
+    Head head = head(batch, bucket);
     if (!head.requeued.isEmpty()) {
       return head.requeued.first();
     }
@@ -54,8 +56,8 @@ final class StartOrder {
   }
 
   /** The class of that job, for a sweep with estimates or slices. */
-  int nextLength(Batch batch, Pool pool) {
-    Head head = head(batch, pool);
+  int nextLength(Batch batch, Bucket bucket) {
+    Head head = head(batch, bucket);
     if (head.requeued.isEmpty() && head.block.isEmpty()) {
       return head.sliced.frontLength();
     }
@@ -64,12 +66,12 @@ final class StartOrder {
   }
 
   /** How many of its first jobs are alike in that a running job may give way to them. */
-  int sliceTakers(Batch batch, Pool pool) {
+  int sliceTakers(Batch batch, Bucket bucket) {
     if (!endsSlices(batch)) {
       return 0;
     }
-    SlicedJobs sliced = head(batch, pool).sliced;
-    int unsliced = pool.jobs().getCardinality() - sliced.all().getCardinality();
+    SlicedJobs sliced = head(batch, bucket).sliced;
+    int unsliced = bucket.jobs().getCardinality() - sliced.all().getCardinality();
     return unsliced > 0 ? unsliced : sliced.front().getCardinality();
   }
 
@@ -79,56 +81,56 @@ final class StartOrder {
       return false;
     }
     int waiting = batch.total - batch.ended - batch.running;
-    for (Pool pool : batch.pools) {
-      waiting -= pool.kind().held() ? pool.jobs().getCardinality() : 0;
+    for (Bucket bucket : batch.buckets) {
+      waiting -= bucket.kind().held() ? bucket.jobs().getCardinality() : 0;
     }
     return waiting <= Math.max(FEW_WAITING, (long) WAITING_FOR_EACH_RUNNING * batch.running);
   }
 
-  /** These jobs have joined a pool: requeued ones, or any. */
-  static void joined(Batch batch, Pool pool, RoaringBitmap jobs, boolean requeued) {
-    if (pool.head != null && requeued) {
-      batch.startedAmong(jobs).forEach(pool.head::add);
+  /** These jobs have joined a bucket: requeued ones, or any. */
+  static void joined(Batch batch, Bucket bucket, RoaringBitmap jobs, boolean requeued) {
+    if (bucket.head != null && requeued) {
+      batch.startedAmong(jobs).forEach(bucket.head::add);
     } else {
-      pool.head = null;
+      bucket.head = null;
     }
   }
 
-  static void left(Pool pool, RoaringBitmap jobs) {
-    if (pool.head != null) {
-      pool.head.sliced.remove(jobs);
+  static void left(Bucket bucket, RoaringBitmap jobs) {
+    if (bucket.head != null) {
+      bucket.head.sliced.remove(jobs);
     }
   }
 
-  private Head head(Batch batch, Pool pool) {
-    if (pool.head == null) {
-      pool.head = new Head();
-      batch.startedAmong(pool.jobs()).forEach(pool.head::add);
+  private Head head(Batch batch, Bucket bucket) {
+    if (bucket.head == null) {
+      bucket.head = new Head();
+      batch.startedAmong(bucket.jobs()).forEach(bucket.head::add);
     }
-    Head head = pool.head;
-    if (!startsInPool(head.requeued, pool)
-        && !startsInPool(head.block, pool)
-        && pool.jobs().cardinalityExceeds(head.sliced.all().getCardinality())) {
-      readBlock(batch, pool, head);
+    Head head = bucket.head;
+    if (!startsInBucket(head.requeued, bucket)
+        && !startsInBucket(head.block, bucket)
+        && bucket.jobs().cardinalityExceeds(head.sliced.all().getCardinality())) {
+      readBlock(batch, bucket, head);
     }
     return head;
   }
 
-  /** Drops a set's first jobs until one is in the pool, and returns whether any is left. */
-  private static boolean startsInPool(RoaringBitmap jobs, Pool pool) {
-    while (!jobs.isEmpty() && !pool.jobs().contains(jobs.first())) {
+  /** Drops a set's first jobs until one is in the bucket, and returns whether any is left. */
+  private static boolean startsInBucket(RoaringBitmap jobs, Bucket bucket) {
+    while (!jobs.isEmpty() && !bucket.jobs().contains(jobs.first())) {
       jobs.remove(jobs.first());
     }
     return !jobs.isEmpty();
   }
 
-  private void readBlock(Batch batch, Pool pool, Head head) {
+  private void readBlock(Batch batch, Bucket bucket, Head head) {
     if (batch.hasEstimates()) {
       index.search(
           batch,
           head.nextBlock,
           block -> {
-            head.block = RoaringBitmap.and(block.rows(), pool.jobs());
+            head.block = RoaringBitmap.and(block.rows(), bucket.jobs());
             head.block.andNot(head.sliced.all());
             head.length = block.length();
             head.nextBlock = block.number() + 1;
@@ -137,7 +139,7 @@ final class StartOrder {
     }
     if (head.block.isEmpty()) {
       // It has no estimates, or its rows had expired when it arrived and it is to be cancelled.
-      head.block = RoaringBitmap.andNot(pool.jobs(), head.sliced.all());
+      head.block = RoaringBitmap.andNot(bucket.jobs(), head.sliced.all());
     }
   }
 }

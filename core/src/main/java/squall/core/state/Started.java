@@ -267,8 +267,8 @@ public final class Started {
     return losses() >= Limits.LOSSES_TO_SUSPECT;
   }
 
-  Pool.Kind poolKind() {
-    return new Pool.Kind(
+  Bucket.Kind bucketKind() {
+    return new Bucket.Kind(
         priority(), held(), isSuspect(), (int) get(Column.SLOTS), (int) get(Column.MEMORY_MIB));
   }
 

@@ -105,8 +105,8 @@ final class Tallies {
             1,
             job -> {
               String name = job.batch.queue();
-              boolean inNoPool = job.phase() == Phase.PHASE_BACKING_OFF;
-              if (inNoPool && counted.test(name) && !queues.isHeld(name)) {
+              boolean inNoBucket = job.phase() == Phase.PHASE_BACKING_OFF;
+              if (inNoBucket && counted.test(name) && !queues.isHeld(name)) {
                 sum.setHeld(sum.getHeld() + 1);
               }
             });

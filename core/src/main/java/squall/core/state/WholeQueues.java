@@ -132,8 +132,8 @@ public final class WholeQueues {
     long found = queues.lanesOf(queue.name).stream().mapToLong(lane -> lane.waiting).sum();
     for (Batch batch : singled) {
       found += batch.total - batch.ended;
-      for (Pool pool : batch.pools) {
-        found -= batch.isStartable(pool.kind()) ? pool.jobs().getCardinality() : 0;
+      for (Bucket bucket : batch.buckets) {
+        found -= batch.isStartable(bucket.kind()) ? bucket.jobs().getCardinality() : 0;
       }
     }
     return found == queue.unfinished;

@@ -169,6 +169,24 @@ class RowSettingsTest {
   }
 
   @Test
+  void theyHoldForJobsThatEachWaitForAnother() {
+    template.setAfterEach(desk.submit(array("1-2000")));
+    submit(2_000, RowSettingsTest::varied);
+    desk.end(leaseAll(), lease -> lease.getIndex() % 4 == 0 ? "failed" : "");
+    desk.cluster.advance(3_000);
+
+    assertThat(wantedSlots())
+        .isEqualTo(
+            IntStream.rangeClosed(1, 2_000)
+                .filter(index -> index % 4 != 0)
+                .map(index -> 1 + index % 3)
+                .sum());
+    assertThat(leaseAll())
+        .hasSize(1_500)
+        .allMatch(lease -> settings(lease.getSpec()).equals(expected(lease.getIndex())));
+  }
+
+  @Test
   void aRerunKeepsThemUnlessItReplacesASettingOrItsColumn() {
     template.setTimeoutColumn("took");
     String sweep = submit(2_000, RowSettingsTest::varied);

@@ -6,7 +6,7 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpecOrBuilder;
 
 /** The queued jobs of one batch that are alike in where they wait. */
-public final class Pool {
+public final class Bucket {
   /**
    * Unless they are held or awaiting, jobs of one kind wait in one lane.
    *
@@ -52,7 +52,7 @@ public final class Pool {
   /** For a sweep with estimates or slices, once it has been wanted. It is not saved. */
   StartOrder.@Nullable Head head;
 
-  Pool(Kind kind, RoaringBitmap jobs) {
+  Bucket(Kind kind, RoaringBitmap jobs) {
     this.kind = kind;
     this.jobs = jobs;
   }
