@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import squall.api.Columns;
+import squall.api.CountedThings;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.cli.output.Text;
@@ -37,9 +38,11 @@ final class DeskScript {
     script.add("set -e").add("cd \"$(dirname \"$0\")\"").add("desk=$PWD");
     script.add("unset SQUALL_TOKEN");
     for (String secret : spec.getSecretsList()) {
-      script.add(
-          "printenv %s >/dev/null || { echo %s >&2; exit 2; }"
-              .formatted(Text.shell(secret), Text.shell("Set the secret " + secret + " first.")));
+      script.add(require(secret, "Set the secret " + secret + " first."));
+    }
+    for (String resource : new TreeMap<>(spec.getUseMap()).keySet()) {
+      String variable = CountedThings.variable(resource);
+      script.add(require(variable, "Set " + variable + " to the devices that it may use."));
     }
     script.add("export SQUALL_CHECKPOINT=\"$desk/checkpoint\" SQUALL_RESULT=\"$desk/result.json\"");
     script.add("export SQUALL_JOB_DIR=\"$desk/work\" SQUALL_WORKER=\"$(uname -n)\"");
@@ -51,6 +54,11 @@ final class DeskScript {
     }
     script.add("cd ./work" + (spec.getCwd().isEmpty() ? "" : "; cd " + Text.shell(spec.getCwd())));
     return script.add("exec " + withVariables(variables(job), spec.getCommandList())).toString();
+  }
+
+  private static String require(String variable, String otherwise) {
+    return "printenv %s >/dev/null || { echo %s >&2; exit 2; }"
+        .formatted(Text.shell(variable), Text.shell(otherwise));
   }
 
   private static String setup(JobSpec spec) {
