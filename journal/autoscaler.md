@@ -67,3 +67,6 @@ while one is out of reach and over 5% of the leased slots are on no visible mach
 
 The budget counts what the cloud lists, not the cluster's `machineHours`: a machine whose worker never starts is billed too, and the budget must hold while
 the cluster is down. It keeps three looks' worth in hand for giving the machines back, so at 40,000 machines it stopped at 2,640 of 3,000.
+
+At first the count was kept across restarts only with `--hours-file`, so a service that restarted the autoscaler renewed its budget each time. Now a limit always has a file,
+named by the group and the cluster's ID. The servers' addresses would not do, since replacing a server would start the count again.

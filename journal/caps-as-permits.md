@@ -1,4 +1,4 @@
-# A queue's cap is kept by permits
+# A queue's cap and a pool are kept by permits
 
 ## The problem
 
@@ -25,6 +25,20 @@ running jobs owe theirs to partition 0, and that one starts deep in debt until t
 they are.
 
 `RandomHistoryTest` changes caps under load with repeated and reordered notices, and checks the cap at every grant.
+
+## Pools
+
+A pool is a cap across queues. It is kept as a capped queue that has no jobs of its own, so the permits, their notices, hints and broker are the same code.
+Only the choice of where permits go had to change.
+
+- By age alone, an old sweep would keep the whole pool from a newer queue. So queues' shares come before age.
+- A job in a pool and under a cap needs two permits in one partition. If each went to its own best lane they would meet only by chance, and if each followed the
+  other neither would move. The pool's go first, and the queue's follow them.
+- We first took shares from the dispatcher, which counts grants on their way. A grant then raised its queue's share, the broker sent the permit to another queue's
+  partition, and the grant found none. The same happened there. In about 1 seed in 400 nothing ever ran again. The broker now counts only running jobs.
+
+With real workers, 3 million jobs of 1 s in two queues ran 6, 2 and 10 at once as the pool was resized, and never more, with one of three servers killed.
+They used the pool for half of the time, since a lease lasts a second longer than its process.
 
 ## Price
 

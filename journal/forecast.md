@@ -39,6 +39,16 @@ deadline lies inside it. [Campaign speed](../docs/campaign-speed.md#the-forecast
 - Following any trend of one standard error read noise as a ceiling, and forecast that same sweep at 54% of its length.
 - We thought that the forecast only ever ran late. On Pareto run times the rig's first forecasts were 28 to 40% early.
 
+## A growing fleet
+
+The forecast supposes that a sweep keeps its slots. In `corvane-ordered.toml`, whose fleet takes 57 minutes to fill, it was 70% late with 43% of the fleet there.
+
+No rule can mend that. At that moment a fleet that stops and one that goes on have the same history, and their finishes are 70% apart. Supposing that growth
+lasts as long again would be right half way up, and far too early at the top, which is the worse error for someone with a deadline. Only whoever rents the machines knows.
+
+So the finish stays that of today's slots, and the forecast says that the fleet is growing. Its earliest finish supposes that the growth goes on, and that the sweep gets all of it.
+The range then came within 5% of the real finish in all 63 readings of one run.
+
 ## Dead machines
 
 A job on a dead machine ages until its lease runs out, and that time stays in its run time. On 3 million jobs of 2 s, with 30 s leases,
