@@ -91,8 +91,9 @@ public final class StartedJobs {
     int number = fullPages.nextClearBit(0);
     if (number == pages.size()) {
       pages.add(null);
-      next.size(pages.size() * ROWS);
-      previous.size(pages.size() * ROWS);
+      // Unlike setting their size, this leaves room to grow.
+      next.addElements(next.size(), new int[ROWS]);
+      previous.addElements(previous.size(), new int[ROWS]);
     }
     StartedPage page = Objects.requireNonNullElseGet(pages.get(number), StartedPage::new);
     pages.set(number, page);
