@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -27,6 +28,11 @@ final class JsonRequests {
 
   /** Throws a {@link Refusal} that names what is wrong. */
   static Message parse(Message prototype, ServiceRequestContext call, byte[] body) {
+    String encoding = call.request().headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+    if (!encoding.equalsIgnoreCase("identity")) {
+      throw invalid(
+          "This server takes no compressed requests. Leave out Content-Encoding", encoding);
+    }
     Message.Builder request = prototype.newBuilderForType();
     byte[] bytes = call.method() == HttpMethod.GET ? fromQuery(prototype, call) : body;
     if (bytes.length > 0) {

@@ -13,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -226,6 +227,17 @@ class JsonApiTest {
     assertReply(poll.join(), 503, "stopping");
     assertReply(server.get(USER, "/v1/jobs/j1"), 503, "stopping");
     await().until(() -> server.events.contains("left"));
+  }
+
+  @Test
+  void aCompressedBodyIsRefusedByName() {
+    var request =
+        server
+            .request(USER, "/v1/jobs")
+            .header("Content-Encoding", "gzip")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[] {0x1f, (byte) 0x8b, 8}));
+
+    assertReply(server.send(request).join(), 400, "no compressed requests");
   }
 
   @Test
