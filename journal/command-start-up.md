@@ -22,8 +22,8 @@ end. That, protobuf's descriptors and the formatters now start on other threads:
 of 12, on a busy machine, so the gain is near the noise). Mapping the cache at a fixed address, and compiling later, gained nothing.
 
 Rewriting picocli's classes as Java 8 bytecode, with the JDK's class-file API, lets the cache hold them: `status` went from 0.20 to
-0.16 s, and `submit` from 0.22 to 0.17 s (medians of 12, on five cores with no other work). We left it out. Commands are well inside their
-0.4 s there, and a release would carry an altered library.
+0.16 s, and `submit` from 0.22 to 0.17 s (medians of 12, on five cores with no other work). We left it out at first, since a release would carry an
+altered library. The build now does it, for [the worker's sake](worker-footprint.md#cpu-until-the-first-job).
 
 A wrong turn: training at first ran its stand-in server in the same JVM. Every cached class is linked at every start, so
 once the stand-in made certificates, each command verified Bouncy Castle's signed jar, for about 0.1 s. It now has a JVM of

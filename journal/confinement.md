@@ -56,8 +56,15 @@ The 32-core machine had a load of about 80, so the times are rough.
 | Confined, root | 11.6 to 12.6 | 4.5 to 5.5 ms |
 
 In an earlier round, at a load of about 50, `--no-confine` took 5.9 to 6.9 s, the release before 6.1 to 10.6 s, and root
-12.9 to 15.5 s. Root's first mount namespace was then freed while the worker waited; it is now held open until exec. Making
-root's user namespaces ahead of time, on another thread, is the next thing to try.
+12.9 to 15.5 s. Root's first mount namespace was then freed while the worker waited; it is now held open until exec.
+
+We took the rest for the cost of mounting. A profile of the one thread that watches all jobs showed otherwise: it spent 37% of its time
+waiting for two children in turn, the maker of the user namespace and then the job, each of which first had to be given a core. Four other threads
+now start jobs. In turn with the release before, at a load of about 70, 5,000 jobs took 9.1 to 12.5 s against its 11.1 to 18.4 s.
+Root's confinement still costs about 2 ms of CPU a job. Reusing user namespaces would save some of that, and was ruled out above.
+
+A child that is starting holds copies of all our descriptors. A shipped program that was being written just then could not be run ("Text file busy"),
+so such files are written only while no child is starting.
 
 ## Checkpoints that come from /tmp
 
@@ -69,7 +76,15 @@ place: it dropped a save made as the job's last act, and accepted a copy that wa
 | Point `TMPDIR` into the job's folder | Does nothing for a literal `/tmp`, and the long path leaves little of the 108 bytes that a socket's name may have |
 | Tell `mv`'s steps from inotify's events | Chosen. A write in place that creates the file with mode 600 looks like an unfinished copy, and is passed over |
 
-A bare `rename` from `/tmp`, such as Python's `os.replace`, still fails, and BusyBox's `mv` counts as a write in place.
+A bare `rename` from `/tmp`, such as Python's `os.replace`, still fails, and BusyBox's `mv` counts as a write in place. The kernel renames only
+within one mount, and a mount is what hides a job's neighbours. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Random names in a folder that cannot be listed, and no mount | Command lines show the names to other jobs |
+| Reach the folder through `/proc/self/fd` | Programs close their descriptors, and the path means nothing outside the job |
+| A short link as `TMPDIR`, into the job's folder | Jobs that share a lock file in the temporary folder would silently stop sharing it |
+| A fixed tree of folders, in which each job covers the siblings on its own path | It would work, at about a dozen more mounts for each job, and all workers would have to share the tree |
 
 ## The certificate authority
 

@@ -19,3 +19,26 @@ path, and each open jar keeps its index there, about 5 MiB for jars that a worke
 
 So the build writes a class path for the worker and trains a second cache, in parallel with the first. About 26 MiB of
 that is read-only and shared, which is why 40 workers on one host take 40 MiB each.
+
+## CPU until the first job
+
+The target was half of the 0.6 s that version 0.1.0 took. All figures here are from a machine with a load of 40 to 90, on which that version took 1.0 to 1.2 s.
+They are medians of two to seven starts from the release archive, with TLS, and their noise is about 0.05 s.
+
+| Change | CPU |
+|---|---|
+| None; frames in place of gRPC had gained nothing | 1.10 s |
+| No compiler at all | 2.9 s, most of it in TLS's arithmetic |
+| Compile everything ten times later | 1.06 s: what the compiler saves, that arithmetic loses |
+| A cache without class linking, so that classes load only when needed | 1.49 s |
+| picocli rewritten as Java 8 class files, so that the cache holds it, and no training profile in the cache | 0.94 s |
+| And compile later, but TLS's arithmetic at once; skip the system's authorities | 0.79 s |
+| And offer only X25519, with a larger young generation | No clear gain: checking the certificate needs the same P-256 tables |
+| All that was kept, with no `BigDecimal` and no preloading | 0.67 s, against 1.01 s for 0.1.0 |
+
+Netty reads the system's authorities twice, for contexts that it throws away. `BigDecimal`'s first use squares large numbers for 20 ms, and only
+parsed `20G`. Compiling ten times later cost 3 s of CPU over a worker's first 3,000 jobs. 2.5 times later starts as cheaply as 5 times, so we chose that.
+
+That is two thirds, or about 0.4 s on a quiet machine, so the target is missed. Of what is left, about 0.1 s each goes to starting the JVM, to the
+JDK's P-256 tables and to the compiler, and 0.07 s to picocli's reflection. Certificates on another curve would skip the tables, but cost a
+server more in each of 40,000 handshakes.

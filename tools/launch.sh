@@ -64,7 +64,7 @@ choose_flags() {
         # At its usual address the cache needs no patching, so a host's workers share its pages.
         -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0
         # Most of what is hot at the start never runs again. TLS's arithmetic repays compiling at once.
-        -XX:CompileThresholdScaling=5 -XX:CompileCommand=quiet
+        -XX:CompileThresholdScaling=2.5 -XX:CompileCommand=quiet
         '-XX:CompileCommand=CompileThresholdScaling,sun.security.util.math.*::*,0.05'
         '-XX:CompileCommand=CompileThresholdScaling,java.lang.Math::*ultiplyHigh,0.05')
       # Every open jar and cached class costs memory, so a worker has only those that it needs.
