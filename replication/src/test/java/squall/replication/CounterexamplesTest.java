@@ -309,9 +309,8 @@ class CounterexamplesTest {
   @Test
   void aServerThatWasRemovedUnawaresVouchesForNoMarkBelowItsFloor() {
     SimDisk.Backup whileItWasAMember = b.host.disk().backup();
-    cluster.world.network().isolate(c.host);
     Box heir = cluster.newBox("");
-    wires.block(sent -> sent.to(c));
+    cluster.world.network().isolate(c.host);
     heir.start();
     cluster.add(a, heir);
     cluster.within(40_000, () -> !a.view().partitions().getFirst().voters().contains(c.name));
@@ -319,8 +318,13 @@ class CounterexamplesTest {
     wires.block(sent -> sent.to(b) && (sent.message().hasAppend() || sent.message().hasChunk()));
     b.kill();
     b.host.disk().restore(whileItWasAMember);
+    cluster.world.network().heal();
+    for (Box other : List.of(a, heir)) {
+      cluster.world.network().cut(other.host, c.host);
+    }
     b.start();
     cluster.world.runFor(1000);
+    cluster.world.network().isolate(c.host);
     Runnable rollBack = moveAway(b);
     wires.open();
     b.start();
@@ -334,7 +338,61 @@ class CounterexamplesTest {
     wires.seen.clear();
     cluster.world.runFor(5000);
 
-    assertThat(wires.seen).noneMatch(sent -> sent.from(b) && sent.isRaft());
+    assertThat(wires.seen.stream().filter(sent -> sent.from(b) && sent.message().hasPoll()))
+        .isNotEmpty()
+        .allMatch(CounterexamplesTest::isMarked);
+  }
+
+  @Test
+  void serversThatAllRebootedVouchForNoMarkFromBefore() {
+    Runnable rollBack = moveAway(b);
+    b.start();
+    cluster.settle();
+    cluster.world.network().isolate(b.host);
+    for (Box box : List.of(a, c)) {
+      box.losePower();
+      box.start();
+    }
+    cluster.world.runFor(3000);
+    cluster.trust(a, a);
+    cluster.trust(a, c);
+    cluster.within(10_000, a.node()::caughtUp);
+
+    c.losePower();
+    rollBack.run();
+    cluster.world.network().heal();
+
+    assertSilentAndWaitingFor(b, c, c::start);
+  }
+
+  @Test
+  void aReplicaThatPollsWithAMarkSpreadsNoIncarnations() {
+    b.kill();
+    b.start();
+
+    Sent poll = wires.await(sent -> sent.from(b) && sent.message().hasPoll());
+
+    assertThat(poll.message().getIncarnationsMap()).isEmpty();
+    Sent answer = wires.await(sent -> sent.to(b) && sent.message().hasPollAnswer());
+    assertThat(answer.message().getIncarnationsMap()).containsKey(b.name);
+  }
+
+  @Test
+  void anIncarnationDrawnWhileTakingPartGivesAMarkOnlyOnceAMajorityHasIt() {
+    b.kill();
+    b.start();
+    Sent answer = wires.await(sent -> sent.to(b) && sent.message().hasPollAnswer());
+    cluster.settle();
+
+    tellOfAnAbandonedIncarnation(answer, 10);
+    cluster.world.runFor(500);
+    assertThat(restartsWithAMark(b)).isTrue();
+    cluster.settle();
+
+    wires.blockPulses();
+    tellOfAnAbandonedIncarnation(answer, 20);
+    cluster.world.runFor(500);
+    assertThat(restartsWithAMark(b)).isFalse();
   }
 
   @Test
@@ -461,6 +519,23 @@ class CounterexamplesTest {
     cluster.within(10_000, b.node()::caughtUp);
     cluster.write(b, 1);
     return rollBack;
+  }
+
+  /** Delivers an answer again, naming a later incarnation of its receiver. */
+  private void tellOfAnAbandonedIncarnation(Sent answer, long draws) {
+    long later = answer.message().getIncarnationsOrThrow(answer.to()) + (draws << 20);
+    Envelope news = answer.message().toBuilder().putIncarnations(answer.to(), later).build();
+    wires.deliver(new Sent(answer.from(), answer.to(), news));
+  }
+
+  private boolean restartsWithAMark(Box box) {
+    box.kill();
+    box.start();
+    return isMarked(wires.await(sent -> sent.from(box) && sent.message().hasPoll()));
+  }
+
+  private static boolean isMarked(Sent poll) {
+    return poll.message().getIncarnationsCount() == 0;
   }
 
   private int currentTerm() {
