@@ -150,7 +150,16 @@ public final class MemoryBudget {
 
   /** For a call other than a submission that may make a lane or a queue. */
   public void checkRoomForLane() {
-    String cause = lanesShortage(0, 1);
+    checkRoom(1);
+  }
+
+  /** Settings stay when all jobs have ended, so they must never take the last of the room. */
+  public void checkRoomForSettings() {
+    checkRoom(FOR_MANY_LANES);
+  }
+
+  private void checkRoom(double part) {
+    String cause = lanesShortage(0, part);
     if (cause != null) {
       throw refusal(cause);
     }

@@ -156,7 +156,7 @@ public final class QueueSettings {
   private CompletableFuture<?> announceSettings(
       @Nullable QueueView known, Order.Builder order, Token token) {
     if (known == null) {
-      parts.memory().checkRoomForLane();
+      parts.memory().checkRoomForSettings();
     }
     return announce(order, token);
   }

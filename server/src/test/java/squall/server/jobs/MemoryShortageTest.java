@@ -146,9 +146,11 @@ final class MemoryShortageTest {
   }
 
   @Test
-  void queuesWithSettingsAreBounded() {
+  void queuesWithSettingsAreBoundedAndLeaveRoomForJobs() {
     assertRefused(429, () -> IntStream.range(0, 1_000).forEach(this::setWeight))
         .contains("so many queues");
+
+    assertThat(desk.submit(job("plain"))).isNotEmpty();
   }
 
   static FrontConfig small() {
