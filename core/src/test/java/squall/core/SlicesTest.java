@@ -33,6 +33,11 @@ class SlicesTest {
         sweep, Act.newBuilder().setVerb(verb).setFilter(Filter.newBuilder().setIndexes(indexes)));
   }
 
+  private void prioritize(long sweep, String indexes, int priority) {
+    Act.Builder act = Act.newBuilder().setVerb(Verb.VERB_PRIORITIZE).setPriority(priority);
+    shard.act(sweep, act.setFilter(Filter.newBuilder().setIndexes(indexes)));
+  }
+
   @Test
   void interruptedJobsStartFirstThenNewOnesThenThoseThatHaveRunLeast() {
     submit(6);
@@ -65,6 +70,21 @@ class SlicesTest {
     act(sweep, Verb.VERB_RELEASE, "");
 
     assertThat(shard.lease(9)).map(Lease::getIndex).containsExactly(5, 2, 3);
+  }
+
+  @Test
+  void aJobThatRanAtAnotherPriorityComesBackBehindTheNewOnes() {
+    long sweep = submit(5);
+    shard.lease();
+    prioritize(sweep, "3", 1);
+    Lease urgent = shard.lease();
+    assertThat(urgent.getIndex()).isEqualTo(3);
+    prioritize(sweep, "3", 0);
+    shard.advance(SLICE_MS);
+
+    shard.endSlice(urgent);
+
+    assertThat(shard.lease(9)).map(Lease::getIndex).containsExactly(2, 4, 5, 3);
   }
 
   @Test

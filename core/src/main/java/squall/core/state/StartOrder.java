@@ -30,6 +30,9 @@ final class StartOrder {
 
     private void add(Started job) {
       if (job.sliced()) {
+        // It may have left the bucket from the middle of either set.
+        requeued.remove(job.index);
+        block.remove(job.index);
         sliced.add(job);
       } else {
         requeued.add(job.index);
