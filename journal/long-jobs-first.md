@@ -51,6 +51,14 @@ would fill them from one partition, short jobs included. A spread sweep needs la
 
 `--like` joins in the client, at 8 bytes for each earlier job. So it serves exports and other clusters too, and no server holds a table of rows.
 
+## Two misses that were the measurement's
+
+The first runs ended after 102 minutes as one sweep, and 116 in 20 queues, against a model's 97 and 111. Their 160 machines had drawn 6% too few slots, and the second ran at
+30 times the speed, where a lease of 5 s stands for 150 s. With 400 machines at 20 times, three seeds came within 1.5 minutes of the model.
+
+The 111 remain. Under equal shares the largest queue starts its long jobs late, so an underestimate ends last. In the model exact
+estimates give 101, and slices on top give 111 again. Only weights in proportion to the work help, and those are the user's to set.
+
 ## The forecast
 
 The old forecast supposes that waiting jobs are like those that have started, which this order makes false. The new one plays the classes out on
