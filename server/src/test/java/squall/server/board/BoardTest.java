@@ -8,9 +8,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Hello;
+import squall.core.model.PoolKeys;
 import squall.core.proto.Hints;
 import squall.core.proto.LaneHint;
 import squall.core.proto.LaneKey;
@@ -59,7 +61,27 @@ final class BoardTest {
     }
     asked.forEach(lane -> board.settled(lane, 1));
     assertThat(board.queues()).isEmpty();
+    assertThat(board.pools()).isEmpty();
     assertThat(board.groupsFor(Traits.of(MACHINE), 2)).isEmpty();
+  }
+
+  /** If it did, two partitions could pass a permit back and forth, each ahead of its own grant. */
+  @Test
+  void aGrantOnItsWayDoesNotChangeWhichQueueIsToGetAPoolsPermit() {
+    Hints.Builder hints = Hints.newBuilder().setVersion(1).addQueues(pool(2));
+    for (int id = 1; id <= 2; id++) {
+      LaneKey.Builder key =
+          LaneKey.newBuilder()
+              .setQueue("q" + id)
+              .setShape(Shape.newBuilder().setSlots(1).setPool("seats"));
+      hints.addLanes(LaneHint.newBuilder().setId(id).setKey(key).setStartable(3).setOldestMs(id));
+    }
+    board.heard(0, hints.build());
+    QueuePart permits = board.pools().iterator().next().parts().iterator().next();
+
+    board.asked(permits.claimants().iterator().next(), 1);
+
+    assertThat(permits.claimants()).map(LaneView::id).containsExactly(1L, 2L);
   }
 
   private @Nullable Rank bestOfAll(Fit fit) {
@@ -89,10 +111,20 @@ final class BoardTest {
     LaneHint.Builder lane = LaneHint.newBuilder().setId(id);
     if (random.nextInt(4) > 0) {
       lane.setKey(key(id)).setWaiting(3).setStartable(random.nextInt(4));
-      lane.setOldestMs(random.nextInt(50));
+      lane.setOldestMs(random.nextInt(50)).setLength(random.nextInt(3));
     }
     Hints.Builder hints = Hints.newBuilder().setVersion(++version);
-    board.heard(partition, hints.addLanes(lane).addQueues(queue()).build());
+    board.heard(
+        partition,
+        hints.addLanes(lane).addQueues(queue()).addQueues(pool(random.nextInt(3))).build());
+  }
+
+  /** With no permits it has no size either, and so is unknown. */
+  private static QueueHint.Builder pool(int permits) {
+    QueueHint.Builder pool = QueueHint.newBuilder().setName(PoolKeys.of("seats"));
+    return permits == 0
+        ? pool
+        : pool.setPolicy(QueuePolicy.newBuilder().setMaxRunning(5)).setSparePermits(permits);
   }
 
   private QueueHint.Builder queue() {
@@ -116,10 +148,11 @@ final class BoardTest {
     if (random.nextInt(3) == 0) {
       shape.putRequire("rig", "" + random.nextInt(2));
     }
+    shape.setPool(id % 4 == 0 ? "seats" : "");
     return LaneKey.newBuilder()
         .setQueue("q" + random.nextInt(4))
         .setPriority(random.nextInt(3))
-        .setSweep(random.nextInt(3) == 0 ? id + 1 : 0)
+        .setSweep(random.nextInt(3) == 0 ? id % 7 + 1 : 0)
         .setShape(shape)
         .build();
   }
