@@ -47,7 +47,7 @@ With a million records, `rig fill` showed 24.8 bytes stored for each, against 26
 that the difference is below the noise. A renewal takes about five bytes more in the log.
 
 **A restore needs nothing more for its IDs and epochs.** Its servers have new continuity IDs, so each partition branches by itself. Leases outlive a branch,
-since a reboot of all servers must cost no job, so a restore must itself queue the running jobs before it serves.
+since a reboot of all servers must cost no job, so [a restore](backups.md) itself queues the running jobs before it serves.
 
 ## What went wrong, and what is left
 

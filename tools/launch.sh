@@ -151,9 +151,11 @@ hide_token() {
 
 # Replaces this shell with Squall: $1 is the launcher's path, $2 the build, the rest its arguments.
 launch() {
-  local launcher=$1 build=$2 extra arguments
+  local launcher=$1 build=$2 like=${3:-} extra arguments
   shift 2
-  choose_flags "$build" "${1:-}"
+  # Any command that reads an export passes all its jobs.
+  [[ $like =~ ^(status|failures)$ && $* == *' --from'* ]] && like=results
+  choose_flags "$build" "$like"
   [[ -t 1 ]] && flags+=(-Dsquall.stdout.terminal=true)
   [[ -t 2 ]] && flags+=(-Dsquall.stderr.terminal=true)
   # Under any other locale Java would garble accents in arguments, variables and file names.

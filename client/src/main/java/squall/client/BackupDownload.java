@@ -22,7 +22,7 @@ record BackupDownload(SquallClient client, LongConsumer progress) {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IOException(given + " is not a plain file. Give the backup a file's name.");
     }
-    Path folder = file.resolveSibling(".").toRealPath();
+    Path folder = file.resolveSibling("").toRealPath();
     // Only its owner can read a temporary file.
     Path draft = Files.createTempFile(folder, "squall-backup-", ".partial");
     draft.toFile().deleteOnExit();

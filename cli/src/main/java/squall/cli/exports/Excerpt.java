@@ -1,5 +1,6 @@
 package squall.cli.exports;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.ImmutableLongArray;
@@ -131,7 +132,12 @@ final class Excerpt implements ExportFile.Visitor {
 
   /** Of the runs at one index, oldest first: those that stand, and pass. */
   private static List<Job> pick(List<Job> runs, Conditions conditions) {
-    List<OneJob> members = runs.stream().map(OneJob::new).toList();
+    List<OneJob> members = Lists.transform(runs, OneJob::new);
+    if (runs.size() == 1) {
+      OneJob only = members.getFirst();
+      RoaringBitmap flaky = only.job().getFlaky() ? only.all() : new RoaringBitmap();
+      return conditions.pick(only, only.all(), flaky).isEmpty() ? List.of() : runs;
+    }
     List<Job> picked = new ArrayList<>();
     for (Fold.Standing<OneJob> run : Fold.of(members, members.getFirst().all())) {
       if (!conditions.pick(run.member(), run.jobs(), run.flaky()).isEmpty()) {

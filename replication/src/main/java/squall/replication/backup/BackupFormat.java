@@ -3,6 +3,7 @@ package squall.replication.backup;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +51,9 @@ final class BackupFormat {
     ByteString.Output packed = ByteString.newOutput(BUFFER_BYTES);
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
         OutputStream out = new DeflaterOutputStream(packed, deflater, BUFFER_BYTES)) {
-      out.write(keys.toByteArray());
+      CodedOutputStream coded = CodedOutputStream.newInstance(out, BUFFER_BYTES);
+      keys.writeTo(coded);
+      coded.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

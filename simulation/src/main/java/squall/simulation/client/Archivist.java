@@ -54,8 +54,10 @@ public final class Archivist {
             case BackupAnswer.Page _ when stage.oneIn(50) -> again.run();
             case BackupAnswer.Page(var data, var next) when next.isEmpty() ->
                 finish(Backup.of(file.concat(data)), askedAtStep);
-            case BackupAnswer.Page(var data, var next) ->
-                read(file.concat(data), next, askedAtStep);
+            case BackupAnswer.Page(var data, var next) -> {
+              stage.trace().count("pages of backups", 1);
+              read(file.concat(data), next, askedAtStep);
+            }
             case BackupAnswer.NotNow _ -> stage.after(stage.between(20, 600), again);
             case BackupAnswer.Lost(String reason) -> {
               stage.trace().note("the backup begins again: %s", reason);
