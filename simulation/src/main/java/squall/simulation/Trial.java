@@ -238,6 +238,7 @@ final class Trial {
       stage.repeat(plan.stormMs() / 8, storming, archivist::backUp);
     }
     if (plan.caps()) {
+      campaign.expectCaps();
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);
     }
     if (hasPools()) {

@@ -34,6 +34,7 @@ public final class Campaign {
   private final Submitter submitter;
   private final boolean hasLargeJobs;
   private boolean hasPools;
+  private boolean hasCaps;
 
   public Campaign(Stage stage, Wire wire, Submitter submitter) {
     this.stage = stage;
@@ -50,6 +51,11 @@ public final class Campaign {
   /** Someone must then give each of the {@link #POOLS} a size. */
   public void usePools() {
     hasPools = true;
+  }
+
+  /** Someone will cap its queues. */
+  public void expectCaps() {
+    hasCaps = true;
   }
 
   public void submitAny() {
@@ -90,7 +96,9 @@ public final class Campaign {
         SubmitSweepRequest.newBuilder()
             .setJob(script.job(number, hasRows ? "{row}" : "{index}").mergeFrom(settings))
             .setOptions(options.setMaxFailures(stage.oneIn(3) ? stage.between(1, 4) : 0));
-    if (!sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
+    // A job that was asked to save lasts a second at least, which is too long for so many in turn.
+    boolean inTurn = total >= SPREAD && (hasCaps || hasPools);
+    if (!inTurn && !sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
       sweep.getJobBuilder().setSliceMs(stage.anyScale(10, 1_000));
     }
     if (!hasRows) {
