@@ -4,7 +4,7 @@ package squall.server.host.transport;
 enum CallClass {
   // Name; rank; window; calls in a round; the longest round that earns them all; the longest wait.
   WORKER("workers' calls", 0, Integer.MAX_VALUE, 512, 200, 2_000),
-  CHANGE("submissions and actions", 1, 96, 256, 100, 2_000),
+  CHANGE("submissions and actions", 1, 96, 256, 100, 4_000),
   READ("reads", 2, 128, 128, 20, 750),
 
   /** Reads whose replies may be megabytes. Few are in progress at once. */

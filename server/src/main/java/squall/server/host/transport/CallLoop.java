@@ -81,11 +81,9 @@ final class CallLoop {
 
   private void dispatch() {
     dispatchDue = false;
-    CallQueue changes = queueOf(CallClass.CHANGE);
     for (CallQueue queue : queues.values()) {
       queue.dispatch();
-      // A heavy reader's next calls would take the processor that waiting changes need.
-      if (!(queue.isForReads() && changes.holdsUpLightCallers()) && queue.resumeOne()) {
+      if (!makesWay(queue) && queue.resumeOne()) {
         wake();
       }
       if (queue.needsCredit()) {
@@ -96,6 +94,11 @@ final class CallLoop {
         var _ = thread.schedule(this::expire, EXPIRE_MS, MILLISECONDS);
       }
     }
+  }
+
+  /** A heavy reader's next calls would take the processor that waiting changes need. */
+  private boolean makesWay(CallQueue queue) {
+    return queue.isForReads() && queueOf(CallClass.CHANGE).holdsUpLightCallers();
   }
 
   /** Whether the last round or the present one is slow. Asking keeps rounds going. */
@@ -137,7 +140,7 @@ final class CallLoop {
 
   private void expire() {
     expiryDue = false;
-    queues.values().forEach(queue -> queue.expire(nowMs()));
+    queues.values().forEach(queue -> queue.expire(nowMs(), makesWay(queue)));
     wake();
   }
 }

@@ -184,8 +184,11 @@ final class CallQueue {
     return true;
   }
 
-  /** Refuses the calls that have waited too long, and ends the pauses that have. */
-  void expire(long nowMs) {
+  /**
+   * Refuses the calls that have waited too long, and ends the pauses that have. While it makes way
+   * for another class, every pause lasts as long as any may.
+   */
+  void expire(long nowMs, boolean makesWay) {
     for (Flow flow : Iterables.concat(flows, heavyFlows)) {
       while (!flow.calls.isEmpty()
           && nowMs - flow.calls.getFirst().queuedMs > callClass.longestWaitMs) {
@@ -197,7 +200,7 @@ final class CallQueue {
     flows.removeIf(flow -> flow.calls.isEmpty());
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());
     for (Flow flow : List.copyOf(paused)) {
-      if (nowMs - flow.pausedMs > flow.longestPauseMs) {
+      if (nowMs - flow.pausedMs > (makesWay ? LONGEST_PAUSE_MS : flow.longestPauseMs)) {
         flow.resume();
       }
     }
@@ -253,7 +256,7 @@ final class CallQueue {
 
     private boolean isHeavy(long nowMs) {
       return callClass == CallClass.CHANGE
-          && nowMs - crowdedMs < callClass.longestWaitMs + LASTING_MS;
+          && nowMs - crowdedMs < callClass.longestWaitMs;
     }
 
     private void pause() {
