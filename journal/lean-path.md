@@ -64,4 +64,4 @@ capacity. Whether that is the better trade is not settled: it needs alternating 
 
 With checkpoints held back, renewals alone kept the two servers so busy that the lease clock ran slow. The longest requeue took 98 s at x2 and 113 s at x2.5, which breaks promise 5.
 Having workers renew every third of a lease in place of every sixth, while the server is behind, gave 42.9 and 45.2 s at x2. It does not help a server that is starved
-from outside and has few workers, where the audit still sees 69 s.
+from outside and has few workers, where the audit still saw 69 s. [A new lease clock](lease-clock.md) mended that.

@@ -1,6 +1,6 @@
 # A server that is starved of CPU
 
-[Credit](credit.md) has since replaced the window for checkpoints.
+[Credit](credit.md) has since replaced the window for checkpoints, and [the lease clock](lease-clock.md) no longer waits for commits.
 
 ## The problem
 

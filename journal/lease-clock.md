@@ -1,0 +1,41 @@
+# A lease clock that keeps time on slow servers
+
+## The problem
+
+The clock moved by logged ticks, with at most a second of them in flight. That made it stand still in an outage, but it also ran at a third of its speed
+where a commit took 3 s. The audit saw orphans requeued after 62 to 69 s on a starved majority, and a cluster at twice its capacity took 98 s. Promise 5 allows 60.
+
+## What was built
+
+The old rule took a slow commit as the sign of an outage. The leader has a better one: the pulses of its followers, which come from a loop with nothing heavy on it.
+The clock now counts the time in which the leader runs and has heard a majority within 0.8 s.
+
+[We had rejected longer ticks](starved-server.md), for fear that they would expire leases whose renewals were stuck in the same queues. But ticks and renewals share one log,
+in the order of their times. However late a tick is applied, every renewal that reached the leader before it is applied first. Only the way to the leader is
+unprotected, and a lease leaves 20 s for that.
+
+| Option | Verdict |
+|---|---|
+| **Count time with a majority, with up to a third of a lease in flight** | Chosen. The bound is for a log that has no room, where renewals are dropped |
+| Each front reports how far it has passed renewals on, and the clock follows the slowest | Not built. It changes the protocol, a dead front needs a timeout, and a front cannot see what waits in its sockets |
+| Count while ticks keep being answered | Not built. A starved loop answers in bursts, seconds apart |
+| Count slow time at three quarters | Not built. It spends 10 s of the promise, and no trial lost a healthy lease without it |
+| Followers keep a debt of uncounted time, which the next leader pays | Not built. It can charge a renewal for time before it was sent. A new leader counts from its own election instead |
+
+| Trial | Longest requeue | Healthy leases lost |
+|---|---|---|
+| The audit's `starve` and `stutter`, four servers with TLS, seed 2: before and after | 49.7 s, **30.8 s** | 0 |
+| The same on five servers, seeds 3 and 4, after | 51.3 s, 42.2 s | 0 |
+| `SlowMajorityTest`: loops that wait up to 2 s for a processor, or syncs of up to 3 s | 32.6 to 58.5 s | 0 |
+
+Each is one run, on a machine with more work than cores.
+
+## Wrong guesses
+
+- We expected the old code to break the promise at once. Seeds 1 and 2 gave 39 and 50 s on this machine, so the simulation needed slow processors to show the fault reliably.
+- We thought that only commits were slow. A starved server also hands its partitions over and gets them back, since a log thread that waits for a processor looks like a stalled disk.
+
+## What is left
+
+Elections are not counted, nor is more than 0.8 s of a pause, which a leader cannot tell from being frozen. That is probably where the 51 s went; we did not trace it.
+A partition whose commits take over 15 s would still be late, but it answers no call either.
