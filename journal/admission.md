@@ -29,6 +29,11 @@ Each figure is one run, on three servers of 2 cores with TLS.
    With a window, the worst p99 was 90 to 320 ms, by the VM.
 4. **Pausing until memory was half free** held up any burst of 32 calls whenever one large body was in hand. A test caught it.
 5. **A connection could take no more memory than was free.** That refused a renewal behind its own connection's large message. It may now take four times as much.
+6. **The small window for floods throttled everyone.** On cold servers in a poll storm, ordinary submitters' backlog counted as a flood, and about 17,000 of their jobs were refused
+   once that window was halved. It now applies only to connections that have had 32 calls waiting, and heavy readers stay unread while others' changes wait. That gave 1,146 to 2,672.
+   Letting a change wait 4 s in place of 2 gave 519. For their first four seconds, cold servers still take fewer submissions than are offered.
+7. **Every page was made at full size,** parsed on the front's loop, and thrown away with its stalled connection. Others' worst p99 was 113 to 210 ms. Sharing a page's size among
+   those who wait gave 55 to 110 ms, and passing jobs on unparsed 27 to 98 ms, in three runs each.
 
 ## Wrong guesses
 
