@@ -54,7 +54,7 @@ public final class Gossip {
   }
 
   public void tick() {
-    roster.tick();
+    roster.tick(loop.nowMs());
     pulse();
     checkSpreads();
     informedAtMs.values().removeIf(atMs -> loop.nowMs() - atMs >= RESEND_MS);

@@ -21,6 +21,9 @@ import squall.replication.wire.Report;
  * ticks, so a pause here is never taken for silence elsewhere.
  */
 public final class Roster {
+  /** With a tick's delay in noticing it, a stall counts for under a second. */
+  public static final long STALL_MS = 800;
+
   private static final long PROMPT_MS = 400;
   private static final long REACHABLE_MS = 2000;
   private static final long CUT_MS = 2000;
@@ -33,12 +36,15 @@ public final class Roster {
         new Peer(Pulse.getDefaultInstance(), Map.of(), REACHABLE_MS, REACHABLE_MS);
   }
 
+  private record Tick(long atMs, long awakeMs) {}
+
   private record Listed(Directory directory, ImmutableMap<String, Listing> byName) {}
 
   private final String self;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private volatile Listed listed;
   private volatile long cutMs;
+  private volatile Tick lastTick = new Tick(Long.MAX_VALUE / 2, 0);
   private volatile ImmutableSortedMap<String, Integer> losses;
 
   public Roster(String self, Directory directory, Map<String, Integer> losses) {
@@ -117,6 +123,12 @@ public final class Roster {
     return peer(name).apartMs();
   }
 
+  /** A clock that counts only the start of each pause of this process. A busy loop is no pause. */
+  public long awakeMs(long nowMs) {
+    Tick last = lastTick;
+    return last.awakeMs() + Math.clamp(nowMs - last.atMs(), 0, STALL_MS);
+  }
+
   public Pulse pulse(String name) {
     return peer(name).pulse();
   }
@@ -181,7 +193,8 @@ public final class Roster {
     peers.put(name, new Peer(pulse, reports.buildKeepingLast(), 0, deaf ? apartMs(name) : 0));
   }
 
-  void tick() {
+  void tick(long nowMs) {
+    lastTick = new Tick(nowMs, awakeMs(nowMs));
     names().forEach(name -> age(name, PULSE_MS));
     boolean cut =
         reached().stream()

@@ -1,5 +1,7 @@
 package squall.replication.replica;
 
+import static squall.replication.peers.Roster.STALL_MS;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,9 +14,6 @@ import squall.replication.consensus.Consensus;
  */
 final class Quorum {
   private static final long PATIENCE_MS = 5_000;
-
-  /** With a tick's delay in noticing it, a stall counts for under a second. */
-  private static final long STALL_MS = 800;
 
   private final Seat seat;
   private final Consensus consensus;
@@ -34,13 +33,17 @@ final class Quorum {
     this.seat = seat;
     this.consensus = consensus;
     this.feeds = feeds;
-    countedUntilMs = seat.loop.nowMs();
+    countedUntilMs = seat.site.roster.awakeMs(seat.loop.nowMs());
   }
 
   /** See {@link squall.replication.Machine.Leadership#majorityMs}. */
   long majorityMs() {
-    long now = seat.loop.nowMs();
-    majorityMs += inTouch ? Math.min(STALL_MS, now - countedUntilMs) : 0;
+    long now = seat.site.roster.awakeMs(seat.loop.nowMs());
+    long stepMs = now - countedUntilMs;
+    if (inTouch) {
+      // While this loop was held up, the majority may have gone.
+      majorityMs += stepMs <= STALL_MS || hearsMajority() ? stepMs : STALL_MS;
+    }
     countedUntilMs = now;
     return majorityMs;
   }
@@ -57,7 +60,7 @@ final class Quorum {
 
   void tick() {
     majorityMs();
-    inTouch = feeds.majority(1, feed -> followsNow(feed.server()) ? 1 : 0) == 1;
+    inTouch = hearsMajority();
     List<Feed> others = feeds.voters();
     List<String> near =
         others.stream()
@@ -69,6 +72,10 @@ final class Quorum {
     if (2 * left.size() <= others.size() + 1) {
       left.stream().filter(following::contains).forEach(this::acknowledge);
     }
+  }
+
+  private boolean hearsMajority() {
+    return feeds.majority(1, feed -> followsNow(feed.server()) ? 1 : 0) == 1;
   }
 
   private boolean followsNow(String voter) {

@@ -255,8 +255,7 @@ final class CallQueue {
     }
 
     private boolean isHeavy(long nowMs) {
-      return callClass == CallClass.CHANGE
-          && nowMs - crowdedMs < callClass.longestWaitMs;
+      return callClass == CallClass.CHANGE && nowMs - crowdedMs < callClass.longestWaitMs;
     }
 
     private void pause() {
