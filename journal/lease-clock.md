@@ -26,16 +26,20 @@ unprotected, and a lease leaves 20 s for that.
 |---|---|---|
 | The audit's `starve` and `stutter`, four servers with TLS, seed 2: before and after | 49.7 s, **30.8 s** | 0 |
 | The same on five servers, seeds 3 and 4, after | 51.3 s, 42.2 s | 0 |
-| `SlowMajorityTest`: loops that wait up to 2 s for a processor, or syncs of up to 3 s | 32.6 to 58.5 s | 0 |
+| `SlowMajorityTest`: loops that wait up to 2 s for a processor, or syncs of up to 3 s | 32.3 to 58.5 s | 0 |
 
 Each is one run, on a machine with more work than cores.
 
 ## Wrong guesses
 
 - We expected the old code to break the promise at once. Seeds 1 and 2 gave 39 and 50 s on this machine, so the simulation needed slow processors to show the fault reliably.
+- We took a gap in the leader's own loop for a pause, and one simulated requeue took 69.5 s. Pauses are now judged by the control loop.
 - We thought that only commits were slow. A starved server also hands its partitions over and gets them back, since a log thread that waits for a processor looks like a stalled disk.
 
 ## What is left
 
-Elections are not counted, nor is more than 0.8 s of a pause, which a leader cannot tell from being frozen. That is probably where the 51 s went; we did not trace it.
+**Elections are not counted, and very slow servers need many.** We ran the four harshest cases of `SlowMajorityTest` on twelve more seeds each. No healthy worker lost a lease,
+but 14 of the 48 requeues took over 60 s, and one took 90. All 14 had slow processors, and a partition with no leader for 17 to 48 s. With that time left out, none took over 52 s.
+Probably a vote takes longer than the election's timeout, which would have to grow with each failure. The test's own seeds pass, two of them with only 2 s to spare.
+
 A partition whose commits take over 15 s would still be late, but it answers no call either.
