@@ -33,6 +33,7 @@ def _parse() -> argparse.Namespace:
     runner.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     runner.add_argument("--lease-seconds", type=int, default=5)
     runner.add_argument("--deletes", action="store_true", help="add users who delete jobs")
+    runner.add_argument("--pipelines", action="store_true", help="add pools, waivers and the like")
     runner.add_argument("--dir", type=Path, help="a new folder, in which to keep record and logs")
     commands.add_parser("check", help="check a record again").add_argument("record", type=Path)
     everything = commands.add_parser("all", help="all tests, and a run in each configuration")
@@ -74,7 +75,7 @@ def _audit_all(seed: int) -> bool:
     for shape, lease_s in _CONFIGURATIONS:
         name = f"run --seed {seed} --cluster {shape} --lease-seconds {lease_s}"
         print(f"\n{name}", flush=True)
-        held[name] = _audit(Plan(seed, SHAPES[shape], list(FAULTS), lease_s))
+        held[name] = _audit(Plan(seed, SHAPES[shape], list(FAULTS), lease_s, pipelines=True))
     print("", *(f"{'held' if ok else 'BROKEN':<8}{name}" for name, ok in held.items()), sep="\n")
     return all(held.values())
 
@@ -92,7 +93,13 @@ def main() -> int:
         return 2
     shape = SHAPES[options.cluster]
     plan = Plan(
-        options.seed, shape, options.faults, options.lease_seconds, options.seconds, options.deletes
+        options.seed,
+        shape,
+        options.faults,
+        options.lease_seconds,
+        options.seconds,
+        options.deletes,
+        options.pipelines,
     )
     return 0 if _audit(plan, options.dir) else 1
 

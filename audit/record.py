@@ -100,9 +100,10 @@ class Record:
 class Recorder:
     """Appends to a record, from any thread."""
 
-    def __init__(self, path: Path) -> None:
-        self._file = gzip.open(path, "wt", compresslevel=1)  # noqa: SIM115
-        self._file.write(json.dumps({"format": FORMAT}) + "\n")
+    def __init__(self, path: Path, append: bool = False) -> None:
+        self._file = gzip.open(path, "at" if append else "wt", compresslevel=1)  # noqa: SIM115
+        if not append:
+            self._file.write(json.dumps({"format": FORMAT}) + "\n")
         self._lock = threading.Lock()
         self._origin = time.monotonic()
 

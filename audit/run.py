@@ -19,12 +19,15 @@ from audit.load.deleters import Deleter
 from audit.load.followers import CommandFollower, Follower
 from audit.load.json_workers import CampaignWorker, JsonWorker, Saver, SteadyWorker, Zombie
 from audit.load.large_queues import BulkWorker, Steerer
+from audit.load.pipelines import Gater, Pooler, Rerunner
 from audit.load.real_workers import RealFleet
 from audit.load.tenants import Tenant
 from audit.load.users import Canceller, Reader, Submitter, Sweeper
+from audit.restores import restore_backups
 
 _DRAIN_S = 240
 _DELETERS = 8
+_RERUNNERS = 3
 
 _Kinds = dict[Callable[[Crowd], Member], int]
 
@@ -52,6 +55,7 @@ _MIXED = _Load(
     },
     {JsonWorker: 12, Zombie: 8, CampaignWorker: 16},
 )
+_PIPELINES = _Load({Pooler: 4, Gater: 4}, {CampaignWorker: 16})
 _LARGE_QUEUES = _Load(
     {Steerer: 2, Submitter: 1, Reader: 1, Canceller: 1, SteadyWorker: 2, Saver: 8},
     {BulkWorker: 12, JsonWorker: 2, Zombie: 4},
@@ -68,6 +72,7 @@ class Plan:
     lease_s: int = 5
     seconds: float = 0
     deletes: bool = False
+    pipelines: bool = False
 
 
 def run(folder: Path, plan: Plan) -> Path:
@@ -79,8 +84,10 @@ def run(folder: Path, plan: Plan) -> Path:
         cluster.recorder.note("run", unix_s=time.time(), **asdict(plan))
         crowd = Crowd(cluster, plan.seed)
         try:
-            fleet, followers = _gather(crowd, plan.lease_s), _follow(crowd, plan)
+            fleet, followers = _gather(crowd, plan), _follow(crowd, plan)
             deleters = [Deleter(crowd) for _ in range(_DELETERS if plan.deletes else 0)]
+            if plan.deletes and plan.pipelines:
+                deleters += [Rerunner(crowd) for _ in range(_RERUNNERS)]
             for deleter in deleters:
                 crowd.repeat(deleter.step, crowd.winding_down)
             whole = _inflict(Hand(crowd, plan.lease_s), plan)
@@ -93,12 +100,12 @@ def run(folder: Path, plan: Plan) -> Path:
         finally:
             crowd.end(crowd.winding_down)
             crowd.end(crowd.finished)
-        return cluster.record_path
+    if any(folder.glob("*.backup")):
+        restore_backups(cluster.record_path, cluster.admin_token.secret)
+    return cluster.record_path
 
 
-def _gather(crowd: Crowd, lease_s: int) -> RealFleet:
-    # A queue is large by its share of one partition, so it takes few partitions to fill one soon.
-    load = _LARGE_QUEUES if crowd.cluster.shape.partitions else _MIXED
+def _set_going(crowd: Crowd, load: _Load) -> None:
     for kinds, until in (
         (load.until_the_faults_end, crowd.winding_down),
         (load.until_the_jobs_end, crowd.finished),
@@ -106,7 +113,14 @@ def _gather(crowd: Crowd, lease_s: int) -> RealFleet:
         for kind, count in kinds.items():
             for _ in range(count):
                 crowd.repeat(kind(crowd).step, until)
-    fleet = RealFleet(crowd, lease_s)
+
+
+def _gather(crowd: Crowd, plan: Plan) -> RealFleet:
+    # A queue is large by its share of one partition, so it takes few partitions to fill one soon.
+    _set_going(crowd, _LARGE_QUEUES if plan.shape.partitions else _MIXED)
+    if plan.pipelines:
+        _set_going(crowd, _PIPELINES)
+    fleet = RealFleet(crowd, plan.lease_s)
     crowd.repeat(fleet.feed, crowd.winding_down)
     crowd.repeat(fleet.harm, crowd.winding_down)
     return fleet

@@ -62,7 +62,7 @@ def _as_reported(job: Job, attempt: Json) -> bool:
     code = attempt.get("exitCode", 0)
     match attempt.get("outcome", "").removeprefix("OUTCOME_"):
         case "SUCCEEDED" | "FAILED" as outcome:
-            agrees = (code == 0) == (outcome == "SUCCEEDED")
+            agrees = job.succeeds_with(code) == (outcome == "SUCCEEDED")
             return agrees and any(call.body["exitCode"] == code for call in completes)
         case "RELEASED":
             # A server takes back a lease whose caller hung up before it could be sent.

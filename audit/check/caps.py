@@ -1,6 +1,7 @@
-"""Checks that no more leases are live at once than a cap allows."""
+"""Checks that no more leases are live at once than a cap or a pool allows."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -35,16 +36,20 @@ def _crowds(jobs: list[Job]) -> Iterator[list[Tenure]]:
         yield live
 
 
-def _loosest(settings: list[Action], live: list[Tenure]) -> float:
-    """The highest cap that may have been in force when the last of these was granted."""
+def _in_force(settings: list[Action], live: list[Tenure]) -> list[Action]:
+    """Those that may have been in force when the last of these was granted."""
     start, end = max(one.grant.start for one in live), live[-1].grant.end
-    if not any(setting.done < start for setting in settings):
-        return math.inf
-    return max(
-        setting.calls[0].body["maxRunning"] or math.inf
+    return [
+        setting
         for setting in settings
         if setting.start < end and not any(other.replaces(setting, start) for other in settings)
-    )
+    ]
+
+
+def _loosest(settings: list[Action], live: list[Tenure]) -> float:
+    if not any(setting.done < one.grant.start for setting in settings for one in live):
+        return math.inf
+    return max(one.calls[0].body["maxRunning"] or math.inf for one in _in_force(settings, live))
 
 
 def capped_moments(history: History) -> Iterator[tuple[str, float, list[Tenure]]]:
@@ -66,3 +71,22 @@ def caps(history: History) -> Iterator[str]:
         if len(live) > cap:
             ids = [one.job_id for one in live]
             yield f"{what} has a cap of {cap}, but {ids} all ran after {live[-1].grant}"
+
+
+def pooled_moments(history: History) -> Iterator[tuple[str, int, list[Tenure]]]:
+    """At each grant from a pool: its name, the largest size it may have had, and its leases."""
+    members: dict[str, list[Job]] = defaultdict(list)
+    for job in history.jobs.values():
+        if "pool" in job.spec:
+            members[job.spec["pool"]].append(job)
+    for pool, jobs in members.items():
+        for live in _crowds(jobs):
+            sizes = [one.calls[0].body["size"] for one in _in_force(history.pools[pool], live)]
+            yield pool, max(sizes, default=0), live
+
+
+def pools(history: History) -> Iterator[str]:
+    for pool, size, live in pooled_moments(history):
+        if len(live) > size:
+            ids = [one.job_id for one in live]
+            yield f"the pool {pool} has a size of {size}, but {ids} all ran after {live[-1].grant}"

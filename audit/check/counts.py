@@ -27,7 +27,12 @@ def sums(history: History) -> Iterator[str]:
         for call in calls:
             if sum(_count(call, s) for s in ("queued", "running", *FINAL)) != _count(call, "total"):
                 yield f"the counts do not add up: {call}"
-            for part, whole in (("held", "queued"), ("flaky", "succeeded")):
+            for part, whole in (
+                ("held", "queued"),
+                ("flaky", "succeeded"),
+                ("skipped", "succeeded"),
+                ("waived", "failed"),
+            ):
                 if _count(call, part) > _count(call, whole):
                     yield f"more are {part} than {whole}: {call}"
         for state in FINAL:

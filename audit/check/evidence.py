@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from audit.check import answers, caps, cursors, leases, paces, queues, real_jobs
+from audit.check import answers, backups, caps, cursors, leases, paces, queues, real_jobs
 from audit.check.history import History, epoch_of, sequence_of
 from audit.check.requests import queue_of
 
@@ -10,7 +10,8 @@ _LARGE = 3000
 
 
 def evidence(history: History) -> dict[str, float]:
-    return _of_jobs(history) | _of_campaigns(history) | _of_queues(history) | _of_servers(history)
+    parts = (_of_jobs, _of_campaigns, _of_queues, _of_servers, _of_restores)
+    return {name: amount for part in parts for name, amount in part(history).items()}
 
 
 def _of_jobs(history: History) -> dict[str, float]:
@@ -48,12 +49,18 @@ def _of_jobs(history: History) -> dict[str, float]:
 
 def _of_campaigns(history: History) -> dict[str, float]:
     record, all_jobs = history.record, history.jobs.values()
-    waiters = [job for job in all_jobs if job.spec.get("after")]
+    waiters = [job for job in all_jobs if job.awaited]
     ended = [job.endings[0][1] for job in all_jobs if job.endings]
     statuses = Counter(call.status for call in record.calls)
     full = [len(live) == cap for _, cap, live in caps.capped_moments(history)]
     return {
         "grants that filled a cap": sum(full),
+        "grants that filled a pool": sum(
+            len(live) == size for _, size, live in caps.pooled_moments(history)
+        ),
+        "jobs skipped": sum(bool(view.get("result", {}).get("skipped")) for view in ended),
+        "jobs waived": sum(any("waiver" in view for _, view in job.views) for job in all_jobs),
+        "deaths in a finally script": len(record.noted("died in finally")),
         "jobs seen held": sum(any(view.get("held") for _, view in job.views) for job in all_jobs),
         "jobs started after another": sum(bool(job.grants) for job in waiters),
         "jobs cancelled after another": sum(job.state == "cancelled" for job in waiters),
@@ -102,4 +109,15 @@ def _of_servers(history: History) -> dict[str, float]:
         "keys sent with no leader, and accepted": sum(
             one.key in leaderless for one in history.submissions if one.key and one.accepted
         ),
+    }
+
+
+def _of_restores(history: History) -> dict[str, float]:
+    restores = list(backups.restores(history))
+    jobs = [job for one in restores for job in one.history.jobs.values()]
+    return {
+        "restores": len(restores),
+        "jobs restored": sum(len(one.jobs) for one in restores),
+        "grants after a restore": sum(len(job.grants) for job in jobs),
+        "old leases tried on a restore": sum(len(job.renewals) for job in jobs),
     }

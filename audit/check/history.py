@@ -60,9 +60,22 @@ class Job:
         return next((state_of(view) for _, view in self.endings), "")
 
     @property
+    def awaited(self) -> dict[str, bool]:
+        """The jobs and sweeps that it waits for, and whether each must pass."""
+        targets = dict.fromkeys(self.spec.get("afterEnded", []), False)
+        if self.spec.get("after"):
+            targets[self.spec["after"]] = not self.spec.get("afterAny")
+        if self.spec.get("afterEach"):
+            targets[f"{self.spec['afterEach']}:{self.spec['index']}"] = True
+        return targets | dict.fromkeys(self.spec.get("afterAll", []), True)
+
+    def succeeds_with(self, code: int) -> bool:
+        return code == 0 or code in self.spec.get("skipOn", [])
+
+    @property
     def needs_success(self) -> bool:
         """If so, it is cancelled when what it waits for does not succeed."""
-        return bool(self.spec.get("after")) and not self.spec.get("afterAny")
+        return any(self.awaited.values())
 
     @property
     def cancelled_on_request(self) -> bool:
@@ -76,9 +89,13 @@ class Job:
         return next((epoch_of(view["result"]) for _, view in self.views if "result" in view), None)
 
     @property
+    def worker_kind(self) -> str:
+        return str(self.spec.get("require", {}).get("kind"))
+
+    @property
     def on_real_workers(self) -> bool:
         """If so, its grants and reports are not in the record."""
-        return bool(self.spec.get("require", {}).get("kind") == "real")
+        return self.worker_kind in ("real", "finally")
 
 
 def epoch_of(fields: Json) -> int:
@@ -101,6 +118,7 @@ class History:
         self.jobs: dict[str, Job] = {}
         self.counts: list[tuple[Call, Json]] = []
         self.tokens: dict[str, Json] = {}
+        self.pools: dict[str, list[Action]] = defaultdict(list)
         self._actions: dict[object, Action] = {}
         self._by_id: dict[str, list[Job]] = defaultdict(list)
         self._by_queue: dict[str, list[Job]] = defaultdict(list)
@@ -165,6 +183,8 @@ class History:
                 self._note_action(call, verb, call.body["selector"])
             case ["queues"] if not call.refused:
                 self._note_action(call, "set queue", {"queue": call.body["name"]})
+            case ["pools"] if call.request and not call.refused:
+                self.pools[call.body["name"]].append(Action("set pool", {}, [call]))
             case ["tokens"] if call.ok and call.request:
                 self.tokens[call.body["name"]] = call.body
 

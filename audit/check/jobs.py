@@ -58,8 +58,12 @@ def authorship(history: History) -> Iterator[str]:
 def _is_its_holders(job: Job, seen: Call, view: Json) -> bool:
     result, epoch = view["result"], epoch_of(view)
     verdict = (result.get("exitCode", 0), result.get("output", ""))
-    if epoch_of(result) != epoch or (verdict[0] == 0) != (state_of(view) == "succeeded"):
+    if epoch_of(result) != epoch or job.succeeds_with(verdict[0]) != (
+        state_of(view) == "succeeded"
+    ):
         return False
+    if job.worker_kind == "finally":
+        return verdict[0] == int(job.spec["env"]["CODE"]) and mark_of(job.spec) in verdict[1]
     if job.on_real_workers:
         return verdict == (0, f"{mark_of(job.spec)} {epoch}\n")
     reports = [call for call in job.completes if epoch_of(call.body) == epoch]
@@ -84,7 +88,9 @@ def verdicts(history: History) -> Iterator[str]:
         excused = job.spec.get("retryOn", [])
         retried = {epoch_of(c.body) for c in others if c.ok and c.body["exitCode"] not in excused}
         perhaps_retried = {epoch_of(call.body) for call in others if not call.refused}
-        if len(retried) > retries or any(call.ok and not call.body["exitCode"] for call in others):
+        if len(retried) > retries or any(
+            call.ok and job.succeeds_with(call.body["exitCode"]) for call in others
+        ):
             yield f"{job.id}: an accepted result was dropped: {[str(c) for c in others if c.ok]}"
         if state_of(job.endings[0][1]) == "failed" and len(perhaps_retried) < retries:
             yield f"{job.id} failed with retries left"

@@ -49,3 +49,16 @@ def healthy_losses(history: History, started: bool) -> list[str]:
 def calm_workers(history: History) -> Iterator[str]:
     if any(run.facts["lease_s"] >= _DEFAULT_LEASE_S for run in history.record.noted("run")):
         yield from healthy_losses(history, started=True)
+
+
+def provisional(history: History) -> Iterator[str]:
+    """A verdict stands if its worker dies in the finally script, and nothing is run again."""
+    for note in history.record.noted("died in finally"):
+        job = history.jobs[note.facts["job"]]
+        if max(note.facts["ran_at"]) > note.facts["epoch"]:
+            yield f"a job ran again after its worker died in finally: {note.facts}"
+        for _, view in job.endings[:1]:
+            result = view.get("result", {})
+            same = result.get("exitCode", 0) == int(job.spec["env"]["CODE"])
+            if not same or not result.get("finallyFailed"):
+                yield f"{job.id} lost its worker in finally, and has the result {result}"

@@ -71,7 +71,7 @@ def action_record(history: History) -> Iterator[str]:
         shown: dict[str, list[float]] = defaultdict(list)
         for entry in note.facts["actions"]:
             at = int(entry["atMs"]) / 1000 - run.facts["unix_s"] + run.at
-            shown[_label(entry["by"], entry["what"], entry["selector"])].append(at)
+            shown[_label(entry["by"], entry["what"], entry.get("selector", {}))].append(at)
         deeds = _deeds(history)
         for label in {*shown, *deeds}:
             yield from _compare(label, deeds[label], shown[label])
@@ -90,7 +90,8 @@ def _label(by: str, verb: str, selector: Json) -> str:
 
 
 def _deeds(history: History) -> dict[str, list[_Deed]]:
-    deeds = [_Deed(action, action.done < math.inf) for action in history.actions]
+    actions = history.actions + [one for settings in history.pools.values() for one in settings]
+    deeds = [_Deed(action, action.done < math.inf) for action in actions]
     for job in history.jobs.values():
         # The cancel of a single job need not show unless it is what ended the job.
         cancels = [call for call in job.cancels if not call.refused]

@@ -1,4 +1,4 @@
-"""Checks on holds, priorities, cancels of many jobs, and `after`."""
+"""Checks on holds, priorities, and cancels of many jobs."""
 
 from collections.abc import Iterator
 
@@ -86,24 +86,3 @@ def _may_end(cancel: Action, job: Job) -> bool:
 
 def _only_by(job: Job, cancels: list[Call]) -> bool:
     return not job.needs_success and all(call.refused or call in cancels for call in job.cancels)
-
-
-def after(history: History) -> Iterator[str]:
-    for job in history.jobs.values():
-        if job.spec.get("after"):
-            yield from _follows(job, history.selected({"id": job.spec["after"]}))
-
-
-def _follows(job: Job, parents: list[Job]) -> Iterator[str]:
-    starts = [call for call, seen in job.grants + job.views if epoch_of(seen) > 0]
-    failed = [parent for parent in parents if parent.state in ("failed", "cancelled")]
-    for start in starts[:1]:
-        if job.needs_success and failed:
-            yield f"{job.id} started although {failed[0].id} did not succeed: {start}"
-    for parent in parents:
-        for seen in life_of(parent):
-            if seen.at_most < ENDED and any(start.end < seen.call.start for start in starts):
-                yield f"{job.id} started before {parent.id} had ended: {seen.call}"
-    doomed = job.needs_success and job.state == "cancelled" and not job.cancelled_on_request
-    if doomed and all(parent.state == "succeeded" for parent in parents):
-        yield f"{job.id} was cancelled although {job.spec['after']} succeeded"

@@ -50,8 +50,14 @@ class FoundedCluster(Cluster):
     """
 
     def __init__(
-        self, folder: Path, shape: Shape, lease_s: int, network: Network | None = None
+        self,
+        folder: Path,
+        shape: Shape,
+        lease_s: int,
+        network: Network | None = None,
+        backup: Path | None = None,
     ) -> None:
+        self._backup = backup
         self.network = network
         self.shape = shape
         self._lease_s = lease_s
@@ -65,6 +71,7 @@ class FoundedCluster(Cluster):
             *("cluster", "init", "--dir", str(self.home), "--lease", f"{self._lease_s}s"),
             *("--replicas", str(self.shape.replicas), *(["--tls"] if self.shape.tls else [])),
             *(["--partitions", str(self.shape.partitions)] if self.shape.partitions else []),
+            *(["--restore", str(self._backup)] if self._backup else []),
             *(word for server in founders for word in self._option(server)),
         ).check_returncode()
         tls = ssl.create_default_context(cafile=self.home / "ca.pem") if self.shape.tls else None

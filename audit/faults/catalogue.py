@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.faults import changes, crashes, cuts, overload, restarts, slowness
+from audit.faults import backups, changes, crashes, cuts, machines, overload, restarts, slowness
 from audit.faults.hand import Hand
 
 FAULTS: dict[str, Callable[[Hand], None]] = {
@@ -43,6 +43,9 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         changes.move_under_fire,
         changes.lost_for_good,
         changes.new_machine,
+        machines.die_in_finally,
+        backups.backup,
+        backups.backup_by_pages,
     )
 }
 

@@ -6,9 +6,15 @@ from audit.check.history import History
 from audit.check.verdict import CHECKS, breaches
 from audit.faults.changes import is_even
 from audit.record import Json
-from audit.tests import campaign_stories, job_stories, operator_stories, queue_stories
+from audit.tests import (
+    campaign_stories,
+    job_stories,
+    operator_stories,
+    pipeline_stories,
+    queue_stories,
+)
 
-BOOKS = (job_stories, campaign_stories, queue_stories, operator_stories)
+BOOKS = (job_stories, campaign_stories, queue_stories, operator_stories, pipeline_stories)
 PLANTED = [(check, stories) for book in BOOKS for check, stories in book.PLANTED.items()]
 LAWFUL = [named for book in BOOKS for named in book.LAWFUL.items()]
 
