@@ -59,6 +59,9 @@ timer. Three servers may each spend the same waiting job, which costs two needle
 
 When a large sweep nears its end, more than half of its running jobs are due at once: four times a lost zone. So a server lets one in 128 go at a time, or 1,024.
 
+A bucket keeps its place in unsaved sets, which may hold jobs that have left it. That was harmless with estimates, and we assumed the same for slices. But a job that left at a change
+of priority and came back sliced still counted as new, except on a replica that had restarted. Four hundred seeds of the simulation missed it, and a longer search found it.
+
 ## What real jobs showed
 
 A job that has a handler but does not save, and happens to end within its save time, runs again, since its exit may mean only "stopped". We first asked such a job again
