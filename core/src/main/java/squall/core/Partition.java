@@ -53,6 +53,7 @@ public final class Partition {
   private final Queries queries;
   private final StateHashes hashes;
   private boolean overdue;
+  private int tickedMs;
   private StateHashes.@Nullable Comparison comparison;
 
   private Partition(State state) {
@@ -93,6 +94,7 @@ public final class Partition {
     if (commands.hasRollCall()) {
       Branches.hear(commands.getRollCall(), state);
     }
+    tickedMs = commands.getTickMs();
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());
       state.wholeQueues.rewriteSome();
@@ -205,6 +207,11 @@ public final class Partition {
         || !state.decrees.pending().isEmpty()
         || state.pruner.isBehind()
         || orders.isBehind();
+  }
+
+  /** How far the last entry moved the lease clock. */
+  public int tickedMs() {
+    return tickedMs;
   }
 
   /** Whether the last tick left expired leases, or dependants that are due, for the next. */

@@ -45,6 +45,9 @@ public final class PartitionMachine implements Machine {
   private @Nullable RollCaller rollCaller;
   private boolean watchingDisk;
 
+  /** When the ticks that were applied would have ended, had each taken its own time. */
+  private long ticksEndMs = Long.MIN_VALUE / 2;
+
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
   /** Makes the machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
@@ -95,6 +98,10 @@ public final class PartitionMachine implements Machine {
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     Replies.Builder replies = partition.apply(index, command, wantsAnswer);
     slices.noteEntry();
+    if (partition.tickedMs() > 0) {
+      long now = loop.nowMs();
+      ticksEndMs = Math.min(now + leaseMs, Math.max(ticksEndMs, now) + partition.tickedMs());
+    }
     StateHashes.Comparison comparison = partition.comparison();
     if (comparison != null) {
       comparisons.compared(number, comparison);
@@ -219,7 +226,7 @@ public final class PartitionMachine implements Machine {
   @Override
   public void lead(Leadership leadership) {
     ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs);
-    ticker.start();
+    ticker.start(Math.max(0, ticksEndMs - loop.nowMs()));
     rollCaller = new RollCaller(leadership, loop);
     rollCaller.start();
   }

@@ -42,10 +42,14 @@ final class Ticker {
     maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
   }
 
-  /** Its first tick counts the time since the election. */
-  void start() {
+  /**
+   * Its first tick counts the time since the election. Earlier leaders' ticks, which have only just
+   * been committed, count toward the same bound.
+   */
+  void start(long inheritedMs) {
     wake();
-    countedMs = 0;
+    long roomMs = Math.max(0, maxUnansweredMs - inheritedMs);
+    countedMs = Math.max(0, leadership.majorityMs() - roomMs);
     tick();
   }
 
