@@ -331,7 +331,7 @@ public final class Node implements Cluster {
       }
       return Pulse.newBuilder()
           .addAllReports(groups.reports())
-          .setFit(site.fit())
+          .setFit(site.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.SimWorker;
 import squall.simulation.cluster.Setup;
@@ -27,6 +28,15 @@ final class SlowMajorityTest {
   @CsvSource({"1, 1, 800", "2, 1, 3000", "3, 2, 1500", "4, 2, 3000"})
   void onSlowDisks(long seed, int slowServers, int syncMs) {
     check(seed, slowServers, server -> server.disk().setLatency(syncMs / 2.0, syncMs));
+  }
+
+  /**
+   * Each disk is then slow enough to give up leading, and now and then quick enough to take over.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7, 8, 9, 18})
+  void onTwoDisksThatAreSlowByTurns(long seed) {
+    onSlowDisks(seed, 2, 1_500);
   }
 
   private static void check(long seed, int slowServers, Consumer<SimServer> slowDown) {

@@ -18,6 +18,8 @@ public final class Site {
   /** How long a write may wait before this server should leave leading to others. */
   private static final long STALL_MS = 1000;
 
+  private static final long STEADY_MS = 10_000;
+
   public final LongAdder elections = new LongAdder();
   public final LongAdder saves = new LongAdder();
   public final LongAdder snapshotBytesSent = new LongAdder();
@@ -37,6 +39,9 @@ public final class Site {
   final Loop snapshotReader;
   final Machine.Factory machines;
   final Marks marks;
+
+  /** The control loop owns it. */
+  private long steadyFromMs = Long.MIN_VALUE;
 
   public Site(
       Tuning tuning,
@@ -64,5 +69,16 @@ public final class Site {
   /** Whether this server should lead. */
   public boolean fit() {
     return !stopping.get() && !diskFull() && log.waitingMs() < STALL_MS && !roster.linkCut();
+  }
+
+  /**
+   * Whether others may hand it a group, asked once a pulse. Two servers with slow disks would
+   * otherwise pass groups to and fro, with a slow election each time.
+   */
+  public boolean fitToTakeOver(long nowMs) {
+    if (log.waitingMs() >= STALL_MS) {
+      steadyFromMs = nowMs + STEADY_MS;
+    }
+    return fit() && nowMs >= steadyFromMs;
   }
 }
