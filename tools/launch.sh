@@ -54,6 +54,8 @@ choose_flags() {
       [[ $2 == rig ]] && return
       # A heap fills with garbage to whatever size it is given.
       flags+=(-XX:ErgoHeapSizeLimit=6g)
+      # Each message changes a few old objects far apart, and the collector scans a card for each.
+      flags+=(-XX:GCCardSizeInBytes=128)
       use_cache "$1/server.aot"
       return
       ;;

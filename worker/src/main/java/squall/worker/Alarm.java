@@ -39,6 +39,11 @@ final class Alarm {
     dueMs = NEVER;
   }
 
+  /** Until it rings, or 0 if it is not set. */
+  long leftMs() {
+    return dueMs == NEVER ? 0 : dueMs - scheduler.nowMs();
+  }
+
   /** How long after its deadline it last rang. Much more than zero means that we were paused. */
   long lateMs() {
     return lateMs;

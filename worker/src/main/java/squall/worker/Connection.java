@@ -11,7 +11,7 @@ import squall.api.WorkerMessage;
  * Keeps one stream open to some server, and moves to another when that one fails.
  *
  * <p>Its timers shrink with the lease. A dead server costs at most a renewal period, a quarter of
- * the lease in patience and a fifteenth in backoff, which leaves time to get past a second one.
+ * the lease in patience and a sixth in backoff, which leaves time to get past a second one.
  */
 final class Connection {
   private static final long PATIENCE_MS = 4_000;
@@ -44,6 +44,9 @@ final class Connection {
     boolean awaitsAnswer();
 
     boolean holdsLeases();
+
+    /** The time until its next renewal, if it sends only when it renews. Otherwise 0. */
+    long unhurriedMs();
   }
 
   private final Scheduler scheduler;
@@ -196,7 +199,12 @@ final class Connection {
   private void reconnect() {
     close();
     failures++;
-    reopening.setIn(scheduler.random().nextLong(backoffMs() + 1));
+    // If a busy server's workers all came at once, the others would fall behind.
+    long unhurriedMs = failures == 1 && suggested < 0 ? owner.unhurriedMs() : 0;
+    reopening.setIn(
+        unhurriedMs > 0
+            ? Math.min(unhurriedMs, leaseMs / 6)
+            : scheduler.random().nextLong(backoffMs() + 1));
     owner.onChange();
   }
 

@@ -62,6 +62,11 @@ final class Renewals {
     return nextId;
   }
 
+  /** The time until the next renewal, if messages gather for a whole period. Otherwise 0. */
+  long untilNextMs(long gatherMs) {
+    return gatherMs >= periodMs ? beat.leftMs() : 0;
+  }
+
   boolean isDue() {
     return due;
   }

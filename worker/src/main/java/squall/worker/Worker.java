@@ -324,6 +324,11 @@ public final class Worker {
     }
 
     @Override
+    public long unhurriedMs() {
+      return claims.isEmpty() || departure.isAnnounced() ? 0 : renewals.untilNextMs(gatherMs);
+    }
+
+    @Override
     public boolean holdsLeases() {
       return claims.size() > 0;
     }

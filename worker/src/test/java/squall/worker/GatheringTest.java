@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.JobState;
+import squall.api.WorkerMessage;
 
 /** On a large fleet the servers ask workers to say the same in fewer messages. */
 class GatheringTest {
@@ -59,6 +61,39 @@ class GatheringTest {
     }
 
     assertThat(machine.messages().size() - before).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void savesThatWaitedForCreditGatherAgain() {
+    cluster.paced.add("");
+    machine.copies.get(0).save("uses up the credit");
+    time.advance(10_000);
+    machine.copies.get(1).save("waits");
+    time.advance(10_000);
+    int before = machine.messages().size();
+    machine.session().credit("", 1 << 20);
+
+    time.advance(1_990);
+    assertThat(machine.messages().stream().skip(before)).allMatch(WorkerMessage::hasRenewal);
+    time.advance(30);
+    assertThat(jobs.get(1).checkpoint.getSequence()).isOne();
+  }
+
+  @Test
+  void theWorkersOfADeadServerReturnNoFasterThanTheyRenew() {
+    cluster.gatherMs = 5_000;
+    List<FakeMachine> fleet =
+        Stream.generate(() -> new FakeMachine(cluster, 1)).limit(300).toList();
+    List<FakeJob> held = cluster.sweep(fleet.size(), 3_600_000);
+    time.advance(20_000);
+    int before = cluster.sessions.size();
+    cluster.kill(0);
+    time.advance(1_000);
+    int inFirstSecond = cluster.sessions.size() - before;
+    time.advance(60_000);
+
+    assertThat(inFirstSecond).isBetween(1, (cluster.sessions.size() - before) / 3);
+    assertThat(held).allMatch(job -> job.epoch == 1 && job.state == JobState.JOB_STATE_RUNNING);
   }
 
   @Test

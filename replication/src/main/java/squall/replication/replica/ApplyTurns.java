@@ -9,7 +9,7 @@ import squall.platform.Loop;
  * an acknowledgement waits for only one slice, so a server that is short of CPU still commits.
  */
 public final class ApplyTurns {
-  private static final long SLICE_BYTES = 256 << 10;
+  private static final long SLICE_BYTES = 64 << 10;
 
   private final Loop loop;
   private final Queue<Applier> line = new ArrayDeque<>();

@@ -40,7 +40,7 @@ final class Headcount {
       byVersion.merge(session.hello().getVersion(), 1, Integer::sum);
       for (var label : session.hello().getLabelsMap().entrySet()) {
         String name = label.getKey() + "=" + label.getValue();
-        add(byLabel.computeIfAbsent(name, _ -> FleetCounts.newBuilder()), counts(session));
+        add(byLabel.computeIfAbsent(name, _ -> FleetCounts.newBuilder()), session.counts());
       }
     }
     Stream<Machine> machines =
@@ -81,7 +81,7 @@ final class Headcount {
   }
 
   static FleetCounts total(Stream<Session> sessions) {
-    return sum(sessions.map(Headcount::counts));
+    return sum(sessions.map(Session::counts));
   }
 
   static FleetCounts sum(Stream<FleetCounts> parts) {
@@ -127,18 +127,6 @@ final class Headcount {
         .setServer(server)
         .setDraining(session.isDraining())
         .setSafeToStop(session.isSafeToStop())
-        .build();
-  }
-
-  private static FleetCounts counts(Session session) {
-    int busySlots = Math.clamp(session.status().getBusySlots(), 0, Limits.SLOTS);
-    return FleetCounts.newBuilder()
-        .setMachines(1)
-        .setIdleMachines(busySlots == 0 ? 1 : 0)
-        .setSlots(session.hello().getSlots())
-        .setBusySlots(busySlots)
-        .setQuarantined(session.status().getQuarantine().isEmpty() ? 0 : 1)
-        .setDraining(session.isDraining() ? 1 : 0)
         .build();
   }
 

@@ -72,7 +72,7 @@ final class Answers {
   }
 
   void add(List<ByteString> granted) {
-    var _ = soon();
+    var _ = gather(awaited == 0);
     for (ByteString lease : granted) {
       leases.add(lease);
       leaseBytes += lease.size();
@@ -94,7 +94,12 @@ final class Answers {
   /** The message for an expected answer. Unless it is urgent, it waits a little for the others. */
   ServerMessage.Builder answer(boolean urgent) {
     awaited--;
-    if (urgent || gatherMs == 0 || (awaited == 0 && !awaitsGrants.getAsBoolean())) {
+    return gather(urgent || (awaited == 0 && !awaitsGrants.getAsBoolean()));
+  }
+
+  /** The next message, which unless it is ready waits a little for the answers still to come. */
+  private ServerMessage.Builder gather(boolean ready) {
+    if (ready || gatherMs == 0) {
       return soon();
     }
     if (!gathering) {

@@ -82,6 +82,8 @@ final class Renewer {
     private @Nullable Renew[] commands = new Renew[partitions.count()];
 
     private Consumer<RenewalAnswer.Builder> caller = _ -> {};
+    private Consumer<RenewalAnswer.Builder> ifLate = _ -> {};
+    private boolean failed;
     private int awaited;
     private long dueMs;
 
@@ -95,6 +97,16 @@ final class Renewer {
           commandFor(job.partition(commands.length)).add(job, lease.getEpoch());
         }
       }
+    }
+
+    /** Is told if, after an answer that could not wait for them, all partitions confirm it. */
+    void onLateConfirmation(Consumer<RenewalAnswer.Builder> listener) {
+      ifLate =
+          late -> {
+            if (!failed) {
+              listener.accept(late);
+            }
+          };
     }
 
     /** With {@code hurry} the answer does not wait out an election. */
@@ -131,7 +143,7 @@ final class Renewer {
 
     @Override
     public void failed(Refusal refusal) {
-      answer.setUnconfirmed(true);
+      failed = true;
       arrive();
     }
 
@@ -147,8 +159,8 @@ final class Renewer {
 
     private void answer() {
       Consumer<RenewalAnswer.Builder> waiting = caller;
-      caller = _ -> {};
-      boolean unconfirmed = answer.getUnconfirmed() || awaited > 0;
+      caller = awaited > 0 ? ifLate : _ -> {};
+      boolean unconfirmed = failed || awaited > 0;
       waiting.accept(
           answer
               .setUnconfirmed(unconfirmed)

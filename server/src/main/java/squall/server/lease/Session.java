@@ -7,7 +7,9 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Credit;
+import squall.api.FleetCounts;
 import squall.api.Hello;
+import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
 import squall.api.ServerMessage;
@@ -42,6 +44,12 @@ public final class Session implements Pull.Taker, Credits.Asker {
   /** The last offer that was not closed. */
   private Offer offer = Offer.getDefaultInstance();
 
+  // Copied from its hello and status, or a census would wait for memory several times for each.
+  private final int slots;
+  private int busySlots;
+  private boolean quarantined;
+  private boolean leaving;
+
   private boolean offering;
   private boolean owesQuiet;
   private Order standingOrder = Order.ORDER_RESUME;
@@ -50,6 +58,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
     this.sessions = sessions;
     this.hello = hello;
+    slots = hello.getSlots();
     pull = Pull.standing(hello, this);
     answers = new Answers(sessions.loop, worker, pull::awaitsGrants);
   }
@@ -67,6 +76,8 @@ public final class Session implements Pull.Taker, Credits.Asker {
       long renewalId = message.getRenewal().getId();
       answers.expect();
       List<Integer> giveWay = sessions.sliceEnds.decide(this, message.getRenewal().getDueList());
+      // Or the workers of a slow cluster would go from server to server, and slow it further.
+      renewal.onLateConfirmation(late -> answers.next().addRenewals(late));
       renewal.send(
           true,
           answer ->
@@ -99,6 +110,9 @@ public final class Session implements Pull.Taker, Credits.Asker {
             ? brief(now)
             : now;
     sessions.statusBytes += status.getSerializedSize();
+    busySlots = Math.clamp(now.getBusySlots(), 0, Limits.SLOTS);
+    quarantined = !now.getQuarantine().isEmpty();
+    leaving = now.getLeaving();
   }
 
   /** For when a whole fleet fails many setups: the outputs that others keep stand for its own. */
@@ -125,18 +139,22 @@ public final class Session implements Pull.Taker, Credits.Asker {
     }
   }
 
-  /** Light saves ask ahead of need, so their credit can ride on an answer. */
   private void ask(Credit wanted) {
     Credit credit = sessions.credits.ask(this, wanted);
     if (credit != null) {
-      boolean rides = wanted.getQueue().isEmpty() && answers.isAwaited();
-      (rides ? answers.next() : answers.soon()).addCredits(credit);
+      grant(credit);
     }
   }
 
+  /**
+   * Credit for light saves rides on an answer, if one is on its way or the worker sends only when
+   * it renews. Messages of its own would add most load just when the server has too much.
+   */
   @Override
   public void grant(Credit credit) {
-    answers.soon().addCredits(credit);
+    boolean rides =
+        credit.getQueue().isEmpty() && (answers.isAwaited() || gatherMs == renewEveryMs);
+    (rides ? answers.next() : answers.soon()).addCredits(credit);
   }
 
   @Override
@@ -228,6 +246,18 @@ public final class Session implements Pull.Taker, Credits.Asker {
     return status;
   }
 
+  /** What it adds to the fleet's counts. */
+  public FleetCounts counts() {
+    return FleetCounts.newBuilder()
+        .setMachines(1)
+        .setIdleMachines(busySlots == 0 ? 1 : 0)
+        .setSlots(slots)
+        .setBusySlots(busySlots)
+        .setQuarantined(quarantined ? 1 : 0)
+        .setDraining(isDraining() ? 1 : 0)
+        .build();
+  }
+
   public Pull pull() {
     return pull;
   }
@@ -243,9 +273,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
 
   /** It was told to take no more jobs, or has said that it will not. */
   public boolean isDraining() {
-    return status.getLeaving()
-        || standingOrder == Order.ORDER_DRAIN
-        || standingOrder == Order.ORDER_LEAVE;
+    return leaving || standingOrder == Order.ORDER_DRAIN || standingOrder == Order.ORDER_LEAVE;
   }
 
   /** If it goes now, that is by somebody's plan. A reclaim warning is nobody's. */

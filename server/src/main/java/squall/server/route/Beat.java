@@ -11,7 +11,7 @@ public final class Beat {
   private static final int BEATS_FOR_GRANTS = 5;
 
   /** Reports wait longer where there are more links, so a server's entries a second stay level. */
-  private static final int PARTITIONS_FOR_A_GRANTS_WAIT = 10;
+  private static final int PARTITIONS_FOR_A_GRANTS_WAIT = 20;
 
   private final int beatsForReports;
   private final int manyWorkers;
@@ -20,7 +20,7 @@ public final class Beat {
   Beat(int partitions, int manyWorkers) {
     this.manyWorkers = Math.max(1, manyWorkers);
     beatsForReports =
-        BEATS_FOR_GRANTS * Math.clamp(Math.ceilDiv(partitions, PARTITIONS_FOR_A_GRANTS_WAIT), 2, 5);
+        BEATS_FOR_GRANTS * Math.clamp(Math.ceilDiv(partitions, PARTITIONS_FOR_A_GRANTS_WAIT), 1, 5);
   }
 
   public void setWorkers(int workers) {

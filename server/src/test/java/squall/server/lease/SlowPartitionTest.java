@@ -2,6 +2,7 @@ package squall.server.lease;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import squall.api.CheckpointRequest;
@@ -20,6 +22,7 @@ import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
 import squall.api.RenewRequest;
+import squall.api.RenewalAnswer;
 import squall.api.ServerMessage;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
@@ -91,6 +94,32 @@ final class SlowPartitionTest {
   }
 
   @Test
+  void aRenewalThatCommitsLateIsConfirmedWithTheNextAnswer() {
+    List<RenewalAnswer> heard = new ArrayList<>();
+    StreamObserver<WorkerMessage> stream =
+        service.work(listening(message -> heard.addAll(message.getRenewalsList())));
+    stream.onNext(
+        WorkerMessage.newBuilder().setHello(ToyMachine.hello("w", JOBS).setProtocol(2)).build());
+    cluster.partition(0).setCommitMs(2_700);
+    Lease lease = leases.getFirst();
+    for (int id = 1; id <= 2; id++) {
+      WorkerMessage.Builder message = WorkerMessage.newBuilder();
+      message
+          .getRenewalBuilder()
+          .setId(id)
+          .addLeasesBuilder()
+          .setJobId(lease.getJobId())
+          .setEpoch(lease.getEpoch());
+      stream.onNext(message.build());
+      cluster.advance(5_000);
+    }
+
+    assertThat(heard)
+        .extracting(RenewalAnswer::getId, RenewalAnswer::getUnconfirmed)
+        .containsExactly(tuple(1L, true), tuple(1L, false), tuple(2L, true));
+  }
+
+  @Test
   void renewalsPassTheCheckpointsThatAreHeldBackAndNameWhatIsLost() {
     cluster.partition(0).setCommitMs(600);
     List<CompletableFuture<Done>> saves = saveAll();
@@ -113,10 +142,14 @@ final class SlowPartitionTest {
   }
 
   private static StreamObserver<ServerMessage> collecting(List<Credit> granted) {
+    return listening(message -> granted.addAll(message.getCreditsList()));
+  }
+
+  private static StreamObserver<ServerMessage> listening(Consumer<ServerMessage> listener) {
     return new StreamObserver<>() {
       @Override
       public void onNext(ServerMessage message) {
-        granted.addAll(message.getCreditsList());
+        listener.accept(message);
       }
 
       @Override

@@ -42,6 +42,7 @@ import squall.server.dashboard.Dashboard;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
+import squall.server.host.transport.BatchedReads;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.Endpoint;
@@ -101,6 +102,7 @@ public final class ApiServer implements AutoCloseable {
     routes =
         new HttpRoutes(
             guard, tokens, new JsonExchange.SideThreads(sideThread, threads.background()));
+    workerLoops.forEach(loop -> loop.execute(new BatchedReads(loop, guard::openStreams)));
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
         "squall.connections.limit", "Connections past which more are refused.", connections::limit);
