@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -80,7 +81,16 @@ public final class PastRuns {
   private static void list(SquallClient client, String sweep, Consumer<Job> each) {
     List<String> reruns = client.sweep(sweep).getRerunsList();
     client.list(Selector.newBuilder().setId(sweep).build()).forEach(each);
-    reruns.forEach(rerun -> list(client, rerun, each));
+    for (String rerun : reruns) {
+      try {
+        list(client, rerun, each);
+      } catch (SquallException e) {
+        // A rerun with no results may have been deleted meanwhile.
+        if (e.code() != Status.Code.NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
   }
 
   private int place(String column) {

@@ -21,6 +21,7 @@ import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.ListJobsRequest;
 import squall.api.RerunRequest;
 import squall.api.Selector;
 import squall.api.Verb;
@@ -196,17 +197,42 @@ class GateTest {
         .containsExactly((long) seeds, (long) seeds);
   }
 
-  @Test
-  void aCountThatRacesTheWithdrawalOfARerunIsAnswered() {
-    String sweep = desk.submit(array("1-3"));
-    for (int leadMs = 0; leadMs < 20; leadMs++) {
-      String slip = rerun(id(sweep).putWhere("state", "queued"));
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_500})
+  void readsThatRaceTheDeletionOfARerunAreAnswered(int size) {
+    String sweep = desk.submit(array("1-" + size));
+    run(index -> index == 2);
+    Selector all = folded(sweep).build();
+    for (int leadMs = -30; leadMs < 20; leadMs++) {
+      String slip = rerun(id(sweep).putWhere("state", ENDED));
       desk.act(Verb.VERB_CANCEL, id(slip));
-      ActRequest.Builder delete = ActRequest.newBuilder().setVerb(Verb.VERB_DELETE);
-      var _ = desk.start(JobsService::act, delete.setSelector(id(slip)).build());
-      desk.cluster.advance(leadMs);
+      ActRequest delete =
+          ActRequest.newBuilder().setVerb(Verb.VERB_DELETE).setSelector(id(slip)).build();
+      desk.cluster
+          .world()
+          .after(
+              20 - leadMs,
+              () -> {
+                var _ = desk.start(JobsService::act, delete);
+              });
+      desk.cluster.advance(20);
 
-      assertThat(counts(folded(sweep)).getQueued()).isEqualTo(3);
+      var counts = desk.start(JobsService::count, all);
+      var page =
+          desk.start(
+              JobsService::listJobs,
+              ListJobsRequest.newBuilder().setSelector(all).setPageSize(size).build());
+      var failures =
+          desk.start(JobsService::failures, FailuresRequest.newBuilder().setSelector(all).build());
+
+      assertThat(desk.cluster.await(counts).getSucceeded()).isEqualTo(size - 1);
+      assertThat(desk.cluster.await(page).getJobsList())
+          .map(Job::getId)
+          .containsExactlyElementsOf(
+              IntStream.rangeClosed(1, size).mapToObj(i -> sweep + ":" + i).toList());
+      assertThat(desk.cluster.await(failures).getGroups(0).getExample()).isEqualTo(sweep + ":2");
+      desk.cluster.advance(100);
+      assertRefused(404, () -> counts(folded(slip)));
     }
   }
 

@@ -41,10 +41,9 @@ public final class Failures {
   }
 
   private CompletableFuture<FailuresReply> read(Question question) {
-    return finder
-        .resolve(question.target)
-        .thenCompose(
-            target -> Inquiry.answer(new Pages(finder, target), target.scope(), question.request));
+    return finder.read(
+        question.target,
+        target -> Inquiry.answer(new Pages(finder, target), target.scope(), question.request));
   }
 
   /** Every scope lies in the target's partitions, as a sweep's reruns are laid out like it. */

@@ -1,9 +1,11 @@
 package squall.server.jobs.find;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import squall.api.Counts;
@@ -107,37 +109,50 @@ public final class Finder {
     return job == null ? checkKeys(target) : checkKeys(target).thenCompose(_ -> job(job, true));
   }
 
-  /** Checks a target, and gives it with the reruns that it is to fold in. */
-  public CompletableFuture<Target> resolve(Target target) {
-    return check(target)
-        .thenCompose(
-            _ ->
-                target.withReruns()
-                    ? descendants(List.of(target.batch())).thenApply(target::folding)
-                    : completedFuture(target));
+  /**
+   * Checks a target, and reads it with the reruns that it is to fold in. If one of those is deleted
+   * meanwhile, the read starts again, so it must keep nothing from one run to the next.
+   */
+  public <T> CompletableFuture<T> read(Target named, Function<Target, CompletableFuture<T>> read) {
+    return check(named)
+        .thenCompose(_ -> resolve(named))
+        .thenCompose(target -> read(named, target, read));
+  }
+
+  private <T> CompletableFuture<T> read(
+      Target named, Target target, Function<Target, CompletableFuture<T>> read) {
+    return read.apply(target)
+        .exceptionallyCompose(
+            failure ->
+                Refusal.Kind.NOT_FOUND.explains(failure)
+                    ? resolve(named)
+                        .thenCompose(
+                            now ->
+                                now.equals(target) ? failedFuture(failure) : read(named, now, read))
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<Target> resolve(Target named) {
+    return named.withReruns()
+        ? descendants(List.of(named.batch())).thenApply(named::folding)
+        : completedFuture(named);
   }
 
   /** Checks a target, and counts its jobs by state. */
   public CompletableFuture<Counts> count(Target named) {
-    Counts.Builder sum = Counts.newBuilder().setFilteredByState(named.isByState());
+    return read(named, this::sum);
+  }
+
+  private CompletableFuture<Counts> sum(Target target) {
+    Counts.Builder sum = Counts.newBuilder().setFilteredByState(target.isByState());
+    if (target.withReruns()) {
+      sum.setReruns(target.scope().getRerunsCount());
+    }
     Scan scan =
         new Scan(
             page -> Query.newBuilder().setCount(page),
             reply -> JobCounts.add(sum, reply.getCounts()));
-    return resolve(named)
-        .thenCompose(
-            target -> {
-              if (target.withReruns()) {
-                sum.setReruns(target.scope().getRerunsCount());
-              }
-              return scan(target, scan)
-                  .thenApply(_ -> sum.build())
-                  .exceptionallyCompose(
-                      failure ->
-                          sum.getReruns() > 0 && Refusal.Kind.NOT_FOUND.explains(failure)
-                              ? count(named) // A rerun was withdrawn meanwhile.
-                              : CompletableFuture.failedFuture(failure));
-            });
+    return scan(target, scan).thenApply(_ -> sum.build());
   }
 
   /** The reruns of some sweeps that share a home, and theirs. */

@@ -20,7 +20,7 @@ import squall.server.jobs.input.Checks;
  * everything. The keys of its filter are in lower case.
  *
  * @param job set if it names one job
- * @param withReruns whether it folds in a sweep's reruns, which {@link Finder#resolve} then finds
+ * @param withReruns whether it folds in a sweep's reruns, which {@link Finder#read} then finds
  * @param partitions those that may hold its jobs
  */
 public record Target(

@@ -34,18 +34,19 @@ public record Listing(Finder finder) {
         Target.foldable(request.getSelector(), finder.partitionCount())
             .outsideSweeps(request.getOutsideSweeps())
             .stripe(request.getStripe(), stripes);
-    ReplyPage<EncodedJob> page =
-        new ReplyPage<>(
-            Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL),
-            Math.min(ReplyPage.BYTES, Caller.PAGE_BYTES.get()));
+    int pageJobs = Checks.pageSize(request.getPageSize(), DEFAULT_PAGE, Limits.ITEMS_IN_CALL);
+    var pageBytes = Math.min(ReplyPage.BYTES, Caller.PAGE_BYTES.get());
     if (request.getOldestRunning() && target.withReruns()) {
       throw INVALID.because("The oldest running jobs are listed for one sweep at a time.");
     }
     return () ->
-        finder
-            .resolve(target)
-            .thenCompose(resolved -> fill(request, resolved, page))
-            .thenApply(next -> reply(page.jobs(), next, request.getEncoded()));
+        finder.read(
+            target,
+            resolved -> {
+              ReplyPage<EncodedJob> page = new ReplyPage<>(pageJobs, pageBytes);
+              return fill(request, resolved, page)
+                  .thenApply(next -> reply(page.jobs(), next, request.getEncoded()));
+            });
   }
 
   private static ListJobsReply reply(List<EncodedJob> jobs, String next, boolean encoded) {
