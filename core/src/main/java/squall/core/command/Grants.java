@@ -2,6 +2,7 @@ package squall.core.command;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.Lengths;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.query.JobViews;
@@ -65,10 +66,10 @@ public final class Grants {
     }
     long stopAt = grant.getEnoughBytes() == 0 ? 0 : Math.max(0, bytesLeft - grant.getEnoughBytes());
     while (left > 0 && lane.waiting() > 0 && bytesLeft > stopAt && skipsLeft > 0) {
-      if (lane.length() < grant.getMinLength()) {
+      Batch batch = batches.find(lane.firstBatch());
+      if (lane.length() < grant.getMinLength() && keepsInStep(lane, batch)) {
         break;
       }
-      Batch batch = batches.find(lane.firstBatch());
       Bucket bucket = batch == null ? null : batch.bucket(lane.bucketKind(batch));
       if (batch == null || bucket == null) {
         lane.removeFirst();
@@ -82,6 +83,17 @@ public final class Grants {
         describe(job, answer);
       }
     }
+  }
+
+  /**
+   * Whether a grant stops where another partition has a longer job. While jobs are still being
+   * freed by an {@code after_each}, every partition keeps getting a few longer ones, and each grant
+   * would stop after those few. A job whose slice is over still waits for new ones.
+   */
+  private static boolean keepsInStep(Lane lane, @Nullable Batch batch) {
+    return batch == null
+        || !batch.hasAwaiting()
+        || (batch.sliceMs() != 0 && lane.length() < Lengths.UNSLICED);
   }
 
   /** Describing changes nothing, so the replica is sound however it fails. */

@@ -294,7 +294,7 @@ public final class Batch {
     return awaitingBuckets().mapToInt(bucket -> bucket.jobs().getCardinality()).sum();
   }
 
-  boolean hasAwaiting() {
+  public boolean hasAwaiting() {
     return awaitingBuckets().findAny().isPresent();
   }
 

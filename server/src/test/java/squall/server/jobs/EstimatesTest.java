@@ -10,7 +10,10 @@ import static squall.server.jobs.Desk.queue;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,8 @@ import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.api.SweepOptions;
 import squall.api.Verb;
+import squall.core.model.JobId;
+import squall.core.model.Lengths;
 import squall.server.ToyMachine;
 
 class EstimatesTest {
@@ -96,6 +101,36 @@ class EstimatesTest {
     desk.end(leases, lease -> Integer.parseInt(lease.getCommand(1)) % 3 == 0 ? "failed" : "");
     desk.call(JobsService::rerun, RerunRequest.newBuilder().setSelector(id(sweep)).build());
     assertLongestFirst(IntStream.rangeClosed(1, count).filter(index -> index % 3 == 0), 25);
+  }
+
+  @Test
+  void jobsThatAreStillBeingFreedFillAPullFromOnePartitionAndAreInStepOnceAllAreFree() {
+    String tests = desk.submit(Desk.array("1-3000"));
+    List<Lease> running = desk.lease(3_000);
+    submit(3_000, BY_COLUMN, index -> row(index + "s"), job("run", "{index}").setAfterEach(tests));
+    desk.end(running.stream().filter(lease -> lease.getIndex() % 64 != 0).toList(), _ -> "");
+    desk.cluster.advance(1_000);
+
+    List<Integer> first = indexes(desk.lease(200));
+    int partitions = 4;
+    assertThat(first)
+        .hasSize(200)
+        .isSortedAccordingTo(Comparator.comparingInt(index -> -Lengths.of(index * 1_000L)));
+    assertThat(
+            first.stream()
+                .map(
+                    index ->
+                        Objects.requireNonNull(JobId.parse(tests + ":" + index, partitions))
+                            .partition(partitions))
+                .distinct())
+        .hasSize(1);
+
+    desk.end(running.stream().filter(lease -> lease.getIndex() % 64 == 0).toList(), _ -> "");
+    desk.cluster.advance(1_000);
+    List<Integer> next = indexes(desk.lease(200));
+    List<Integer> rest = indexes(desk.lease(3_000));
+    assertThat(Lengths.of(Collections.min(next) * 1_000L))
+        .isGreaterThanOrEqualTo(Lengths.of(Collections.max(rest) * 1_000L));
   }
 
   @Test
