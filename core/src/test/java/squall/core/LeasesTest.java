@@ -75,6 +75,16 @@ class LeasesTest {
   }
 
   @Test
+  void aWorkerThatIgnoresAProvisionalFailureLeavesItInTheAttempts() {
+    JobId job = shard.submitOne(spec());
+    failProvisionally(shard.lease());
+    shard.letLeasesLapse();
+    shard.complete(shard.lease(), 0, "");
+
+    assertThat(shard.job(job).getAttempts(0).getDetail()).contains("failed with exit code 3");
+  }
+
+  @Test
   void aMachineThatDoubtsItselfTakesBackItsProvisionalResult() {
     shard.submitOne(spec());
     Lease lease = shard.lease();

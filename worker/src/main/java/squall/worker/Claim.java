@@ -152,6 +152,12 @@ final class Claim {
     return decidedAtMs + (byExitCode ? Runner.SHUTDOWN_RACE_MS : 0);
   }
 
+  /** Such an exit is no verdict, but the job's history keeps it. */
+  void noteExitAtShutdown(Ending exit) {
+    String detail = "it exited with code " + exit.exitCode() + " as its machine was leaving";
+    releaseMark = release -> release.setDetail(detail);
+  }
+
   boolean hasSaved() {
     return sequence > 0;
   }

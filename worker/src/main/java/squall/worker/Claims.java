@@ -201,6 +201,7 @@ final class Claims {
       Ending voided = claim.verdict;
       if (voided != null && scheduler.nowMs() < claim.verdictStandsAtMs()) {
         claim.verdict = null;
+        claim.noteExitAtShutdown(voided);
         if (claim.run == null) {
           release(claim, voided);
         } else {
@@ -373,6 +374,7 @@ final class Claims {
     public void decided(Ending soFar) {
       if (claim.verdict == null) {
         if (shuttingDown && soFar.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
+          claim.noteExitAtShutdown(soFar);
           return;
         }
         claim.decidedAtMs = scheduler.nowMs();

@@ -298,7 +298,10 @@ final class FakeCluster implements Witness {
           boolean held = job.isHeldWith(report.getRelease().getEpoch());
           if (held) {
             job.endedAtMs = time.nowMs();
-            job.endAttempt(report.getRelease().getOutcome(), JobState.JOB_STATE_QUEUED);
+            job.endAttempt(
+                report.getRelease().getOutcome(),
+                report.getRelease().getDetail(),
+                JobState.JOB_STATE_QUEUED);
           }
           yield held;
         }

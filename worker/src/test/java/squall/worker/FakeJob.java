@@ -60,7 +60,12 @@ final class FakeJob {
   }
 
   void endAttempt(Outcome outcome, JobState next) {
-    attempts.add(Attempt.newBuilder().setWorker(holder).setOutcome(outcome).build());
+    endAttempt(outcome, "", next);
+  }
+
+  void endAttempt(Outcome outcome, String detail, JobState next) {
+    attempts.add(
+        Attempt.newBuilder().setWorker(holder).setOutcome(outcome).setDetail(detail).build());
     state = next;
   }
 }

@@ -32,6 +32,7 @@ class VerdictsTest {
     machine.worker.shutDown();
     time.advance(20_000);
     assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+    assertThat(job.attempts.getFirst().getDetail()).contains("exited with code " + exitCode);
   }
 
   @Test

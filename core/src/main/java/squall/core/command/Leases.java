@@ -206,9 +206,19 @@ public final class Leases {
     }
     Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_LOST);
     if (job.hasProvisionalResult()) {
-      attempt.setDetail("The command had ended. The next attempt only records how.");
+      attempt.setDetail(describe(ledger.provisionalResult(job)));
     }
     ledger.requeue(job, attempt, 0);
+  }
+
+  /** This stays in the job's history even if its next worker ignores the result and runs it. */
+  private static String describe(Verdict provisional) {
+    String how = provisional.getOutcome() == Outcome.OUTCOME_SUCCEEDED ? "ended" : "failed";
+    return "The command had "
+        + how
+        + " with exit code "
+        + provisional.getExitCode()
+        + ". The next attempt only records that.";
   }
 
   private static boolean isRelease(Verdict verdict) {

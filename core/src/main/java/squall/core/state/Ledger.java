@@ -202,6 +202,11 @@ public final class Ledger {
     provisionalResults.put(job, verdict);
   }
 
+  /** The job must have one. */
+  public Verdict provisionalResult(Started job) {
+    return provisionalResults.of(job);
+  }
+
   public void dropProvisionalResult(Started job) {
     provisionalResults.drop(job);
   }
