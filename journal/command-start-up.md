@@ -23,7 +23,8 @@ of 12, on a busy machine, so the gain is near the noise). Mapping the cache at a
 
 Rewriting picocli's classes as Java 8 bytecode, with the JDK's class-file API, lets the cache hold them: `status` went from 0.20 to
 0.16 s, and `submit` from 0.22 to 0.17 s (medians of 12, on five cores with no other work). We left it out at first, since a release would carry an
-altered library. The build now does it, for [the worker's sake](worker-footprint.md#cpu-until-the-first-job).
+altered library. The build now does it, for [the worker's sake](worker-footprint.md#cpu-until-the-first-job). picocli's licence, Apache 2.0, allows that
+if each changed file says so. So each class carries a notice in an attribute, and the jar and the archives have a `NOTICE`.
 
 A wrong turn: training at first ran its stand-in server in the same JVM. Every cached class is linked at every start, so
 once the stand-in made certificates, each command verified Bouncy Castle's signed jar, for about 0.1 s. It now has a JVM of

@@ -27,6 +27,8 @@ full=("$dir/with space"/squall-[0-9]*/bin/squall)
 small=("$dir/with space"/squall-worker-*/bin/squall)
 cmp "$checkout/CHANGELOG.md" "${full[0]%/bin/squall}/CHANGELOG.md"
 cmp "$checkout/CHANGELOG.md" "${small[0]%/bin/squall}/CHANGELOG.md"
+cmp "$checkout/NOTICE" "${full[0]%/bin/squall}/NOTICE"
+cmp "$checkout/NOTICE" "${small[0]%/bin/squall}/NOTICE"
 
 # With this flag Java refuses to start if a cache did not survive the move.
 export SQUALL_JAVA_OPTS=-XX:AOTMode=on

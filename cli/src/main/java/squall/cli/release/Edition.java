@@ -62,6 +62,7 @@ enum Edition {
           List.of(
               "CHANGELOG.md",
               "LICENSE",
+              "NOTICE",
               "README.md",
               "clients",
               "deploy",
@@ -72,6 +73,7 @@ enum Edition {
           List.of(
               "CHANGELOG.md",
               "LICENSE",
+              "NOTICE",
               "deploy/boot-worker.sh",
               "deploy/systemd/squall-worker.service");
     };
