@@ -50,7 +50,7 @@ final class JobOptions {
       order = 104,
       description =
           "Start once this job or sweep has succeeded, counting reruns and waivers; be cancelled if"
-              + " it does not. Repeat it to wait for several.")
+              + " it ends otherwise. Repeat it to wait for several.")
   private List<String> after = new ArrayList<>();
 
   @Option(
