@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
@@ -91,8 +93,9 @@ class CounterexamplesTest {
     cluster.write(a, 1);
   }
 
-  @Test
-  void aPollGoesRoundAgainIfAMemberRestartsBetweenItsRounds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPollGoesRoundAgainIfAMemberRestartsBetweenItsRounds(boolean reboots) {
     wires.blockPulses();
     b.losePower();
     b.start();
@@ -112,7 +115,11 @@ class CounterexamplesTest {
     cluster.world.runFor(300);
     assertThat(rounds).hasSize(3);
 
-    c.kill();
+    if (reboots) {
+      c.losePower();
+    } else {
+      c.kill();
+    }
     c.start();
     wires.open();
     wires.await(sent -> sent.from(b) && sent.isRaft());
@@ -123,7 +130,8 @@ class CounterexamplesTest {
                 .filter(sent -> sent.from(b) && sent.message().getPoll().getEntryAfter() > 0))
         .extracting(sent -> sent.message().getPoll().getNonce())
         .doesNotContain(rounds.get(0), rounds.get(1))
-        .satisfies(nonces -> assertThat(nonces.stream().distinct()).hasSize(2));
+        .satisfies(
+            nonces -> assertThat(nonces.stream().distinct()).hasSizeBetween(2, reboots ? 4 : 2));
   }
 
   @Test

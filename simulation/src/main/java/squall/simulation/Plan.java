@@ -90,8 +90,7 @@ record Plan(
         pick(random, 1, 4, usual.jobsInFlight(), usual.jobsInFlight()),
         random.nextInt(2),
         random.nextInt(6) == 0 ? shareOfHeap(random, 2, 20) : usual.startedShare(),
-        // The settings of the queues and pools may take 47 KiB, and leave a fifth free.
-        random.nextInt(6) == 0 ? shareOfHeap(random, 59, 80) : usual.lanesShare());
+        random.nextInt(6) == 0 ? shareOfHeap(random, 40, 80) : usual.lanesShare());
   }
 
   private static double shareOfHeap(RandomGenerator random, int leastKib, int mostKib) {

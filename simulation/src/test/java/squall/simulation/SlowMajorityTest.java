@@ -45,6 +45,7 @@ final class SlowMajorityTest {
     List<SimWorker> dead = workers.subList(0, 4);
 
     lab.servers().getLast().crash(Crash.POWER_LOSS, HOUR_MS);
+    lab.sim.stage().audit().expectSlowCommits();
     lab.servers().subList(0, slowServers).forEach(slowDown);
     dead.forEach(SimWorker::vanish);
 

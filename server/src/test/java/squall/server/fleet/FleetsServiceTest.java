@@ -164,12 +164,12 @@ class FleetsServiceTest {
     fleet.submit(job("q", FOR_EVER_MS), 24);
     cluster.advance(10_000);
     fleet.machines.subList(0, 2).forEach(ToyMachine::vanish);
-    cluster.advance(10_000);
+    cluster.advance(8_000);
     var all = TimelineRequest.getDefaultInstance();
     var samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
     assertThat(samples.stream().mapToInt(Sample::getLosses).sum()).isEqualTo(2);
 
-    cluster.advance(30_000);
+    cluster.advance(27_000);
     samples = cluster.call(cluster.front(0).fleets()::getTimeline, all).getSamplesList();
     assertThat(samples.stream().mapToInt(Sample::getRequeues).sum()).isEqualTo(8);
     assertThat(samples.getLast().getQueued()).isEqualTo(8);

@@ -46,6 +46,11 @@ public final class Audit {
     return starts;
   }
 
+  /** From now on a server may answer pulses long before it has written or applied an entry. */
+  public void expectSlowCommits() {
+    leases.forEach(LeaseRules::expectSlowCommits);
+  }
+
   public CutRules cuts() {
     return cuts;
   }

@@ -31,6 +31,12 @@ import squall.platform.sim.World;
  * it knows the moment at which a lease ends, and the rulings that never reached anyone.
  */
 final class LeaseRules {
+  /**
+   * The most that the lease clock may count of a time in which the partition commits nothing, or of
+   * the time before a renewal that was slow to commit.
+   */
+  private static final long IN_FLIGHT_MS = 2_000;
+
   private static final long LATE_MS = 3_000;
 
   private static final ByteString MADE_WAY = ByteString.copyFromUtf8("it made way");
@@ -44,10 +50,7 @@ final class LeaseRules {
   private final Trace trace;
   private final Truth truth;
   private final int leaseMs;
-
-  /** */
-  private final long inFlightMs;
-
+  private long inFlightMs = IN_FLIGHT_MS;
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private final Map<JobId, Verdict> provisional = new HashMap<>();
@@ -64,7 +67,11 @@ final class LeaseRules {
     this.trace = trace;
     this.truth = truth;
     this.leaseMs = leaseMs;
-    inFlightMs = leaseMs / 3L + Partition.TICK_MS;
+  }
+
+  /** A leader that hears a slow majority keeps time, with up to a third of a lease in flight. */
+  void expectSlowCommits() {
+    inFlightMs = Math.max(IN_FLIGHT_MS, leaseMs / 3L + Partition.TICK_MS);
   }
 
   /** A job's first lease may then carry what an attempt in the original cluster left. */

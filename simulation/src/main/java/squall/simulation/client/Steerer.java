@@ -60,11 +60,12 @@ public final class Steerer {
             .setName(stage.any(Campaign.QUEUES))
             .setMaxRunning(stage.oneIn(5) ? 0 : stage.between(2, 6))
             .build();
-    wire.<Queue>demand(
+    wire.<Queue>offer(
         "A cap",
         Check.MAY_START,
         (front, caller) -> front.fleets().setQueue(request, caller),
-        _ -> {});
+        _ -> {},
+        () -> stage.trace().count("caps refused for memory", 1));
   }
 
   public void sizePool(String pool) {

@@ -69,22 +69,13 @@ public final class Tidier {
     }
   }
 
-  /** Submits, but gives up if a server has no memory for more waiting jobs. */
   private void offer(SubmitSweepRequest request, Consumer<String> done, Runnable noRoom) {
-    wire.<SubmitSweepReply>call(
+    wire.<SubmitSweepReply>offer(
+        "A submission",
+        Check.KEYS,
         (front, caller) -> front.jobs().submitSweep(request, caller),
-        reply -> {
-          if (reply.isShortOfMemoryForWaitingJobs()) {
-            noRoom.run();
-          } else if (reply.isInDoubt() || reply.isOverloaded()) {
-            stage.after(stage.between(20, 600), () -> offer(request, done, noRoom));
-          } else {
-            stage.trace().require(reply.isOk(), Check.KEYS, "A submission got %s", reply);
-            if (reply.isOk()) {
-              done.accept(reply.value().getId());
-            }
-          }
-        });
+        reply -> done.accept(reply.value().getId()),
+        noRoom);
   }
 
   private void end(String build, boolean cancel, Runnable done) {

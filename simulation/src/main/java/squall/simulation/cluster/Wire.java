@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import squall.server.Front;
 import squall.simulation.check.Check;
@@ -65,16 +66,20 @@ public final class Wire {
 
   /** Repeats a call at one server after another, until the answer is not "try again". */
   public <T> void insist(Call<T> call, Consumer<Reply<T>> done) {
+    insist(call, _ -> false, done);
+  }
+
+  private <T> void insist(Call<T> call, Predicate<Reply<T>> givesUp, Consumer<Reply<T>> done) {
     insisting++;
     call(
         call,
         reply -> {
-          if (reply.isInDoubt() || reply.isOverloaded()) {
+          if ((reply.isInDoubt() || reply.isOverloaded()) && !givesUp.test(reply)) {
             stage.after(
                 stage.between(20, 600),
                 () -> {
                   insisting--;
-                  insist(call, done);
+                  insist(call, givesUp, done);
                 });
           } else {
             insisting--;
@@ -85,14 +90,29 @@ public final class Wire {
 
   /** Insists on a call that no server has a reason to refuse. */
   public <T> void demand(String what, Check check, Call<T> call, Consumer<Reply<T>> done) {
+    insist(call, reply -> requireOk(what, check, reply, done));
+  }
+
+  /** The same, but it gives up if a server has no memory for more queues or waiting jobs. */
+  public <T> void offer(
+      String what, Check check, Call<T> call, Consumer<Reply<T>> done, Runnable noRoom) {
     insist(
         call,
+        Reply::isShortOfMemoryForWaitingJobs,
         reply -> {
-          stage.trace().require(reply.isOk(), check, "%s got %s", what, reply);
-          if (reply.isOk()) {
-            done.accept(reply);
+          if (reply.isShortOfMemoryForWaitingJobs()) {
+            noRoom.run();
+          } else {
+            requireOk(what, check, reply, done);
           }
         });
+  }
+
+  private <T> void requireOk(String what, Check check, Reply<T> reply, Consumer<Reply<T>> done) {
+    stage.trace().require(reply.isOk(), check, "%s got %s", what, reply);
+    if (reply.isOk()) {
+      done.accept(reply);
+    }
   }
 
   int drawDelayMs() {

@@ -61,6 +61,9 @@ public final class Nemesis {
   public void cause(Fault fault) {
     int leaseMs = stage.setup().leaseMs();
     int workerMs = stage.between(leaseMs / 4, leaseMs * 3 / 2);
+    if (fault == Fault.SLOW_DISK || fault == Fault.STALLED_DISK || fault == Fault.SLOW_PROCESSOR) {
+      stage.audit().expectSlowCommits();
+    }
     switch (fault) {
       case CRASH -> crash(target(), anyCrash(), spells.anyLengthMs());
       case CRASH_MID_WRITE -> crashMidWrite(servers.any());
