@@ -13,9 +13,10 @@ class Pooler(Engineer):
 
     def campaign(self) -> None:
         pool, whole = self.queue, {"queue": self.queue}
-        sweep = self.sweep(self.some_size(), pool=pool, queue=f"{pool}-other")
+        # Above all other campaigns, so that nothing but the pool keeps its jobs waiting.
+        sweep = self.sweep(self.some_size(), pool=pool, queue=f"{pool}-other", priority=4)
         for _ in range(8):
-            self.submit(2, pool=pool, priority=self.dice.randint(-1, 0))
+            self.submit(2, pool=pool, priority=self.dice.randint(4, 5))
         for size in (self.dice.randint(3, 6), self.dice.randint(1, 2), self.dice.randint(2, 4), 1):
             self.insist("/v1/pools", {"name": pool, "size": size})
             self.watch(whole, 1, 4)
