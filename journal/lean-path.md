@@ -60,6 +60,8 @@ Saves that have waited all come at once when the level rises, and the level lear
 queue. On other VMs x1.25 then gave 653 ms and 31 s, so **checkpoints are still slower near saturation than before.** Credit stays for what it does past
 capacity. Whether that is the better trade is not settled: it needs alternating runs on quiet machines.
 
+[Load that feeds itself](load-that-feeds-itself.md) carries on from here.
+
 ## Twice the capacity, and a lost server
 
 With checkpoints held back, renewals alone kept the two servers so busy that the lease clock ran slow. The longest requeue took 98 s at x2 and 113 s at x2.5, which breaks promise 5.
