@@ -31,7 +31,7 @@ void main(String[] args) throws InterruptedException {
             Executors.newSingleThreadScheduledExecutor(), Throwable::printStackTrace);
     NetworkLink link = new NetworkLink(channels, scheduler);
     String name = "timer-" + ProcessHandle.current().pid() + "-" + i;
-    Settings settings = new Settings(name, slots, 0, Map.of(), List.of(), Duration.ZERO);
+    Settings settings = new Settings(name, slots, 0, Map.of(), List.of(), Map.of(), Duration.ZERO);
     Runner runner =
         (lease, events) ->
             start(scheduler, scheduler.random().nextLong(shortestMs, longestMs + 1), lease, events);

@@ -4,6 +4,7 @@ STOP_SIGNAL=QUIT
 # shellcheck source=bench/peers/common.sh
 source "$(dirname "$0")/common.sh"
 export QUEUES=${QUEUES:-8} BATCH=${BATCH:-200} SUBMITTERS=${SUBMITTERS:-1} WORKERS=${WORKERS:-2}
+export SCHEMA=${SCHEMA:-plain} FILL=${FILL:-100}
 export WINDOW=${WINDOW:-$((2 * BATCH * (SUBMITTERS + WORKERS)))}
 conda_install postgresql 18.6
 BIN=$DIR/postgresql/bin
@@ -38,4 +39,4 @@ for n in 1 2; do
 done
 quorum() { [ "$("$BIN/psql" -Atd "$PRIMARY" -c "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'")" = 2 ]; }
 await quorum
-drive postgres "$("$BIN/postgres" -V | cut -d' ' -f3) batch=$BATCH submitters=$SUBMITTERS workers=$WORKERS"
+drive postgres "$("$BIN/postgres" -V | cut -d' ' -f3) schema=$SCHEMA fill=$FILL batch=$BATCH submitters=$SUBMITTERS workers=$WORKERS"

@@ -12,40 +12,11 @@ import java.util.List;
 import org.postgresql.PGConnection;
 
 /**
- * Each queue is one table, claimed with FOR UPDATE SKIP LOCKED. Checkpoints and completions are
+ * Each queue has its own tables, and is claimed with FOR UPDATE SKIP LOCKED. Checkpoints and completions are
  * fenced by the epoch. Every step is one statement and one quorum commit for up to BATCH jobs.
- * States: 0 queued, 1 running, 2 done.
  */
 final class PostgresPeer implements Peer {
-  // The partial index serves claims, and would serve a sweep for expired leases.
-  private static final String SCHEMA =
-      """
-      CREATE TABLE $jobs (id bigint PRIMARY KEY, lease_until timestamptz, epoch int NOT NULL DEFAULT 0,
-        state smallint NOT NULL DEFAULT 0, checkpoints smallint NOT NULL DEFAULT 0,
-        payload bytea NOT NULL, checkpoint bytea, result bytea);
-      CREATE INDEX ON $jobs (state, id) WHERE state < 2\
-      """;
-  private static final String SUBMIT =
-      "INSERT INTO $jobs (id, payload) SELECT * FROM unnest(?::bigint[], ?::bytea[])";
-  private static final String CLAIM =
-      """
-      UPDATE $jobs SET state = 1, epoch = epoch + 1, lease_until = now() + interval '60 s'
-      WHERE ctid = ANY (ARRAY(SELECT ctid FROM $jobs WHERE state = 0 ORDER BY id LIMIT ? FOR UPDATE SKIP LOCKED))
-      RETURNING id, epoch, payload, checkpoint\
-      """;
-  private static final String FENCED =
-      """
-       FROM unnest(?::bigint[], ?::int[], ?::bytea[]) AS w (id, epoch, data)
-      WHERE j.id = w.id AND j.epoch = w.epoch AND j.lease_until IS NOT NULL\
-      """;
-  private static final String CHECKPOINT =
-      "UPDATE $jobs j SET checkpoint = w.data, checkpoints = checkpoints + 1,"
-          + " lease_until = now() + interval '60 s'"
-          + FENCED;
-  private static final String COMPLETE =
-      "UPDATE $jobs j SET state = 2, result = w.data, checkpoint = NULL, lease_until = NULL"
-          + FENCED;
-
+  private final PostgresSchema schema = PostgresSchema.named(System.getenv("SCHEMA"));
   private final Run run;
   private final int batch = Run.setting("BATCH");
 
@@ -58,7 +29,7 @@ final class PostgresPeer implements Peer {
     try (Connection db = connect();
         Statement statement = db.createStatement()) {
       for (int q = 0; q < run.queues; q++) {
-        statement.execute(sql(SCHEMA, q));
+        statement.execute(sql(schema.tables(), q));
       }
     }
     for (int q = 0; q < run.queues; q++) {
@@ -74,7 +45,7 @@ final class PostgresPeer implements Peer {
 
   private void submit(int queue) throws Exception {
     Connection db = connect(); // stays open so that its backend's CPU time stays visible
-    PreparedStatement insert = db.prepareStatement(sql(SUBMIT, queue));
+    PreparedStatement insert = db.prepareStatement(sql(schema.submit(), queue));
     long[] ids = new long[batch];
     for (long first; (first = run.reserve(queue, batch)) >= 0; ) {
       for (int i = 0; i < batch; i++) {
@@ -92,9 +63,9 @@ final class PostgresPeer implements Peer {
 
   private void work(int queue) throws Exception {
     Connection db = connect();
-    PreparedStatement claim = db.prepareStatement(sql(CLAIM, queue));
-    PreparedStatement checkpoint = db.prepareStatement(sql(CHECKPOINT, queue));
-    PreparedStatement complete = db.prepareStatement(sql(COMPLETE, queue));
+    PreparedStatement claim = db.prepareStatement(sql(schema.claim(), queue));
+    PreparedStatement checkpoint = db.prepareStatement(sql(schema.checkpoint(), queue));
+    PreparedStatement complete = db.prepareStatement(sql(schema.complete(), queue));
     claim.setInt(1, batch);
     while (true) {
       List<Lease> leases = new ArrayList<>();
@@ -162,7 +133,7 @@ final class PostgresPeer implements Peer {
   }
 
   private static String sql(String template, int queue) {
-    return template.replace("$jobs", "jobs" + queue);
+    return template.replace("$jobs", "jobs" + queue).replace("$fill", "" + Run.setting("FILL"));
   }
 
   private Connection connect() throws SQLException {
