@@ -63,7 +63,8 @@ void main(String[] args) throws Exception {
     List<Reader> readers =
         IntStream.range(0, CLIENTS).mapToObj(i -> reader(protocol, i, new File(args[2]))).toList();
     // Until the compilers are done.
-    Stream.of(lowRate, highRate, highRate).forEach(rate -> read(readers, ids, rate, seconds, servers));
+    Stream.of(lowRate, highRate, highRate)
+        .forEach(rate -> read(readers, ids, rate, seconds, servers));
     for (int round = 0; round < Integer.parseInt(args[6]); round++) {
       Spell low = read(readers, ids, lowRate, seconds, servers);
       Spell high = read(readers, ids, highRate, seconds, servers);
@@ -157,7 +158,8 @@ Spell read(
           .get(random.nextInt(CLIENTS))
           .apply(ids.get(number))
           .whenComplete(
-              (text, _) -> (text != null && text.contains(name(number)) ? right : wrong).increment());
+              (text, _) ->
+                  (text != null && text.contains(name(number)) ? right : wrong).increment());
     }
     java.util.concurrent.locks.LockSupport.parkNanos(MILLISECONDS.toNanos(1));
   }

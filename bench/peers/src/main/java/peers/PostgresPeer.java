@@ -12,8 +12,9 @@ import java.util.List;
 import org.postgresql.PGConnection;
 
 /**
- * Each queue has its own tables, and is claimed with FOR UPDATE SKIP LOCKED. Checkpoints and completions are
- * fenced by the epoch. Every step is one statement and one quorum commit for up to BATCH jobs.
+ * Each queue has its own tables, and is claimed with FOR UPDATE SKIP LOCKED. Checkpoints and
+ * completions are fenced by the epoch. Every step is one statement and one quorum commit for up to
+ * BATCH jobs.
  */
 final class PostgresPeer implements Peer {
   private final PostgresSchema schema = PostgresSchema.named(System.getenv("SCHEMA"));

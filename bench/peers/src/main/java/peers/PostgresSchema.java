@@ -42,7 +42,9 @@ record PostgresSchema(
           RENEW + ", checkpoint = w.data" + FENCED,
           END + ", checkpoint = NULL" + FENCED);
 
-  /** Payloads and checkpoints are written once, to tables of their own. Only a narrow row changes. */
+  /**
+   * Payloads and checkpoints are written once, to tables of their own. Only a narrow row changes.
+   */
   private static final PostgresSchema SPLIT =
       new PostgresSchema(
           JOBS.formatted("")

@@ -14,7 +14,6 @@ import squall.api.Row;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.model.Store;
-import squall.core.proto.Page;
 import squall.core.proto.RawRow;
 import squall.core.proto.RowsRecord;
 import squall.core.proto.StagePages;
@@ -55,12 +54,12 @@ public final class Rows {
   /** Empty for a sweep that has no rows. */
   List<String> of(Batch batch, int index) {
     if (!batch.header().hasSweep()) {
-      return text(commandRow(batch, index));
+      return text(cache.peek(commandsKey(batch, index), place(index)));
     }
     ByteString id = batch.header().getSweep().getRowsId();
     return id.isEmpty()
         ? List.of()
-        : text(row(Keys.rowsPage(id, JobId.sweepPage(index)), index - 1));
+        : text(cache.row(Keys.rowsPage(id, JobId.sweepPage(index)), place(index - 1)));
   }
 
   /** One page of a sweep's rows, as it is stored. Empty if there is none. */
@@ -71,21 +70,20 @@ public final class Rows {
 
   /** A plain job's command, in UTF-8. */
   List<ByteString> command(Batch batch, int index) {
-    return Codecs.parse(RawRow.parser(), commandRow(batch, index)).getValuesList();
+    return Codecs.parse(RawRow.parser(), cache.row(commandsKey(batch, index), place(index)))
+        .getValuesList();
   }
 
-  private ByteString commandRow(Batch batch, int index) {
-    return row(Keys.commands(batch.id, index / Limits.ROWS_IN_PAGE), index);
+  private static byte[] commandsKey(Batch batch, int index) {
+    return Keys.commands(batch.id, index / Limits.ROWS_IN_PAGE);
   }
 
   private static List<String> text(ByteString row) {
     return Codecs.parse(Row.parser(), row).getValuesList();
   }
 
-  private ByteString row(byte[] key, int position) {
-    Page page = cache.get(key);
-    int place = Math.floorMod(position, Limits.ROWS_IN_PAGE);
-    return place < page.getRowsCount() ? page.getRows(place) : ByteString.EMPTY;
+  private static int place(int position) {
+    return Math.floorMod(position, Limits.ROWS_IN_PAGE);
   }
 
   /** A page that is here already stays as it is, since a sweep may be reading it. */

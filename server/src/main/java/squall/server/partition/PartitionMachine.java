@@ -28,6 +28,9 @@ import squall.replication.Machine;
 public final class PartitionMachine implements Machine {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionMachine.class);
 
+  /** A read of up to this many jobs by ID does not wait for its turn among long reads. */
+  public static final int JOBS_READ_AT_ONCE = 16;
+
   /** How long a question for hints is held if nothing changes. */
   private static final int HOLD_MS = 1_500;
 
@@ -170,7 +173,7 @@ public final class PartitionMachine implements Machine {
 
   private static boolean isShort(Query query) {
     return switch (query.getKindCase()) {
-      case JOBS -> query.getJobs().getJobsCount() == 1;
+      case JOBS -> query.getJobs().getJobsCount() <= JOBS_READ_AT_ONCE;
       case PARTS -> query.getParts().getBatchesCount() == 1 && !query.getParts().getDetail();
       case LIST, COUNT, SELECT, OLDEST, FOLLOW, TAIL, SWEEPS -> query.getAtOnce();
       default -> true;

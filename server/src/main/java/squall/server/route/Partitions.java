@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import squall.core.model.Codecs;
 import squall.core.proto.Order;
@@ -107,13 +109,23 @@ public final class Partitions {
   }
 
   public CompletableFuture<QueryReply> query(int partition, Query query) {
+    return query(partition, () -> query, this::onBeat);
+  }
+
+  /** Makes the query when it leaves, which is after the tasks that wait on the loop now. */
+  public CompletableFuture<QueryReply> query(int partition, Supplier<Query> query) {
+    long now = loop.nowMs();
+    return query(partition, query, task -> loop.schedule(beat.next(now) - now, task));
+  }
+
+  private CompletableFuture<QueryReply> query(int partition, Supplier<Query> query, Executor when) {
     if (queries >= MAX_QUERIES) {
       return CompletableFuture.failedFuture(
           Refusal.overloaded("This server has too many reads waiting.", 500, loop.random()));
     }
     queries++;
     CompletableFuture<QueryReply> reply = new CompletableFuture<>();
-    onBeat(() -> ask(partition, query, reply));
+    when.execute(() -> ask(partition, query.get(), reply));
     return reply;
   }
 

@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.api.AnnotationsProto;
 import com.google.api.HttpRule;
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Route;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
@@ -36,6 +40,22 @@ final class HttpRoutes {
   /** Callers that come while it is being made share it. */
   private CompletableFuture<HttpData> scrape = CompletableFuture.completedFuture(HttpData.empty());
 
+  /**
+   * Has a reply written in one go. Otherwise its headers, body and trailers each wait for the one
+   * before to be sent. Its request still comes in pieces, so that it can be refused unread.
+   */
+  private record WholeReplies(HttpService service) implements HttpService {
+    @Override
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
+      return service.serve(context, request);
+    }
+
+    @Override
+    public ExchangeType exchangeType(RoutingContext routing) {
+      return ExchangeType.REQUEST_STREAMING;
+    }
+  }
+
   HttpRoutes(CallGuard guard, TokenCheck tokens, JsonExchange.SideThreads side) {
     this.guard = guard;
     this.tokens = tokens;
@@ -44,9 +64,10 @@ final class HttpRoutes {
 
   /** As gRPC and, unless it is a stream, as JSON at the path that the .proto gives. */
   void addCall(ServerBuilder builder, Endpoint endpoint) {
+    HttpService grpc = (context, _) -> new GrpcExchange(context, endpoint).serve(tokens);
     builder.service(
         Route.builder().exact("/" + endpoint.method().getFullMethodName()).build(),
-        (context, _) -> new GrpcExchange(context, endpoint).serve(tokens));
+        endpoint.isStream() ? grpc : new WholeReplies(grpc));
     if (!endpoint.isStream()) {
       var schema = (ProtoMethodDescriptorSupplier) endpoint.method().getSchemaDescriptor();
       HttpRule rule =
@@ -58,7 +79,8 @@ final class HttpRoutes {
           rule.hasGet()
               ? Route.builder().methods(HttpMethod.GET).path(rule.getGet()).build()
               : Route.builder().methods(HttpMethod.POST).path(rule.getPost()).build(),
-          (context, _) -> new JsonExchange(context, endpoint, side).serve(tokens));
+          new WholeReplies(
+              (context, _) -> new JsonExchange(context, endpoint, side).serve(tokens)));
     }
   }
 

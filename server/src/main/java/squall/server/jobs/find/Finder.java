@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import squall.api.Counts;
 import squall.api.Job;
@@ -17,7 +18,6 @@ import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.JobRef;
-import squall.core.proto.JobsQuery;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -35,10 +35,14 @@ import squall.server.route.Partitions;
 public final class Finder {
   private final Partitions partitions;
   private final Courier courier;
+  private final JobLookups briefJobs;
+  private final JobLookups fullJobs;
 
   public Finder(Partitions partitions, Courier courier) {
     this.partitions = partitions;
     this.courier = courier;
+    briefJobs = new JobLookups(partitions, true);
+    fullJobs = new JobLookups(partitions, false);
   }
 
   public Partitions partitions() {
@@ -64,11 +68,9 @@ public final class Finder {
   }
 
   public CompletableFuture<Job> job(JobId id, boolean brief) {
-    JobsQuery.Builder jobs = JobsQuery.newBuilder().addJobs(id.toRef()).setBrief(brief);
-    Query query = Query.newBuilder().setJobs(jobs).build();
-    Predicate<QueryReply> absent = reply -> !exists(reply.getJobs(0));
-    return ask(id.batch(), id.partition(partitionCount()), query, absent, id.toString())
-        .thenApply(reply -> reply.getJobs(0));
+    JobLookups lookups = brief ? briefJobs : fullJobs;
+    return find(
+        id.batch(), id.partition(partitionCount()), () -> lookups.get(id), job -> !exists(job), id);
   }
 
   /** A job that does not exist is answered with its ID alone. */
@@ -174,13 +176,13 @@ public final class Finder {
 
   /** Asks one partition about a target's jobs. */
   public CompletableFuture<QueryReply> ask(Target target, int partition, Query query) {
-    return ask(target.batch(), partition, query, QueryReply::getMissing, target.id());
+    return ask(target.batch(), partition, query, target.id());
   }
 
   /** Asks a job's partition about it. */
   public CompletableFuture<QueryReply> ask(JobId job, Query query) {
     int partition = job.partition(partitionCount());
-    return ask(job.batch(), partition, query, QueryReply::getMissing, job.toString());
+    return ask(job.batch(), partition, query, job.toString());
   }
 
   /** Asks each of a target's partitions, and gives the answers in their order. */
@@ -217,24 +219,35 @@ public final class Finder {
     return needed ? header(target) : completedFuture(true);
   }
 
-  private CompletableFuture<QueryReply> ask(
-      long batch, int partition, Query query, Predicate<QueryReply> absent, String id) {
-    boolean mayBeOnItsWay = BatchIds.isSpread(batch) && partition != BatchIds.home(batch);
-    return partitions
-        .query(partition, query)
-        .thenCompose(
-            reply ->
-                mayBeOnItsWay && absent.test(reply)
-                    ? courier
-                        .flushTo(BatchIds.home(batch), partition)
-                        .thenCompose(_ -> partitions.query(partition, query))
-                    : completedFuture(reply))
-        .thenApply(
-            reply -> {
-              if (absent.test(reply)) {
-                throw Refusal.noSuchJob(id);
-              }
-              return reply;
-            });
+  private CompletableFuture<QueryReply> ask(long batch, int partition, Query query, String id) {
+    return find(
+        batch, partition, () -> partitions.query(partition, query), QueryReply::getMissing, id);
+  }
+
+  /** {@code id} is made into text only for a refusal. */
+  private <T> CompletableFuture<T> find(
+      long batch,
+      int partition,
+      Supplier<CompletableFuture<T>> read,
+      Predicate<T> absent,
+      Object id) {
+    CompletableFuture<T> found = read.get();
+    if (BatchIds.isSpread(batch) && partition != BatchIds.home(batch)) {
+      found =
+          found.thenCompose(
+              first ->
+                  absent.test(first)
+                      ? courier
+                          .flushTo(BatchIds.home(batch), partition)
+                          .thenCompose(_ -> read.get())
+                      : completedFuture(first));
+    }
+    return found.thenApply(
+        reply -> {
+          if (absent.test(reply)) {
+            throw Refusal.noSuchJob(id.toString());
+          }
+          return reply;
+        });
   }
 }

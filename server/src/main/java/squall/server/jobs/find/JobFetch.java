@@ -61,6 +61,9 @@ public final class JobFetch {
         wanted.stream()
             .filter(job -> BatchIds.isSpread(job.id.batch()) && !Finder.exists(jobs[job.place]))
             .toList();
+    if (doubtful.isEmpty()) {
+      return completedFuture(true);
+    }
     return finder
         .settle(doubtful.stream().map(job -> job.id.batch()))
         .thenCompose(_ -> fetch(doubtful));
