@@ -16,7 +16,7 @@ await_fleet() {
 # The last has the direct buffers, TLS, RocksDB and the JVM's own, and here leaves out the JVM's.
 weigh() {
   local pid=${server_pids[$1]} heap tracked allocated
-  heap=$("$jdk/bin/jcmd" "$pid" GC.class_histogram | tee "${KEEP:-$scratch}/heap-$2-$1" | awk '/^Total/ {print $3}')
+  heap=$("$jdk/bin/jcmd" "$pid" GC.class_histogram | awk '/^Total/ {print $3}')
   tracked=$("$jdk/bin/jcmd" "$pid" VM.native_memory summary scale=1)
   allocated=$("$jdk/bin/jcmd" "$pid" System.native_heap_info |
     awk -F'size="' '/<\/heap>/ {n = 0} /"current"|"mmap"/ {n += $2} /"fast"|"rest"/ {n -= $2} END {printf "%.0f", n}')
@@ -29,7 +29,7 @@ weigh() {
 measure() {
   await_fleet "$1" "$2"
   sleep "$3"
-  for i in 0 1 2; do weigh "$i" "$1-$2"; done |
+  for i in 0 1 2; do weigh "$i"; done |
     awk -v jobs="$2" '{c += $1; h += $2; d += $3; m += $4} END {printf "%d %d %.0f %.0f %.0f\n", jobs, c, h, d, m}' |
     tee -a "$scratch/sums"
 }
@@ -37,12 +37,13 @@ measure() {
 echo 'Running jobs, and the sums of sockets, heap, direct buffers and libraries:'
 measure 3000 0 10
 measure 15000 0 10
-measure 15000 75000 35
-measure 15000 375000 35
+measure 15000 500000 35
+measure 15000 1500000 35
+# With 25 slots to a machine, each of three servers has a connection for every 75 jobs.
 awk '{for (i = 1; i <= 5; i++) {more[NR, i] = $i - last[i]; last[i] = $i}}
   END {
     c = more[2, 2]; j = 3 * more[4, 1]
     printf "A connection: heap %d, direct %d, TLS %d bytes\n", more[2, 3] / c, more[2, 4] / c, more[2, 5] / c
     printf "A job, on each replica: heap %d, direct %d, and RocksDB caches %d\n", more[4, 3] / j, more[4, 4] / j, more[4, 5] / j
-    printf "A job with its share of a connection, caches apart: %d\n", (more[4, 3] + more[4, 4]) / j + (more[2, 3] + more[2, 4] + more[2, 5]) / c / 75
+    printf "A job and a 75th of a connection, without RocksDB: %d\n", (more[4, 3] + more[4, 4]) / j + (more[2, 3] + more[2, 4] + more[2, 5]) / c / 75
   }' "$scratch/sums"
