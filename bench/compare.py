@@ -18,9 +18,20 @@ HERE = Path(__file__).resolve().parent
 # Each peer's fastest settings that fsync on a majority before they answer, by checkpoints a job.
 PEER_SETTINGS = {
     "postgres": {0: {"BATCH": "500"}, 4: {"BATCH": "200"}},
+    "postgres-fill": {0: {"BATCH": "500", "FILL": "70"}, 4: {"BATCH": "500", "FILL": "10"}},
+    "postgres-split": {
+        0: {"BATCH": "500", "SCHEMA": "split"},
+        4: {"BATCH": "500", "SCHEMA": "split", "FILL": "25"},
+    },
     "nats": {0: {"SYNC": "always", "QUEUES": "12"}, 4: {"SYNC": "always", "WINDOW": "3000"}},
 }
-TITLES = {"squall": "Squall", "postgres": "PostgreSQL", "nats": "NATS JetStream"}
+TITLES = {
+    "squall": "Squall",
+    "postgres": "PostgreSQL",
+    "postgres-fill": "PostgreSQL, lower fill factor",
+    "postgres-split": "PostgreSQL, payload apart",
+    "nats": "NATS JetStream",
+}
 
 
 @dataclass(frozen=True)
@@ -55,7 +66,8 @@ def invocation(system: str, checkpoints: int, place: Place) -> tuple[list[str], 
             f"--port={place.port}",
             f"--dir={place.folder / 'squall'}",
         ], {}
-    return [str(HERE / "peers" / f"{system}.sh"), str(place.folder)], {
+    peer = system.partition("-")[0]
+    return [str(HERE / "peers" / f"{peer}.sh"), str(place.folder)], {
         "K": str(checkpoints),
         "SERVER_CPUS": place.server_cpus,
         "DRIVER_CPUS": place.driver_cpus,

@@ -23,16 +23,17 @@ program() {
     -XX:+UseParallelGC -XX:ParallelGCThreads=2 -Xmx2g -cp "$lib/*" "$here/$1.java" "${@:2}"
 }
 
-# Takes options for `cluster init`, such as --tls.
+# Takes options for `cluster init`, such as --tls. SERVER_CPUS=0-3/4-7/8-11 gives each server its own.
 start_cluster() {
-  local i servers=() scheme=http
+  local i servers=() scheme=http cpus
+  IFS=/ read -ra cpus <<<"${SERVER_CPUS:-}"
   [[ $* == *--tls* ]] && scheme=https
   for i in 0 1 2; do
     servers+=(--server "s$i=127.0.0.1:$((port + 2 * i))")
   done
   squall cluster init --dir "$scratch/cluster" "${servers[@]}" "$@" >/dev/null 2>&1
   for i in 0 1 2; do
-    "$launcher" server --config "$scratch/cluster/s$i/server.toml" >"$scratch/s$i.log" 2>&1 &
+    ${cpus[i]:+taskset -c "${cpus[i]}"} "$launcher" server --config "$scratch/cluster/s$i/server.toml" >"$scratch/s$i.log" 2>&1 &
     server_pids[i]=$!
   done
   SQUALL_SERVERS=$scheme://127.0.0.1:$port,$scheme://127.0.0.1:$((port + 2))
