@@ -3,6 +3,7 @@ package squall.server.route;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,6 +37,8 @@ public final class Partitions {
   private final Loop loop;
   private final Beat beat;
   private final List<Link> links;
+  private final List<Runnable> gathered = new ArrayList<>();
+  private long gatheredForMs = Long.MIN_VALUE;
   private int queries;
 
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
@@ -112,10 +115,24 @@ public final class Partitions {
     return query(partition, () -> query, this::onBeat);
   }
 
-  /** Makes the query when it leaves, which is after the tasks that wait on the loop now. */
+  /** Makes the query when it leaves. All such queries leave together, at most once in a beat. */
   public CompletableFuture<QueryReply> query(int partition, Supplier<Query> query) {
-    long now = loop.nowMs();
-    return query(partition, query, task -> loop.schedule(beat.next(now) - now, task));
+    return query(partition, query, this::gather);
+  }
+
+  private void gather(Runnable task) {
+    if (gathered.isEmpty()) {
+      long now = loop.nowMs();
+      gatheredForMs = beat.next(Math.max(now, gatheredForMs + 1));
+      loop.schedule(gatheredForMs - now, this::runGathered);
+    }
+    gathered.add(task);
+  }
+
+  private void runGathered() {
+    List<Runnable> due = List.copyOf(gathered);
+    gathered.clear();
+    due.forEach(Runnable::run);
   }
 
   private CompletableFuture<QueryReply> query(int partition, Supplier<Query> query, Executor when) {
