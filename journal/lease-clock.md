@@ -36,10 +36,28 @@ Each is one run, on a machine with more work than cores.
 - We took a gap in the leader's own loop for a pause, and one simulated requeue took 69.5 s. Pauses are now judged by the control loop.
 - We thought that only commits were slow. A starved server also hands its partitions over and gets them back, since a log thread that waits for a processor looks like a stalled disk.
 
+## Elections on slow servers
+
+The clock does not count elections, and very slow servers needed many. On twelve more seeds of the four harshest cases of `SlowMajorityTest`, 14 of 48 requeues took over 60 s.
+Printing each partition's leader once a second showed where the time went.
+
+- **A quick server won, and stepped down a second later,** ten times in a row in the worst seed. Its slow voter had not yet said that it followed. A new leader now gives voters that send pulses 5 s.
+- **Two slow servers went up to 43 s without a leader.** An election timed out after 150 ms at first, and each new term voided the votes on their way. It now stays open while a voter that sends pulses
+  has yet to answer. After a split vote one candidate waits for the other, since a random delay far shorter than a round trip breaks no tie.
+- **A starved loop was late to miss a dead leader,** because its clock moves at most 0.3 s a turn. After 2 s of silence it now takes the control loop's count.
+
+| One server of three is dead, and loops wait for a processor | Before, 20 seeds | First two changes, 60 seeds | All three, 60 seeds |
+|---|---|---|---|
+| Up to 2 s, on one server | 10 late, longest 127.0 s | none, 56.0 s | none, 56.0 s |
+| Up to 1.5 s, on both | 3 late, 77.9 s | none, 56.3 s | none, 56.3 s |
+| Up to 2 s, on both | not run | 7 late, 63.1 s | 3 late, 60.7 s |
+
+No healthy worker lost a lease. A healthy cluster replaces a leader that loses power as quickly as before: 1.1 s at the median of 200 seeds, and 1.3 s at most.
+We had guessed that timeouts which grow with each failure would be the cure. They already grew, and the worst seeds were elections that had been won.
+We did not build timeouts from a measured round trip: a pulse already says that an answer is worth waiting for, and needs no estimate.
+
 ## What is left
 
-**Elections are not counted, and very slow servers need many.** We ran the four harshest cases of `SlowMajorityTest` on twelve more seeds each. No healthy worker lost a lease,
-but 14 of the 48 requeues took over 60 s, and one took 90. All 14 had slow processors, and a partition with no leader for 17 to 48 s. With that time left out, none took over 52 s.
-Probably a vote takes longer than the election's timeout, which would have to grow with each failure. The test's own seeds pass, two of them with only 2 s to spare.
+One election with no failure still takes many turns of a loop, which came to 25 s in the last row. A starved leader also still hands over once, which costs some seconds.
 
 A partition whose commits take over 15 s would still be late, but it answers no call either.

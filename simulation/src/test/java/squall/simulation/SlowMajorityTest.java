@@ -24,6 +24,19 @@ final class SlowMajorityTest {
     check(seed, slowServers, server -> server.starve(waitMs));
   }
 
+  /** The quick server wins the election, and the slow one takes seconds to say that it follows. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 7, 8, 9, 10, 15, 16, 17, 18})
+  void whenTheOnlyFollowerIsSlow(long seed) {
+    onSlowProcessors(seed, 1, 2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 19, 20})
+  void whenAVoteTakesSeconds(long seed) {
+    onSlowProcessors(seed, 2, 1_500);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1, 800", "2, 1, 3000", "3, 2, 1500", "4, 2, 3000"})
   void onSlowDisks(long seed, int slowServers, int syncMs) {

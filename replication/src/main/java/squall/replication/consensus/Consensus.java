@@ -51,6 +51,9 @@ public final class Consensus {
 
     boolean mayCampaign();
 
+    /** An election has timed out. Says whether to go on waiting for it. */
+    boolean prolongElection();
+
     /** Sends a ballot, a vote or an invitation to take over. */
     void send(String to, Envelope.Builder message);
 
@@ -88,7 +91,7 @@ public final class Consensus {
         new LibraryTasks(
             loop,
             () -> leads() || owner.mayCampaign(),
-            log::termSynced,
+            () -> log.termSynced() && !(leader().isEmpty() && owner.prolongElection()),
             this::transferring,
             this::timer);
     node =

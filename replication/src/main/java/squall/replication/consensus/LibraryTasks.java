@@ -27,7 +27,7 @@ final class LibraryTasks implements RaftNodeExecutor {
 
   private final Loop loop;
   private final BooleanSupplier mayWatch;
-  private final BooleanSupplier voteSynced;
+  private final BooleanSupplier electionOver;
   private final BooleanSupplier transferring;
   private final Runnable afterTimer;
   private final Queue<Runnable> ready = new ArrayDeque<>();
@@ -39,17 +39,18 @@ final class LibraryTasks implements RaftNodeExecutor {
 
   /**
    * @param mayWatch whether the library may act on a missing leader or a missing majority
+   * @param electionOver whether an election that has timed out may give way to another
    * @param transferring whether its one other timer, which repeats a transfer, is still wanted
    */
   LibraryTasks(
       Loop loop,
       BooleanSupplier mayWatch,
-      BooleanSupplier voteSynced,
+      BooleanSupplier electionOver,
       BooleanSupplier transferring,
       Runnable afterTimer) {
     this.loop = loop;
     this.mayWatch = mayWatch;
-    this.voteSynced = voteSynced;
+    this.electionOver = electionOver;
     this.transferring = transferring;
     this.afterTimer = afterTimer;
   }
@@ -69,7 +70,8 @@ final class LibraryTasks implements RaftNodeExecutor {
     switch (task) {
       case HeartbeatTask _ -> watch(task);
       case PreVoteTimeoutTask _ -> set(task, upToTwice(ELECTION_MS), () -> true, () -> {});
-      case LeaderElectionTimeoutTask _ -> awaitVotes(task);
+      case LeaderElectionTimeoutTask _ ->
+          awaitVotes(task, ELECTION_MS << Math.min(failedElections++, MOST_DOUBLINGS));
       case LeaderBackoffResetTask _, RaftStateSummaryPublishTask _ -> {}
       default -> set(task, unit.toMillis(delay) / LibraryClock.SPEED, transferring, () -> {});
     }
@@ -93,9 +95,8 @@ final class LibraryTasks implements RaftNodeExecutor {
     set(task, upToTwice(PULSE_MS * 2 / 3), mayWatch, () -> watch(task));
   }
 
-  private void awaitVotes(Runnable task) {
-    long delayMs = upToTwice(ELECTION_MS << Math.min(failedElections++, MOST_DOUBLINGS));
-    set(task, delayMs, voteSynced, () -> awaitVotes(task));
+  private void awaitVotes(Runnable task, long ms) {
+    set(task, upToTwice(ms), electionOver, () -> awaitVotes(task, ELECTION_MS));
   }
 
   private void set(Runnable task, long delayMs, BooleanSupplier condition, Runnable otherwise) {

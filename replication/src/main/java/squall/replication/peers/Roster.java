@@ -123,6 +123,11 @@ public final class Roster {
     return peer(name).apartMs();
   }
 
+  /** Since its last pulse. */
+  public long silentMs(String name) {
+    return peer(name).silentMs();
+  }
+
   /** A clock that counts only the start of each pause of this process. A busy loop is no pause. */
   public long awakeMs(long nowMs) {
     Tick last = lastTick;
@@ -165,7 +170,7 @@ public final class Roster {
   }
 
   List<String> unheard() {
-    return names().stream().filter(name -> peer(name).silentMs() >= REACHABLE_MS).toList();
+    return names().stream().filter(name -> silentMs(name) >= REACHABLE_MS).toList();
   }
 
   /** Takes a directory if it is newer, and says whether it was. */

@@ -2,6 +2,7 @@ package squall.replication.replica;
 
 import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.LEADER_TIMEOUT_MS;
+import static squall.replication.Tuning.PULSE_MS;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class Participant implements Consensus.Owner {
   private final @Nullable Applier applier;
   private final Consensus consensus;
   private final Follower follower;
+  private final Candidacy candidacy;
   private final SnapshotReceiver snapshots;
   private @Nullable Leader leader;
 
@@ -68,6 +70,7 @@ final class Participant implements Consensus.Owner {
     this.applier = applier;
     this.consensus = new Consensus(seat.group, seat.site.self, log, seat.loop, this);
     this.follower = new Follower(seat, consensus, applier, this::heardLeader);
+    this.candidacy = new Candidacy(seat);
     this.snapshots = new SnapshotReceiver(seat, owner);
   }
 
@@ -117,6 +120,16 @@ final class Participant implements Consensus.Owner {
     follower.tick();
     if (leader != null) {
       leader.tick();
+    } else {
+      countLeadersSilence();
+    }
+  }
+
+  /** A starved loop's clock runs slow, so the control loop knows sooner that a leader is gone. */
+  private void countLeadersSilence() {
+    String known = consensus.leader();
+    if (!known.isEmpty() && !seat.site.roster.reachable(known) && leaderlessMs() > 2 * PULSE_MS) {
+      skippedMs += Math.max(0, seat.site.roster.silentMs(known) - leaderlessMs());
     }
   }
 
@@ -135,6 +148,9 @@ final class Participant implements Consensus.Owner {
       }
     } else if (message.hasVote()) {
       if (message.getVote().getForStart() == seat.start()) {
+        if (!message.getVote().getPre()) {
+          candidacy.answered(from, message.getTerm());
+        }
         consensus.receive(from, message);
       }
     } else if (message.getEra() >= log.era()) {
@@ -175,6 +191,11 @@ final class Participant implements Consensus.Owner {
   }
 
   @Override
+  public boolean prolongElection() {
+    return candidacy.prolong();
+  }
+
+  @Override
   public void send(String to, Envelope.Builder message) {
     if (message.hasVote()) {
       message.getVoteBuilder().setForStart(asker);
@@ -183,6 +204,8 @@ final class Participant implements Consensus.Owner {
       }
     } else if (message.getBallot().getPre() && !mayCampaign()) {
       return;
+    } else if (message.hasBallot() && !message.getBallot().getPre()) {
+      candidacy.asked(to, message.build());
     }
     seat.send(to, Traffic.CONTROL, message);
   }
@@ -226,6 +249,9 @@ final class Participant implements Consensus.Owner {
         Rank theirs = new Rank(message.getEra(), ballot.getLastTerm(), ballot.getLastIndex());
         if (!theirs.below(owner.floor())) {
           asker = message.getStart();
+          if (!ballot.getPre()) {
+            candidacy.heardRival(from, message.getTerm(), theirs);
+          }
           consensus.receive(from, message);
         }
       }

@@ -25,6 +25,7 @@ final class Quorum {
   /** The library would keep it in office with two of four voters, who can commit nothing. */
   private boolean lacksMajority;
 
+  private final long electedAtMs;
   private boolean inTouch;
   private long majorityMs;
   private long countedUntilMs;
@@ -33,7 +34,8 @@ final class Quorum {
     this.seat = seat;
     this.consensus = consensus;
     this.feeds = feeds;
-    countedUntilMs = seat.site.roster.awakeMs(seat.loop.nowMs());
+    electedAtMs = seat.loop.nowMs();
+    countedUntilMs = seat.site.roster.awakeMs(electedAtMs);
   }
 
   /** See {@link squall.replication.Machine.Leadership#majorityMs}. */
@@ -72,6 +74,14 @@ final class Quorum {
     if (2 * left.size() <= others.size() + 1) {
       left.stream().filter(following::contains).forEach(this::acknowledge);
     }
+    if (seat.loop.nowMs() - electedAtMs < PATIENCE_MS) {
+      // A slow voter takes seconds to learn who won, and to say so.
+      left.stream().filter(this::yetToFollow).forEach(this::acknowledge);
+    }
+  }
+
+  private boolean yetToFollow(String voter) {
+    return !following.contains(voter) && seat.site.roster.apartMs(voter) < STALL_MS;
   }
 
   private boolean hearsMajority() {

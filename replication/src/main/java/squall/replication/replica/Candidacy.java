@@ -1,0 +1,75 @@
+package squall.replication.replica;
+
+import static squall.replication.peers.Roster.STALL_MS;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import squall.platform.Network.Traffic;
+import squall.replication.log.Rank;
+import squall.replication.wire.Envelope;
+
+/**
+ * The ballots of this replica's latest election. A new term would void the votes that are on their
+ * way, so the election stays open while a voter that still sends pulses has yet to answer.
+ */
+final class Candidacy {
+  /** A voter may never answer: it ignores a log that is below its floor. */
+  private static final long PATIENCE_MS = 8_000;
+
+  private final Seat seat;
+  private final Map<String, Envelope> unanswered = new TreeMap<>();
+
+  /** Candidates of the same term that are left to try again first, or the vote would split anew. */
+  private final Set<String> rivals = new TreeSet<>();
+
+  private int term;
+  private long begunAtMs;
+
+  Candidacy(Seat seat) {
+    this.seat = seat;
+  }
+
+  void asked(String voter, Envelope ballot) {
+    if (ballot.getTerm() != term) {
+      term = ballot.getTerm();
+      begunAtMs = seat.loop.nowMs();
+      unanswered.clear();
+      rivals.clear();
+    }
+    unanswered.put(voter, ballot);
+  }
+
+  void answered(String voter, int itsTerm) {
+    if (itsTerm == term) {
+      unanswered.remove(voter);
+    }
+  }
+
+  /** The better log goes first, and of equal logs the lower name. */
+  void heardRival(String rival, int itsTerm, Rank theirs) {
+    int order =
+        theirs.compareTo(new Rank(seat.log.era(), seat.log.lastTerm(), seat.log.lastIndex()));
+    if (itsTerm == term && (order > 0 || (order == 0 && rival.compareTo(seat.site.self) < 0))) {
+      rivals.add(rival);
+    }
+  }
+
+  /**
+   * Says whether the election should stay open, and repeats the ballots that may have been lost.
+   */
+  boolean prolong() {
+    if (term != seat.log.term() || seat.loop.nowMs() - begunAtMs >= PATIENCE_MS) {
+      return false;
+    }
+    Map<String, Envelope> awaited = Maps.filterKeys(unanswered, this::present);
+    awaited.forEach((voter, ballot) -> seat.send(voter, Traffic.CONTROL, ballot.toBuilder()));
+    return !awaited.isEmpty() || rivals.stream().anyMatch(this::present);
+  }
+
+  private boolean present(String server) {
+    return seat.site.roster.apartMs(server) < STALL_MS && !seat.reportOf(server).getPolling();
+  }
+}
