@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Disk;
@@ -27,6 +28,9 @@ public final class SharedLog {
   private static final String UNFINISHED = "next-log";
   private static final int FRAME_BYTES = 16 << 20;
   private static final long RETRY_MS = 250;
+
+  /** A disk that is told of more unused blocks at once may stall the whole machine. */
+  private static final long FREED_AT_ONCE = 4 << 20;
 
   private record Write(
       List<LogRecord> records, Loop caller, long queuedAtMs, Consumer<List<Place>> done) {}
@@ -45,6 +49,7 @@ public final class SharedLog {
 
   private volatile ImmutableList<Segment> segments = ImmutableList.of();
   private volatile boolean failing;
+  private Disk.@Nullable File deleted;
 
   public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
     this.disk = disk;
@@ -75,16 +80,40 @@ public final class SharedLog {
     return segments;
   }
 
-  /** Deletes the oldest segment. It blocks, and a disk loop other than the log's may call it. */
-  public void dropOldest() throws IOException {
+  /**
+   * Deletes the oldest segment, or frees some more of the last one deleted, and returns whether
+   * that is all free. It blocks, and one disk loop other than the log's may call it.
+   */
+  public boolean dropSome() throws IOException {
+    Disk.File file = deleted == null ? deleteOldest() : deleted;
+    deleted = null;
+    try {
+      if (file.size() > FREED_AT_ONCE) {
+        file.truncate(file.size() - FREED_AT_ONCE);
+        deleted = file;
+      }
+    } finally {
+      if (deleted == null) {
+        file.close();
+      }
+    }
+    return deleted == null;
+  }
+
+  private Disk.File deleteOldest() throws IOException {
     Segment oldest = segments.getFirst();
     disk.delete(Segment.name(oldest.number()));
     synchronized (this) {
       segments = segments.subList(1, segments.size());
     }
-    oldest.file.close();
-    // One at a time, or a power loss could bring back an older one and leave a gap.
-    disk.syncNames();
+    try {
+      // One at a time, or a power loss could bring back an older one and leave a gap.
+      disk.syncNames();
+    } catch (IOException e) {
+      oldest.file.close();
+      throw e;
+    }
+    return oldest.file;
   }
 
   /** How long the oldest unsynced append has waited. */

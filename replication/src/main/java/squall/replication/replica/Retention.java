@@ -22,7 +22,7 @@ public final class Retention {
   /** A round is spread over this fraction of the time for which entries are kept. */
   private static final int ROUNDS_IN_KEEP = 6;
 
-  private static final int DROPS_IN_KEEP = 1_500;
+  private static final int DROPS_IN_KEEP = 6_000;
 
   /** The log shrinks to leave this much of the disk free, or a quarter of a small one. */
   private static final long SPARE_BYTES = 2L << 30;
@@ -125,16 +125,19 @@ public final class Retention {
     }
   }
 
-  /** One segment at a time, since freeing gigabytes at once takes a core for a second. */
+  /** A little at a time, since freeing gigabytes at once takes a core for a second. */
   private void drop(long released) {
     // A snapshot may have begun to read some of them during the round.
     trimming = site.log.segments().getFirst().number() <= Math.min(released, lastSegmentOfRound());
-    if (!trimming) {
-      return;
+    if (trimming) {
+      dropSome(released);
     }
+  }
+
+  private void dropSome(long released) {
     try {
-      site.log.dropOldest();
-      pause(tuning.logKeepMs() / DROPS_IN_KEEP, () -> drop(released));
+      Runnable next = site.log.dropSome() ? () -> drop(released) : () -> dropSome(released);
+      pause(tuning.logKeepMs() / DROPS_IN_KEEP, next);
     } catch (IOException e) {
       LOG.warn("An old part of the log cannot be deleted ({}). Trying again.", e.toString());
       trimming = false;

@@ -107,14 +107,31 @@ class SharedLogTest {
   }
 
   @Test
+  void aLargeSegmentIsFreedInStepsAndAPowerLossBetweenThemIsNoDamage() throws IOException {
+    SharedLog log = reopen();
+    long tenMib = (10 << 20) / (LogRecord.OVERHEAD_BYTES + BODY_BYTES);
+    LongStream.rangeClosed(1, tenMib).forEach(index -> append(log, index));
+    world.runFor(1_000);
+    append(log, tenMib + 1);
+    world.runFor(1_000);
+
+    assertThat(log.dropSome()).isFalse();
+    assertThat(log.dropSome()).isFalse();
+    host.crash(Host.Crash.POWER_LOSS);
+
+    reopen();
+    assertThat(found).containsExactly(tenMib + 1);
+  }
+
+  @Test
   void aTermOutlastsTheSegmentThatItWasWrittenIn() throws IOException {
     SharedLog log = reopen();
     log.append(List.of(LogRecord.ofTerm(0, 7)), caller, _ -> {});
     world.runFor(20);
     writeOneByOne(12);
     log = reopen();
-    log.dropOldest();
-    log.dropOldest();
+    log.dropSome();
+    log.dropSome();
     term = 0;
 
     reopen();
