@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Gives a process a mount namespace in which some paths are empty, and a user namespace in which it
@@ -37,17 +38,19 @@ public final class Namespaces extends Restriction {
   }
 
   private final Set<Extra> extras;
-  private final List<Path> hidden;
+  private final Supplier<List<Path>> hidden;
   private final List<Path> own;
   private final boolean staysRoot;
 
   /**
    * Describes one process's view.
    *
-   * @param hidden real paths that exist, none inside another
+   * @param hidden real paths that exist, none inside another. It is asked as the process starts,
+   *     since others may remove them
    * @param own folders inside those that stay in view
    */
-  public Namespaces(Set<Extra> extras, List<Path> hidden, List<Path> own, boolean staysRoot) {
+  public Namespaces(
+      Set<Extra> extras, Supplier<List<Path>> hidden, List<Path> own, boolean staysRoot) {
     this.extras = extras;
     this.hidden = hidden;
     this.own = own;
@@ -92,7 +95,7 @@ public final class Namespaces extends Restriction {
     for (Path folder : own) {
       steps.add(SystemCall.OPENAT, AT_FDCWD, steps.text(folder.toString()), O_PATH);
     }
-    for (Path path : hidden) {
+    for (Path path : hidden.get()) {
       if (Files.isDirectory(path)) {
         hideFolder(steps, path);
       } else {

@@ -89,7 +89,8 @@ final class Confinement {
                 .formatted(path));
       }
     }
-    return user.impersonate(command.with(new Namespaces(extras, paths, own, user.isRoot())));
+    return user.impersonate(
+        command.with(new Namespaces(extras, this::hiddenNow, own, user.isRoot())));
   }
 
   boolean isInForce() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Files;
@@ -59,6 +60,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private Runnable withdrawFetch = () -> {};
   private volatile SetupCache.@Nullable Setup setup;
   private volatile @Nullable ProcessTree tree;
+
+  // The command may be running before the loop hears of it, and must be asked to save even then.
+  private volatile boolean spawning;
+  private final CompletableFuture<ProcessTree> spawned = new CompletableFuture<>();
+
   private @Nullable CheckpointFile checkpoint;
   private volatile @Nullable SaveRequest saveRequest;
   private boolean launched;
@@ -154,18 +160,17 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   private boolean withSignal(BiConsumer<ProcessTree, Signal> action) {
     Optional<Signal> signal = Signal.named(spec.getCheckpointSignal());
-    ProcessTree running = tree;
-    if (signal.isEmpty() || running == null) {
+    if (signal.isEmpty() || !spawning) {
       return false;
     }
-    machine
-        .loop()
-        .execute(
-            () -> {
+    var _ =
+        spawned.thenAcceptAsync(
+            running -> {
               if (!decided) {
                 action.accept(running, signal.get());
               }
-            });
+            },
+            machine.loop());
     return true;
   }
 
@@ -258,6 +263,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         checkpoint =
             new CheckpointFile(
                 folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
+        spawning = true;
         machine
             .supervisor()
             .startAside(
@@ -276,6 +282,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       tree = started;
       if (interruption != Outcome.OUTCOME_UNSPECIFIED || checkpointTooLarge) {
         started.stop();
+      } else {
+        spawned.complete(started);
       }
     }
 
