@@ -21,8 +21,7 @@ class Deleter(User):
 
     def __init__(self, crowd: Crowd) -> None:
         super().__init__(crowd)
-        self.name = self.mark()
-        secret = self.insist("/v1/tokens", {"name": self.name, "role": "ROLE_ADMIN"})["secret"]
+        self.name, secret = self.admin_token()
         cluster = crowd.cluster
         recorder = cluster.extra_recorder(self.name)
         self.api, self._second = (

@@ -37,6 +37,14 @@ class User:
             raise RuntimeError(f"It never succeeded: {call}")
         return call.reply
 
+    def admin_token(self) -> tuple[str, str]:
+        """A name and its secret. A try whose answer is lost takes its name with it."""
+        for name in itertools.islice(self._marks, 5):
+            call = self.api.persist("/v1/tokens", {"name": name, "role": "ROLE_ADMIN"}, _INSIST_S)
+            if call.ok:
+                return name, call.reply["secret"]
+        raise RuntimeError(f"It never succeeded: {call}")
+
     def job(self, mark: str) -> Json:
         return {
             "command": ["audit", mark],
