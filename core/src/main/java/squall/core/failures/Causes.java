@@ -17,7 +17,6 @@ import squall.api.Result;
 
 /** Says why a job failed: by the user's field, else by the user's pattern, else by a guess. */
 public final class Causes {
-  public static final Causes GUESSED = new Causes(List.of(), null);
 
   private static final int MAX_CHARS = 1_000;
 

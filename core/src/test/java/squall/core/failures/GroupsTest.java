@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.FailureGroup;
 import squall.api.FailuresReply;
+import squall.api.FailuresRequest;
 import squall.api.Job;
 import squall.api.Standout;
 
@@ -27,7 +28,7 @@ class GroupsTest {
 
   @Test
   void endlessCausesShareOneGroupAndTheCountsStillAddUp() {
-    Groups groups = new Groups(Causes.GUESSED);
+    Groups groups = new Groups(Causes.of(FailuresRequest.getDefaultInstance()));
     IntStream.range(0, 30_000).forEach(i -> groups.add(failed(i, "no " + word(i), "a")));
 
     FailuresReply reply = groups.largest(Integer.MAX_VALUE, new Traits(1));
@@ -40,7 +41,7 @@ class GroupsTest {
 
   @Test
   void aCommonValueStandsOutAmongThousandsOfRareOnes() {
-    Groups groups = new Groups(Causes.GUESSED);
+    Groups groups = new Groups(Causes.of(FailuresRequest.getDefaultInstance()));
     Traits all = new Traits(100);
     IntStream.range(0, 9_000)
         .forEach(i -> groups.add(failed(i, "broken", i % 3 == 0 ? "bad" : word(i))));
