@@ -34,8 +34,15 @@ priorities need no new code. It asks about them in one notice for each partition
 | Waiving 3,000 failures; rerunning their cancelled dependants | 0.4 s; 0.6 s |
 | Cancelling 3 million jobs, until two sweeps behind them had followed | under 1 s |
 
-One miss: dependants with estimates ran at about 1,700 a second under the same four serial pulls, against 17,000 for the same rows with no dependency. Samples showed
-the replica loops idle. We suppose that each grant stops early, at the few long jobs that have just been freed, but did not confirm it.
+Dependants with estimates ran ten times slower than those without, on idle replica loops. A grant stops where another partition has a longer job, and every
+partition kept getting a few longer ones, so each round trip brought only those few. Now a grant runs on while its part still has jobs that wait for their own.
+
+| A million of each; four serial pulls of 1,000 slots, 15 s, one run on a busy machine | Before | After |
+|---|---|---|
+| Dependants with estimates, a second | 4,100 | 27,800 |
+| Dependants without | 37,900 | 35,700 |
+
+The order is rougher meanwhile, but it was never exact, since a longer job may be freed at any time.
 
 ## Going on after a failure
 

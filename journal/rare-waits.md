@@ -9,4 +9,4 @@ The short simulation passed. Of 32,657 further seeds 15 failed, all in `RECOVERS
 | 33009977 and 34013130; later 40000371 and 40011743 | The product. One server is cut off or paused, another's process is killed and restarted, and the partition waits for the first | [Incarnations replaced tickets](incarnations.md) |
 | Later 29505912 and 34507397 | Both. The last read asked for over 32 MiB of jobs, and was refused as documented. But a caller cannot know the size beforehand | The Java client halves such a read. The simulation fills each call up to the limit, and still takes any refusal for an error |
 
-The planted bug `lease-clock-runs-in-outage` is first caught by seed 43,170, past the 20,000 that `plant-bugs` tried by default. It now tries 100,000.
+The planted bug `lease-clock-runs-in-outage` was first caught by seed 43,170, past the 20,000 that `plant-bugs` tried by default. It now tries 100,000.
