@@ -101,7 +101,11 @@ public final class Simulation {
 
   /** Runs until a condition holds that a sound cluster must reach. */
   public void await(String what, BooleanSupplier condition) {
-    long deadlineMs = stage.nowMs() + PATIENCE_MS;
+    await(what, PATIENCE_MS, condition);
+  }
+
+  private void await(String what, long patienceMs, BooleanSupplier condition) {
+    long deadlineMs = stage.nowMs() + patienceMs;
     while (!condition.getAsBoolean()) {
       if (stage.nowMs() > deadlineMs) {
         giveUp(what);
@@ -137,7 +141,14 @@ public final class Simulation {
   }
 
   public void awaitEnd() {
-    await("every job to end", () -> submitter.isIdle() && truth().unfinished() == 0);
+    awaitEnd(0);
+  }
+
+  void awaitEnd(long extraMs) {
+    await(
+        "every job to end",
+        PATIENCE_MS + extraMs,
+        () -> submitter.isIdle() && truth().unfinished() == 0);
   }
 
   /** Reads every accepted job back, and compares all replicas. No job may move meanwhile. */

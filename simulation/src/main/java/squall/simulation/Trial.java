@@ -95,7 +95,7 @@ final class Trial {
     if (plan.lastingFault()) {
       workDespiteOneServer(nemesis);
     }
-    simulation.awaitEnd();
+    simulation.awaitEnd(campaign.withheldMs());
     if (stage.oneIn(3)) {
       nemesis.cause(Fault.POWER_LOSS_EVERYWHERE);
     }
@@ -149,7 +149,7 @@ final class Trial {
         .filter(pool -> hasPools() && next.truth().poolSize(pool, 0) == 0)
         .forEach(successor::sizePool);
     var _ = new SimWorker(next.stage(), next.servers(), RESCUE_SLOTS);
-    next.awaitEnd();
+    next.awaitEnd(campaign.withheldMs());
     next.compareReplicas();
   }
 
@@ -200,7 +200,7 @@ final class Trial {
     long untilMs = stage.nowMs() + LAST_SUBMISSIONS_MS;
     stage.repeat(LAST_SUBMISSIONS_MS / 5, () -> stage.nowMs() < untilMs, campaign::submitAny);
     simulation.runFor(LAST_SUBMISSIONS_MS);
-    simulation.awaitEnd();
+    simulation.awaitEnd(campaign.withheldMs());
     nemesis.heal();
   }
 
@@ -238,7 +238,6 @@ final class Trial {
       stage.repeat(plan.stormMs() / 8, storming, archivist::backUp);
     }
     if (plan.caps()) {
-      campaign.expectCaps();
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);
     }
     if (hasPools()) {

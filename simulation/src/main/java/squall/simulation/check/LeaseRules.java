@@ -50,7 +50,7 @@ final class LeaseRules {
   private final Trace trace;
   private final Truth truth;
   private final int leaseMs;
-  private long inFlightMs = IN_FLIGHT_MS;
+  private long inFlightMs;
   private final Map<Held, Renewed> live = new LinkedHashMap<>();
   private final Map<JobId, Integer> lastEpochs = new HashMap<>();
   private final Map<JobId, Verdict> provisional = new HashMap<>();
@@ -67,11 +67,16 @@ final class LeaseRules {
     this.trace = trace;
     this.truth = truth;
     this.leaseMs = leaseMs;
+    inFlightMs = Math.min(IN_FLIGHT_MS, mostInFlightMs());
   }
 
   /** A leader that hears a slow majority keeps time, with up to a third of a lease in flight. */
   void expectSlowCommits() {
-    inFlightMs = Math.max(IN_FLIGHT_MS, leaseMs / 3L + Partition.TICK_MS);
+    inFlightMs = mostInFlightMs();
+  }
+
+  private long mostInFlightMs() {
+    return leaseMs / 3L + Partition.TICK_MS;
   }
 
   /** A job's first lease may then carry what an attempt in the original cluster left. */

@@ -14,6 +14,7 @@ import squall.simulation.check.Check;
 import squall.simulation.client.Submission.Receipt;
 import squall.simulation.cluster.Stage;
 import squall.simulation.cluster.Wire;
+import squall.worker.Runner;
 
 /** Makes up submissions of every kind. */
 public final class Campaign {
@@ -34,7 +35,7 @@ public final class Campaign {
   private final Submitter submitter;
   private final boolean hasLargeJobs;
   private boolean hasPools;
-  private boolean hasCaps;
+  private long withheldMs;
 
   public Campaign(Stage stage, Wire wire, Submitter submitter) {
     this.stage = stage;
@@ -53,9 +54,12 @@ public final class Campaign {
     hasPools = true;
   }
 
-  /** Someone will cap its queues. */
-  public void expectCaps() {
-    hasCaps = true;
+  /**
+   * How much longer its spread sweeps may rightly take. A worker withholds the result of a job that
+   * has a finally script or was asked to save, and a cap may have such jobs run one after another.
+   */
+  public long withheldMs() {
+    return withheldMs;
   }
 
   public void submitAny() {
@@ -96,10 +100,13 @@ public final class Campaign {
         SubmitSweepRequest.newBuilder()
             .setJob(script.job(number, hasRows ? "{row}" : "{index}").mergeFrom(settings))
             .setOptions(options.setMaxFailures(stage.oneIn(3) ? stage.between(1, 4) : 0));
-    // A job that was asked to save lasts a second at least, which is too long for so many in turn.
-    boolean inTurn = total >= SPREAD && (hasCaps || hasPools);
-    if (!inTurn && !sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
+    if (!sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
       sweep.getJobBuilder().setSliceMs(stage.anyScale(10, 1_000));
+    }
+    if (total >= SPREAD
+        && (sweep.getJob().getSliceMs() > 0 || !settings.getFinallyScript().isEmpty())) {
+      stage.trace().count("spread sweeps whose results are withheld", 1);
+      withheldMs += total * Runner.SHUTDOWN_RACE_MS;
     }
     if (!hasRows) {
       submitter.offer(Submission.sweep(number, total, sweep.setIndexes("1-" + total)));
@@ -108,7 +115,8 @@ public final class Campaign {
     boolean hasEstimates = stage.oneIn(2);
     stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
 
-    if (stage.setup().hasRoomForManyLanes() && stage.oneIn(2)) {
+    // A server that could never hold its lanes in every partition would rightly refuse it.
+    if ((total < SPREAD || stage.setup().hasRoomForManyLanes()) && stage.oneIn(2)) {
       stage.trace().count("sweeps with settings by row", 1);
       options.setSlotsColumn("slots").setPriorityColumn("priority");
     }
@@ -156,9 +164,10 @@ public final class Campaign {
             .setSlots(stage.oneIn(10) ? 2 : 1)
             .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
             .setKeepCheckpoint(stage.oneIn(4));
-    // Such a job lasts a second at least, and a cap may have them all run one after another.
-    if (jobs < SPREAD && stage.oneIn(5)) {
-      spec.setFinallyScript(Script.finallyLasting(stage.anyScale(100, ALL_FINALLY_MS / jobs)));
+    if (stage.oneIn(5)) {
+      int longestMs = ALL_FINALLY_MS / jobs;
+      spec.setFinallyScript(
+          Script.finallyLasting(stage.anyScale(Math.min(100, longestMs / 2), longestMs)));
     }
     if (hasPools && stage.oneIn(2)) {
       spec.setPool(stage.any(POOLS));

@@ -65,9 +65,7 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
     return new Setup(servers, replicas, partitions, other, tuning);
   }
 
-  /**
-   * Otherwise a few idle pools, or one sweep with settings by row, could rightly fill it for good.
-   */
+  /** Otherwise a pool, or a spread sweep with settings by row, may rightly be refused for good. */
   public boolean hasRoomForManyLanes() {
     return front.thresholds().lanesShare() == Thresholds.DEFAULT.lanesShare();
   }
