@@ -183,6 +183,30 @@ class NoticesTest {
   }
 
   @Test
+  void aCancelAtASweepsFirstFailureInFormat2StandsThoughThatIsLaterWaived() {
+    shards.forEach(shard -> shard.format = 2);
+    long sweep = first.submit(Shard.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-2")));
+    List<Lease> tests = first.lease(2);
+    JobSpec.Builder after = spec().setAfter(BatchIds.sweepText(sweep));
+    JobId polled = second.submitOne(after);
+    JobId unpolled = second.submitOne(after);
+    first.complete(tests.getFirst(), 1, "");
+    second.act(
+        polled.batch(),
+        Act.newBuilder().setVerb(Verb.VERB_CANCEL).setUnblock(true).setUnwatch(true));
+
+    shards.forEach(shard -> shard.format = Entry.FORMAT);
+    shards.forEach(shard -> shard.advance(1));
+    deliverAll();
+    first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_WAIVE));
+    first.complete(tests.getLast(), 0, "");
+    deliverAll();
+
+    assertThat(second.job(polled).getState()).isEqualTo(JOB_STATE_CANCELLED);
+    assertThat(second.lease(9)).map(second::id).containsExactly(unpolled);
+  }
+
+  @Test
   void noticesThatWaitInAnImageOfFormat3AreDelivered() {
     shards.forEach(shard -> shard.format = 2);
     long sweep = spread(first, spec(), 0);
