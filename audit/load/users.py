@@ -43,6 +43,8 @@ class User:
             call = self.api.persist("/v1/tokens", {"name": name, "role": "ROLE_ADMIN"}, _INSIST_S)
             if call.ok:
                 return name, call.reply["secret"]
+            if call.status != 409:
+                break
         raise RuntimeError(f"It never succeeded: {call}")
 
     def job(self, mark: str) -> Json:
