@@ -64,6 +64,29 @@ Large settings are still parsed and written again for each read.
 A count of whole queues had been taken for free, since it starts from counters. But it visited each batch with a running job: 9 ms
 for 80,000. It now adds the queues' own counts of running jobs, in 0.2 ms.
 
+## A read from end to end
+
+`reads.sh` measures all three servers. Its first profile put about as much in messages between servers and in waking threads as in the store.
+
+| Was | Is |
+|---|---|
+| Each read had its own timer, query and answer | Up to 16 reads of a partition share a query, and all such queries leave together, once in a beat |
+| A plain job's whole page of commands was parsed and cached, in place of one that grants needed | Its row is cut out. The page is kept only when it is asked for twice running |
+| Over HTTP a reply's headers, body and trailers each waited for the one before to be sent | They are written together |
+| Armeria cached the route of each path, and so of each job | It does not |
+
+| µs, in turns on a busy VM, four rounds | Before | After |
+|---|---|---|
+| The Java client | 88 to 115 | 60 to 85 |
+| gRPC | 112 to 156 | 89 to 97 |
+| JSON | 155 to 246 | 123 to 250 |
+
+- **Sharing a query gained little at first:** from 310 to 373 µs down to 252 to 330, on an idle VM with 500 machines and 16 cores for all. Each partition still had its own timer, and in a beat's first
+  millisecond each read left alone. We then changed that, the fleet and the cores at once, so their parts in the fall to 119 are not known.
+- **A busy machine flatters the figure,** probably because waking a thread costs less when no core sleeps. A very busy one gave 29 to 39.
+- What is left in the store is three look-ups for an ended job: its batch, its command and its record. A sweep's row is still read through the cache. Printing JSON
+  is a fifth of its transport's time, and was left alone.
+
 ## What failed
 
 To keep `Acquire` under 4 MiB, the first attempt handed back the leases that did not fit. A test saw 35 jobs running for 17 leases, and each of the

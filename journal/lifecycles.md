@@ -62,6 +62,23 @@ and 77 with the small log, and 65, 63 and 50 for the baseline.
 | One entry in flight on a link, not two; results waiting 20 ms | 209 and 207, against 221 |
 | All busy links sending on one beat of 10 ms | 244, against 246 |
 
+## PostgreSQL's schema
+
+We had compared with a job in one row, in full pages. These are single runs of 12 s, in thousands a second, with other work on the VM's other cores.
+
+| Schema | Checkpoints | Fill factor: rate |
+|---|---|---|
+| One row | 0 | 100: 55, 78. **70: 110**. 45: 76 |
+| Payload apart | 0 | **100: 102**. 45: 102, 99. 25: 95 |
+| One row | 4 | 100: 23, 23. 30: 25. **10: 26, 27, and 30 with 500 jobs a statement** |
+| Payload and checkpoints apart | 4 | 100: 19. 45: 17. 25: 21, 20, and 24 with 500. 10: 24 |
+
+Tuning took our lead without checkpoints from 2.3 times to 1.6. We expected the split to gain most with checkpoints, and it lost: presumably because each one then costs an insert
+and an index entry as well as an update. A split that updates checkpoints in place was not tried.
+
+A new profile of Squall was as flat as before, and nothing was changed for it. Applying entries takes 26%, peers, the front, workers' transport, the log and RocksDB's flushes 8 to 10% each.
+With 4 checkpoints peers take 21% and the log 14%. Four times PostgreSQL's best would need 0.016 CPU-s for 1,000, under half of today's.
+
 ## Still open
 
 - The log could be trimmed early once no running job's checkpoint is in it and no replica lags. That would serve both loads with one cap.

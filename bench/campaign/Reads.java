@@ -3,6 +3,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.util.EventLoopGroups;
@@ -18,11 +19,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.api.JobRequest;
 import squall.api.JobSpec;
+import squall.api.JobsGrpc;
 import squall.client.Channels;
 import squall.client.ClientOptions;
 import squall.client.ConnectionSettings;
@@ -37,6 +40,7 @@ final ConnectionSettings settings = ConnectionSettings.fromEnvironment();
 final EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(3, "http", true);
 final Channels channels = new Channels(settings, 3);
 final Random random = new Random(1);
+volatile Throwable lastFailure;
 
 /** Gives the answer about a job as text, in which its command can be found. */
 interface Reader extends Function<String, CompletableFuture<String>> {}
@@ -124,13 +128,21 @@ Reader reader(String protocol, int number, File authority) {
   RequestHeaders getJob =
       RequestHeaders.of(
           HttpMethod.POST,
-          "/" + squall.api.JobsGrpc.getGetJobMethod().getFullMethodName(),
+          "/" + JobsGrpc.getGetJobMethod().getFullMethodName(),
           "content-type",
           "application/grpc");
   return id ->
       (protocol.equals("grpc") ? web.execute(getJob, framed(id)) : web.get("/v1/jobs/" + id))
           .aggregate()
-          .thenApply(reply -> reply.contentAscii());
+          .thenApply(this::body);
+}
+
+/** Throws for a refusal, which in gRPC has its status among the headers. */
+String body(AggregatedHttpResponse reply) {
+  if (!reply.status().isSuccess() || reply.headers().contains("grpc-status")) {
+    throw new IllegalStateException(reply.headers().toString());
+  }
+  return reply.contentAscii();
 }
 
 byte[] framed(String id) {
@@ -142,29 +154,38 @@ byte[] framed(String id) {
       .array();
 }
 
-/** Reads random jobs at an even rate. Only an answer with the job's own command counts. */
+/** Reads random jobs at an even rate. An answer without the job's own command ends the run. */
 Spell read(
     List<Reader> readers, List<String> ids, int rate, int seconds, List<ProcessHandle> servers) {
   LongAdder right = new LongAdder();
-  LongAdder wrong = new LongAdder();
+  LongAdder failed = new LongAdder();
   double cpuBefore = cpuSeconds(servers);
   long began = System.nanoTime();
   long sent = 0;
   for (double nowS = 0; nowS < seconds; nowS = (System.nanoTime() - began) / 1e9) {
     // A server that falls behind is sent less, as it would otherwise refuse reads.
-    for (; sent < nowS * rate && sent - right.sum() - wrong.sum() < MAX_UNANSWERED; sent++) {
+    for (; sent < nowS * rate && sent - right.sum() - failed.sum() < MAX_UNANSWERED; sent++) {
       int number = random.nextInt(ids.size());
       readers
           .get(random.nextInt(CLIENTS))
           .apply(ids.get(number))
           .whenComplete(
-              (text, _) ->
-                  (text != null && text.contains(name(number)) ? right : wrong).increment());
+              (text, failure) -> {
+                if (failure != null) {
+                  lastFailure = failure;
+                  failed.increment();
+                } else if (text.contains(name(number))) {
+                  right.increment();
+                } else {
+                  IO.println("Wrong answer about " + ids.get(number) + ": " + text);
+                  System.exit(1);
+                }
+              });
     }
-    java.util.concurrent.locks.LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+    LockSupport.parkNanos(MILLISECONDS.toNanos(1));
   }
-  if (wrong.sum() > 0) {
-    IO.println(wrong.sum() + " of " + sent + " reads failed or were wrong.");
+  if (failed.sum() > 0) {
+    IO.println(failed.sum() + " of " + sent + " reads failed, the last with " + lastFailure);
   }
   return new Spell((double) right.sum() / seconds, (cpuSeconds(servers) - cpuBefore) / seconds);
 }
