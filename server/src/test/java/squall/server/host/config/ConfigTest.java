@@ -186,7 +186,7 @@ class ConfigTest {
     ClusterFolder folder = found("one", true, "a=a.example.com:7400");
     Path root = folder.root();
     X509Certificate pinned = Pem.certificates(folder.authority()).getFirst();
-    for (String added : List.of("b=node2:7400", "c=[2001:db8::1]:7400")) {
+    for (String added : List.of("b=spare:7400", "c=[2001:db8::1]:7400")) {
       folder.issue(folder.config(), Addresses.server(added, null, true));
     }
 
