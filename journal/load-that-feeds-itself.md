@@ -26,8 +26,15 @@ Figures are single runs of a shortened `zone-squeeze.toml`, on separate VMs with
 The worst window's submit p99 at x2.5 on 3 × 8 cores went from 407 to 171 ms. At x1 on 3 × 4 it was 170 ms, against 486 for 359f3ef on the same VMs. But 359f3ef gave 132 ms at x2 on
 3 × 8, which today's code did not clearly beat.
 
+## Trimming stalled the network
+
+Whole runs at x2 on 3 × 8 still gave 109 ms twice, from single slow seconds about 50 s apart. A bare UDP echo between the servers was slow at the same times in every run: 140, 190 and 240 s.
+That is when the log is trimmed. The file system is mounted with `discard`, and presumably one thread of the host serves both the disk and the network. Freeing 4 MiB at a time, in place of
+whole segments, took the echo's slow windows away, and the next run met every gate with 89 ms.
+
 ## Wrong guesses, and what lost
 
+- **We put the echo's slow windows down to the host's other tenants** for an hour, before we saw their period.
 - **We first blamed credit for the slow spells.** With its messages gone they were still there. It was the uneven servers.
 - **Making every save that had waited for credit gather again** also held back those of a worker that had just changed servers: 10.5 s at p99, against 6.6 s once only late credit did.
 - **A random wait of up to 5 s before reconnecting** added to the wait of a checkpoint. Waiting for the renewal adds nothing.
@@ -40,10 +47,16 @@ None of those was committed.
 ## What limits it now
 
 - **These VMs' network.** Its tunnel takes 1.2 cores of a 4-core server at x1.25, and began to drop packets near 45,000 a second each way. Two survivors reach that at about x2.7, whatever
-  their cores. A bare UDP echo between the servers, at real-time priority, had a p99 of 50 to 100 ms in some 10 s windows, and entries took up to 346 ms while no loop, sync or pause
-  on either server passed 30 ms.
+  their cores. 
+- **On 4 slow cores, pauses.** They take 27 ms, and 45 at the 90th percentile, and with two servers left each one stops every call.
 - **An exchange is four packets,** as each side acknowledges at once. Answering later than 40 ms cannot share one, and not answering would leave a checkpoint unconfirmed past its 6 s.
 - **The profile is still flat:** replicas' loops 23%, workers' loops 19%, the collector 15%, the front 10%, callers' loops 10%, the log 7%.
+
+## Reads can starve for good
+
+In `release-day.toml` on 5 × 4, late confirmations ended the storm of connections: 1,086 healthy leases were lost before, with the rig far behind, and none after. But once the server had died, every read ran
+into its deadline, and none was refused. We guess that calls wait in their clients behind the lowered limit of streams, and arrive too late to be answered. The rig's reads of orphans starved too,
+so whether they were requeued in time is not known.
 
 ## Not tried
 
