@@ -123,7 +123,10 @@ final class Admission {
     MemoryBudget memory = parts.memory();
     memory.checkCouldHold(load.rowLaneBytes());
     String shortage = memory.startedShortage();
-    if (shortage == null) {
+    // Queues' settings alone can fill the part that a sweep may use, and no wait would free that.
+    boolean isAlone =
+        comingBytes == 0 && parts.board().hasHeardAll() && parts.board().unfinished() == 0;
+    if (shortage == null && !isAlone) {
       double part =
           load.rowLaneBytes() > 0 || load.queues().stream().anyMatch(this::hasManyLines)
               ? MemoryBudget.FOR_MANY_LANES
