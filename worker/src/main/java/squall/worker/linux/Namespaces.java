@@ -25,6 +25,10 @@ public final class Namespaces extends Restriction {
   private static final int MS_REC = 0x4000;
   private static final int MS_SLAVE = 0x80000;
   private static final int O_PATH = 0x200000;
+
+  /** ENOENT. A path that has gone since it was looked up needs no hiding. */
+  private static final int GONE = 2;
+
   private static final int EEXIST = 17;
   private static final int ENOSPC = 28;
 
@@ -108,7 +112,14 @@ public final class Namespaces extends Restriction {
       steps.add(SystemCall.CLOSE, FIRST_FREE + i);
     }
     if (extras.contains(Extra.OWN_PROCESS_LIST)) {
-      mountNew(steps, "proc", steps.text("/proc"), "hidepid=ptraceable");
+      long proc = steps.text("proc");
+      steps.add(
+          SystemCall.MOUNT,
+          proc,
+          steps.text("/proc"),
+          proc,
+          MS_NOSUID_NODEV_NOEXEC,
+          steps.text("hidepid=ptraceable"));
     }
   }
 
@@ -136,13 +147,22 @@ public final class Namespaces extends Restriction {
   }
 
   private static void hideFile(ChildSteps steps, Path file) throws IOException {
-    steps.add(SystemCall.MOUNT, steps.text("/dev/null"), steps.text(file.toString()), 0, MS_BIND);
+    steps.addTolerating(
+        GONE, SystemCall.MOUNT, steps.text("/dev/null"), steps.text(file.toString()), 0, MS_BIND);
   }
 
   /** Covers it with an empty one, which is read-only so that nothing written there is lost. */
   private void hideFolder(ChildSteps steps, Path folder) throws IOException {
     long target = steps.text(folder.toString());
-    mountNew(steps, "tmpfs", target, "mode=755");
+    long tmpfs = steps.text("tmpfs");
+    steps.addTolerating(
+        GONE,
+        SystemCall.MOUNT,
+        tmpfs,
+        target,
+        tmpfs,
+        MS_NOSUID_NODEV_NOEXEC,
+        steps.text("mode=755"));
     for (Path inside : own) {
       for (int depth = folder.getNameCount() + 1;
           inside.startsWith(folder) && depth <= inside.getNameCount();
@@ -152,14 +172,13 @@ public final class Namespaces extends Restriction {
         steps.add(SystemCall.FCHMODAT, AT_FDCWD, path, 0755);
       }
     }
-    steps.add(
-        SystemCall.MOUNT, 0, target, 0, MS_REMOUNT | MS_BIND | MS_RDONLY | MS_NOSUID_NODEV_NOEXEC);
-  }
-
-  private static void mountNew(ChildSteps steps, String type, long target, String options)
-      throws IOException {
-    long name = steps.text(type);
-    steps.add(SystemCall.MOUNT, name, target, name, MS_NOSUID_NODEV_NOEXEC, steps.text(options));
+    steps.addTolerating(
+        GONE,
+        SystemCall.MOUNT,
+        0,
+        target,
+        0,
+        MS_REMOUNT | MS_BIND | MS_RDONLY | MS_NOSUID_NODEV_NOEXEC);
   }
 
   /**
