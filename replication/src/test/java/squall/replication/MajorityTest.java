@@ -260,6 +260,20 @@ class MajorityTest {
   }
 
   @Test
+  void twoOfFiveThatRestartedCarryOnOnceTheOthersAreDeclaredLost() {
+    use(5, 5);
+    List<Box> lost = cluster.others(a, b);
+    List.of(a, b).forEach(Box::kill);
+    lost.forEach(Box::kill);
+    List.of(a, b).forEach(Box::start);
+    cluster.world.runFor(3000);
+
+    lost.forEach(box -> cluster.remove(a, box, true));
+
+    assertServes(a);
+  }
+
+  @Test
   void serversThatWereDeclaredLostDoNotResumeFromTheirMarks() {
     b.kill();
     c.kill();

@@ -222,6 +222,10 @@ final class RestartPoll {
     freeze = stranded;
     if (!needed.stream().allMatch(this::answeredTwice)) {
       begin();
+    } else if (stranded && incarnations.marked()) {
+      // No mark can hold now, and while it has one it tells the survivor of no incarnation.
+      incarnations.end();
+      begin();
     } else if (stranded) {
       chooseSurvivor(best, needed);
     } else if (!starting || incarnations.marked() || best.isMajority(joined())) {
@@ -321,7 +325,7 @@ final class RestartPoll {
     String chosen = holders.stream().max(BY_LOG).map(Heard::server).orElse("");
     if (still && chosen.equals(roster.self())) {
       int term = Math.addExact(highestTerm(best, needed), TERMS_SKIPPED_BY_AN_ERA);
-      endWithoutMark(new Survivor(term, best.rank().era() + 1));
+      done.accept(new Survivor(term, best.rank().era() + 1));
     } else {
       resting = true;
     }
