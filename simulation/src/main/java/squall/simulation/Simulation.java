@@ -34,7 +34,7 @@ import squall.simulation.cluster.Wire;
  */
 public final class Simulation {
   /** How long a cluster with no fault left may take over anything. */
-  private static final int PATIENCE_MS = 300_000;
+  static final int PATIENCE_MS = 300_000;
 
   private static final int POLL_MS = 100;
   private static final int KEPT_ATTEMPTS = 20;
@@ -104,13 +104,17 @@ public final class Simulation {
     await(what, PATIENCE_MS, condition);
   }
 
-  private void await(String what, long patienceMs, BooleanSupplier condition) {
+  /** More than the usual patience lasts only while jobs go on ending. */
+  void await(String what, long patienceMs, BooleanSupplier condition) {
     long deadlineMs = stage.nowMs() + patienceMs;
+    long endedMs = stage.nowMs();
     while (!condition.getAsBoolean()) {
-      if (stage.nowMs() > deadlineMs) {
+      if (stage.nowMs() > Math.min(deadlineMs, endedMs + PATIENCE_MS)) {
         giveUp(what);
       }
+      long unfinished = truth().unfinished();
       runFor(POLL_MS);
+      endedMs = truth().unfinished() < unfinished ? stage.nowMs() : endedMs;
     }
   }
 

@@ -165,8 +165,11 @@ final class Trial {
   }
 
   private void cancelAQueueUnderAFault(Nemesis nemesis) {
+    // One that is refused for memory waits for the jobs before it.
     simulation.await(
-        "the last submissions", () -> nemesis.isDone() && simulation.submitter().isIdle());
+        "the last submissions",
+        Simulation.PATIENCE_MS + campaign.withheldMs(),
+        () -> nemesis.isDone() && simulation.submitter().isIdle());
     steerer.cancelAnyQueue();
     simulation.runFor(stage.between(0, 300));
     nemesis.cause(
