@@ -32,6 +32,9 @@ Whole runs at x2 on 3 × 8 still gave 109 ms twice, from single slow seconds abo
 That is when the log is trimmed. The file system is mounted with `discard`, and presumably one thread of the host serves both the disk and the network. Freeing 4 MiB at a time, in place of
 whole segments, took the echo's slow windows away, and the next run met every gate with 89 ms.
 
+**But the two runs after that gave 286 and 349 ms,** and x1 on 3 × 4 gave 641 ms against 232 before. One of the larger VMs then took a third more CPU for the same work, so the hosts had changed too.
+Whether freeing in steps helps the p99 is not settled: it needs runs in turn.
+
 ## Wrong guesses, and what lost
 
 - **We put the echo's slow windows down to the host's other tenants** for an hour, before we saw their period.

@@ -10,3 +10,14 @@ The short simulation passed. Of 32,657 further seeds 15 failed, all in `RECOVERS
 | Later 29505912 and 34507397 | Both. The last read asked for over 32 MiB of jobs, and was refused as documented. But a caller cannot know the size beforehand | The Java client halves such a read. The simulation fills each call up to the limit, and still takes any refusal for an error |
 
 The planted bug `lease-clock-runs-in-outage` was first caught by seed 43,170, past the 20,000 that `plant-bugs` tried by default. It now tries 100,000.
+
+## With incarnations
+
+[Incarnations](incarnations.md) mended the last row. The runs after that found these:
+
+| Found by | Cause | What was done |
+|---|---|---|
+| 52002675 and four more | The product. Queues' settings filled the part of the memory that a sweep with settings by row may use | A submission is taken whenever nothing waits or runs |
+| 52016542 | The test. Results that are withheld for a second, under a cap of 2, outlasted its patience | Such runs get that time, but only while jobs go on ending. Half the speed would now pass there |
+| 63004696 | 4,285 jobs passed through a small pool at 14 a second, and 70 were left after 300 s | **Nothing.** It looks like the test's limit, and more time would only loosen it |
+| The audit, and no seed | The product. Two of five restarted with their marks, and the rest were declared lost. The one that was not chosen kept its mark, so it told the other no incarnation, and both waited for good | A stranded replica gives up its mark, as a reboot would have it do. The model was not run again |
