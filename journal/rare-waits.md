@@ -20,4 +20,5 @@ The planted bug `lease-clock-runs-in-outage` was first caught by seed 43,170, pa
 | 52002675 and four more | The product. Queues' settings filled the part of the memory that a sweep with settings by row may use | A submission is taken whenever nothing waits or runs |
 | 52016542 | The test. Results that are withheld for a second, under a cap of 2, outlasted its patience | Such runs get that time, but only while jobs go on ending. Half the speed would now pass there |
 | 63004696 | 4,285 jobs passed through a small pool at 14 a second, and 70 were left after 300 s | **Nothing.** It looks like the test's limit, and more time would only loosen it |
+| 61000969 | Several spread sweeps ran one job at a time, at two a second, and 542 jobs were left after 1,370 s | **Nothing,** likewise |
 | The audit, and no seed | The product. Two of five restarted with their marks, and the rest were declared lost. The one that was not chosen kept its mark, so it told the other no incarnation, and both waited for good | A stranded replica gives up its mark, as a reboot would have it do. The model was not run again |
