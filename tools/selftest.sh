@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 source tools/skip.sh
 
 # The longest come first.
-PARTS=(java examples python cpython dashboard audit manual release monitoring lint selftest)
+PARTS=(java examples python cpython dashboard audit manual release monitoring lint selftest faults)
 CORES_FOR_A_PART=4
 # Otherwise files would come and go in the folders that the release part is packing.
 export PYTHONDONTWRITEBYTECODE=1
@@ -23,13 +23,17 @@ on_linux() {
   fi
 }
 
-unittest() {
+python_module() {
   if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then
     PYTHONPATH=$PWD/clients/python/src:$PWD/clients/python/tests:$PWD/deploy:$PWD/examples/firmware \
-      python3 -m unittest discover "$@"
+      python3 -m "$@"
   else
     skip "this part, which needs Python 3.10 or later"
   fi
+}
+
+unittest() {
+  python_module unittest discover "$@"
 }
 
 # Runs the tests of part $1, of which some need the programs that follow.
@@ -63,6 +67,7 @@ run_part() {
     monitoring) tool_tests monitoring promtool ;;
     python) unittest clients/python/tests ;;
     audit) on_linux unittest audit/tests --top-level-directory . ;;
+    faults) on_linux python_module faults ;;
     dashboard) tools/web/test.sh ;;
     release) on_linux tools/test-release.sh ;;
     lint) tools/lint.sh ;;
@@ -102,5 +107,16 @@ else
   (($#)) || set -- "${PARTS[@]}"
   verdicts=$(mktemp)
   trap 'echo; cat "$verdicts"; rm "$verdicts"' EXIT
-  printf '%s\n' "$@" | xargs -n 1 -P "$at_once" tools/selftest.sh --part "$verdicts" || exit 1
+  status=0 together=()
+  for part; do
+    [[ $part == faults ]] || together+=("$part")
+  done
+  if ((${#together[@]})); then
+    printf '%s\n' "${together[@]}" | xargs -n 1 -P "$at_once" tools/selftest.sh --part "$verdicts" || status=1
+  fi
+  # Its tests share out all the cores among themselves.
+  if ((${#together[@]} < $#)); then
+    tools/selftest.sh --part "$verdicts" faults || status=1
+  fi
+  exit "$status"
 fi

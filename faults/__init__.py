@@ -1,0 +1,1 @@
+"""Tests on real processes, each in a network of its own. See README.md."""
