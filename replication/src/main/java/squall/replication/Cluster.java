@@ -3,6 +3,7 @@ package squall.replication;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -60,14 +61,19 @@ public interface Cluster {
 
   /**
    * Sets a value, or with null removes it, if it is still {@code expected} (null for absent).
-   * Answers once every server within reach has the change.
+   * Answers once every server within reach has the change. If the directory has the receipt
+   * already, nothing changes, and the answer is the same.
    */
   void changeSetting(
       String key,
       @Nullable ByteString expected,
       @Nullable ByteString value,
+      Receipt receipt,
       Executor on,
       Consumer<Answer> callback);
+
+  /** The receipt of the change that had this key. It is heard together with that change. */
+  Optional<Receipt> receipt(long key);
 
   /**
    * One server.

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -23,6 +24,7 @@ import squall.replication.directory.Directories;
 import squall.replication.directory.DirectoryClient;
 import squall.replication.directory.DirectoryMachine;
 import squall.replication.directory.Health;
+import squall.replication.directory.Receipts;
 import squall.replication.directory.Steward;
 import squall.replication.log.SharedLog;
 import squall.replication.peers.Gossip;
@@ -169,15 +171,26 @@ public final class Node implements Cluster {
 
   /** Answers once the server is listed. Replicas move to it after it has started. */
   public void addServer(Server server, Executor on, Consumer<Answer> callback) {
-    control.execute(() -> directory.add(server, via(on, callback)));
+    addServer(server, Receipt.NONE, on, callback);
+  }
+
+  /** The same, at most once for a receipt. */
+  public void addServer(Server server, Receipt receipt, Executor on, Consumer<Answer> callback) {
+    control.execute(() -> directory.add(server, receipt, via(on, callback)));
   }
 
   /** Answers once the server is leaving, or is known lost. It stays listed until it is empty. */
   public void removeServer(String name, boolean lost, Executor on, Consumer<Answer> callback) {
+    removeServer(name, lost, Receipt.NONE, on, callback);
+  }
+
+  /** The same, at most once for a receipt. A loss needs no directory, and leaves none. */
+  public void removeServer(
+      String name, boolean lost, Receipt receipt, Executor on, Consumer<Answer> callback) {
     control.execute(
         lost
             ? () -> directory.declareLost(name, via(on, callback))
-            : () -> directory.remove(name, via(on, callback)));
+            : () -> directory.remove(name, receipt, via(on, callback)));
   }
 
   /** Vouches that a running server's disk is no old copy, so that it waits for no absent member. */
@@ -292,9 +305,16 @@ public final class Node implements Cluster {
       String key,
       @Nullable ByteString expected,
       @Nullable ByteString value,
+      Receipt receipt,
       Executor on,
       Consumer<Answer> callback) {
-    control.execute(() -> directory.changeSetting(key, expected, value, via(on, callback)));
+    control.execute(
+        () -> directory.changeSetting(key, expected, value, receipt, via(on, callback)));
+  }
+
+  @Override
+  public Optional<Receipt> receipt(long key) {
+    return Receipts.find(roster.directory(), key);
   }
 
   private Machine.Factory withDirectory(Machine.Factory machines) {

@@ -218,6 +218,25 @@ class ClusterTest {
   }
 
   @Test
+  void aLateCopyOfAChangeUndoesNoLaterOneEvenAfterARestart() {
+    var cluster = SimCluster.of(3, 1, 3);
+    Receipt first = new Receipt(7, 1);
+    change(cluster, cluster.box("a"), null, ONE, first);
+    change(cluster, cluster.box("a"), ONE, TWO, new Receipt(8, 2));
+    cluster.world.runFor(100);
+    cluster.boxes().forEach(Box::losePower);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+
+    Box via = cluster.box("b");
+    assertThat(change(cluster, via, TWO, ONE, first)).isInstanceOf(Answer.Value.class);
+    assertThat(change(cluster, via, TWO, ONE, new Receipt(7, 9)))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(via.node().settings()).containsEntry("key", TWO);
+    assertThat(via.node().receipt(7)).contains(first);
+  }
+
+  @Test
   void aServiceAnswersCallsFromAnyServer() {
     var cluster = SimCluster.of(3, 1, 3);
     Box b = cluster.box("b");
@@ -249,8 +268,17 @@ class ClusterTest {
 
   private static Answer change(
       SimCluster cluster, Box via, @Nullable ByteString expected, ByteString value) {
+    return change(cluster, via, expected, value, Receipt.NONE);
+  }
+
+  private static Answer change(
+      SimCluster cluster,
+      Box via,
+      @Nullable ByteString expected,
+      ByteString value,
+      Receipt receipt) {
     return cluster.await(
-        done -> via.node().changeSetting("key", expected, value, cluster.clients, done));
+        done -> via.node().changeSetting("key", expected, value, receipt, cluster.clients, done));
   }
 
   private static Answer call(SimCluster cluster, Box via, String server, String service) {

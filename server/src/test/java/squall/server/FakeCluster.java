@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
+import squall.replication.Receipt;
 
 /** One server's way into a {@link TestCluster}. Every message takes a millisecond or two. */
 final class FakeCluster implements Cluster {
@@ -107,7 +109,8 @@ final class FakeCluster implements Cluster {
 
   @Override
   public void refreshSettings(long timeoutMs, Executor on, Consumer<Answer> callback) {
-    once(timeoutMs, on, callback).accept(DONE);
+    once(timeoutMs, on, callback)
+        .accept(all.directoryDown ? new Answer.Unknown("no leader") : DONE);
   }
 
   @Override
@@ -115,16 +118,29 @@ final class FakeCluster implements Cluster {
       String key,
       @Nullable ByteString expected,
       @Nullable ByteString value,
+      Receipt receipt,
       Executor on,
       Consumer<Answer> callback) {
+    if (all.receipts.containsValue(receipt)) {
+      travel(() -> on.execute(() -> callback.accept(DONE)));
+      return;
+    }
     boolean unchanged = Objects.equals(all.settings.get(key), expected);
     if (unchanged && value == null) {
       all.settings.remove(key);
     } else if (unchanged && value != null) {
       all.settings.put(key, value);
     }
+    if (unchanged && receipt.key() != 0) {
+      all.receipts.put(receipt.key(), receipt);
+    }
     Answer answer = unchanged ? DONE : new Answer.Refused("it has changed");
     travel(() -> on.execute(() -> callback.accept(answer)));
+  }
+
+  @Override
+  public Optional<Receipt> receipt(long key) {
+    return Optional.ofNullable(all.receipts.get(key));
   }
 
   /** Takes an answer back to the caller, who gets the first of that and a timeout. */

@@ -16,6 +16,7 @@ import squall.api.Token;
 import squall.core.model.Codecs;
 import squall.platform.sim.World;
 import squall.replication.Machine;
+import squall.replication.Receipt;
 import squall.server.call.Caller;
 import squall.server.host.Divergences;
 
@@ -32,6 +33,8 @@ public final class TestCluster {
   final List<FakeCluster> servers = new ArrayList<>();
   final List<FakePartition> partitions = new ArrayList<>();
   final Map<String, ByteString> settings = new HashMap<>();
+  final Map<Long, Receipt> receipts = new HashMap<>();
+  boolean directoryDown;
 
   private final World world;
   private final List<Front> fronts;
@@ -105,6 +108,11 @@ public final class TestCluster {
   /** A deaf server ignores the other servers' calls, though it still reaches the partitions. */
   public void setDeaf(int server, boolean deaf) {
     servers.get(server).deaf = deaf;
+  }
+
+  /** No server can then refresh its settings. */
+  public void setDirectoryDown(boolean down) {
+    directoryDown = down;
   }
 
   public void advance(long ms) {

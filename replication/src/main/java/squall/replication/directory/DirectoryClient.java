@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.replication.Answer;
+import squall.replication.Receipt;
 import squall.replication.Server;
 import squall.replication.Tuning;
 import squall.replication.peers.Gossip;
@@ -71,14 +72,15 @@ public final class DirectoryClient {
       String key,
       @Nullable ByteString expected,
       @Nullable ByteString value,
+      Receipt receipt,
       Consumer<Answer> callback) {
     DirectoryChange.Setting.Builder setting = DirectoryChange.Setting.newBuilder().setKey(key);
     Optional.ofNullable(expected).ifPresent(setting::setExpected);
     Optional.ofNullable(value).ifPresent(setting::setValue);
-    change(DirectoryChange.newBuilder().setSetting(setting), callback);
+    change(Receipts.changeWith(receipt).setSetting(setting), callback);
   }
 
-  public void add(Server server, Consumer<Answer> callback) {
+  public void add(Server server, Receipt receipt, Consumer<Answer> callback) {
     if (server.name().isEmpty() || server.peerAddress().isEmpty()) {
       callback.accept(new Answer.Refused("A server needs a name and a peer address."));
       return;
@@ -86,12 +88,12 @@ public final class DirectoryClient {
     int losses = roster.losses().getOrDefault(server.name(), 0);
     Listing.Builder listing = Directories.listing(server).setEarlierLosses(losses);
     change(
-        DirectoryChange.newBuilder().setAdd(listing),
+        Receipts.changeWith(receipt).setAdd(listing),
         answer -> greet(server.name(), loop.nowMs() + GREETING_MS, answer, callback));
   }
 
   /** Its replicas move away one by one, and no group ever has fewer because of it. */
-  public void remove(String name, Consumer<Answer> callback) {
+  public void remove(String name, Receipt receipt, Consumer<Answer> callback) {
     List<String> away =
         roster.names().stream().filter(s -> !s.equals(name) && !roster.reachable(s)).toList();
     long left =
@@ -108,7 +110,7 @@ public final class DirectoryClient {
                   .formatted(
                       name, String.join(", ", away), left, roster.directory().getReplicas())));
     } else {
-      change(DirectoryChange.newBuilder().setLeave(name), callback);
+      change(Receipts.changeWith(receipt).setLeave(name), callback);
     }
   }
 

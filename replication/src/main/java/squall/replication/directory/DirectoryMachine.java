@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import squall.replication.Keyspace;
 import squall.replication.Machine;
+import squall.replication.Receipt;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.DirectoryOutcome;
@@ -53,11 +55,7 @@ public final class DirectoryMachine implements Machine {
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     DirectoryOutcome.Builder outcome = DirectoryOutcome.newBuilder();
     try {
-      Directory changed = change(parse(DirectoryChange.parser(), command));
-      require(
-          changed.getSerializedSize() <= Math.max(MAX_BYTES, directory.getSerializedSize()),
-          "The cluster's settings would be over their limit of " + MAX_BYTES + " bytes.");
-      directory = changed;
+      directory = change(parse(DirectoryChange.parser(), command));
       publish.accept(directory);
     } catch (Refusal refusal) {
       outcome.setRefusal(String.valueOf(refusal.getMessage()));
@@ -93,6 +91,13 @@ public final class DirectoryMachine implements Machine {
     boolean adopts = change.getKnown().getVersion() > directory.getVersion();
     Directory base = adopts ? change.getKnown() : directory;
     Directory.Builder next = base.toBuilder().setVersion(base.getVersion() + 1);
+    Optional<Receipt> earlier = Receipts.find(base, change.getReceipt().getKey());
+    if (earlier.isPresent()) {
+      require(
+          earlier.get().digest() == change.getReceipt().getDigest(),
+          "This key was used before, for something else. Choose a new key.");
+      return base;
+    }
     switch (change.getChangeCase()) {
       case SETTING -> set(next, change.getSetting());
       case ADD -> add(next, change.getAdd());
@@ -104,7 +109,11 @@ public final class DirectoryMachine implements Machine {
         next.setVersion(next.getVersion() + change.getPlan().getVersionsSkipped());
       }
     }
-    return next.build();
+    Directory changed = next.build();
+    require(
+        changed.getSerializedSize() <= Math.max(MAX_BYTES, directory.getSerializedSize()),
+        "The cluster's settings would be over their limit of " + MAX_BYTES + " bytes.");
+    return Receipts.keep(changed, change);
   }
 
   private static void set(Directory.Builder next, DirectoryChange.Setting setting) throws Refusal {

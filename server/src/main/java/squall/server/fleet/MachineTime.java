@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import squall.replication.Receipt;
 import squall.server.FrontParts;
 import squall.server.board.Board;
 
@@ -47,7 +48,7 @@ final class MachineTime {
       savedAtMs = nowMs;
       ByteString value = ByteString.copyFrom(Long.toString(machineMs), UTF_8);
       // If this is lost, the next one makes up for it.
-      parts.cluster().changeSetting(SETTING, saved, value, parts.loop(), _ -> {});
+      parts.cluster().changeSetting(SETTING, saved, value, Receipt.NONE, parts.loop(), _ -> {});
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
+import squall.replication.Receipt;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
 
@@ -25,7 +26,8 @@ final class Settings {
         refreshed -> {
           if (refreshed instanceof Answer.Value) {
             ByteString expected = cluster.settings().get(key);
-            cluster.changeSetting(key, expected, value, parts.loop(), changed::complete);
+            cluster.changeSetting(
+                key, expected, value, Receipt.NONE, parts.loop(), changed::complete);
           } else {
             changed.complete(refreshed);
           }

@@ -11,6 +11,7 @@ import squall.api.Token;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
+import squall.replication.Receipt;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
@@ -104,7 +105,8 @@ public final class Tokens implements TokenCheck {
   private CompletableFuture<Answer> replace(Parsed old, TokenTable edited) {
     return Calls.ask(
         done ->
-            cluster.changeSetting(TokenTable.SETTING, old.stored(), edited.stored(), loop, done));
+            cluster.changeSetting(
+                TokenTable.SETTING, old.stored(), edited.stored(), Receipt.NONE, loop, done));
   }
 
   private CompletableFuture<Pass> recogniseAfterRefresh(String hash, Executor later) {

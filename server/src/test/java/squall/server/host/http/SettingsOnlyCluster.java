@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
+import squall.replication.Receipt;
 
 /** A cluster that has only settings, of which this server's copy lags until it is refreshed. */
 final class SettingsOnlyCluster implements Cluster {
@@ -43,6 +45,7 @@ final class SettingsOnlyCluster implements Cluster {
       String key,
       @Nullable ByteString expected,
       @Nullable ByteString value,
+      Receipt receipt,
       Executor on,
       Consumer<Answer> callback) {
     boolean unchanged = Objects.equals(latest.get(key), expected);
@@ -51,6 +54,11 @@ final class SettingsOnlyCluster implements Cluster {
       heard = latest;
     }
     on.execute(() -> callback.accept(unchanged ? DONE : new Answer.Refused("It has changed.")));
+  }
+
+  @Override
+  public Optional<Receipt> receipt(long key) {
+    return Optional.empty();
   }
 
   @Override
