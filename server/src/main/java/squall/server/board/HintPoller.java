@@ -70,7 +70,11 @@ public final class HintPoller {
 
   private CompletableFuture<Boolean> ask(int partition, boolean wait) {
     HintsQuery hints =
-        HintsQuery.newBuilder().setSince(board.version(partition)).setWait(wait).build();
+        HintsQuery.newBuilder()
+            .setSince(board.version(partition))
+            .setWait(wait)
+            .setDiskShort(board.diskShort(partition))
+            .build();
     CompletableFuture<Boolean> heard = new CompletableFuture<>();
     Calls.whenDone(
         partitions.query(partition, Query.newBuilder().setHints(hints).build()),

@@ -127,7 +127,9 @@ public final class PartitionMachine implements Machine {
   @Override
   public void query(ByteString bytes, Consumer<ByteString> answer) {
     Query query = Codecs.parse(Query.parser(), bytes);
-    if (query.getHints().getWait() && !partition.hintsChangedAfter(query.getHints().getSince())) {
+    if (query.getHints().getWait()
+        && !partition.hintsChangedAfter(query.getHints().getSince())
+        && !isDiskNews(query)) {
       held.addLast(new Held(query, answer, loop.schedule(HOLD_MS, this::answerHeld)));
       watchDisk();
     } else {
@@ -141,16 +143,19 @@ public final class PartitionMachine implements Machine {
       return;
     }
     watchingDisk = true;
-    boolean wasShort = diskShort.getAsBoolean();
     loop.schedule(
         DISK_CHECK_MS,
         () -> {
           watchingDisk = false;
-          if (diskShort.getAsBoolean() != wasShort) {
+          if (held.stream().anyMatch(question -> isDiskNews(question.query))) {
             answerHeld();
           }
           watchDisk();
         });
+  }
+
+  private boolean isDiskNews(Query query) {
+    return query.getHints().getDiskShort() != diskShort.getAsBoolean();
   }
 
   private void answerHeld() {
