@@ -10,7 +10,7 @@ import java.util.List;
  * of what was not synced may be missing.
  */
 public interface Disk {
-  /** File names, sorted. */
+  /** File names, sorted. It throws rather than leave out one that cannot be examined. */
   List<String> list() throws IOException;
 
   /** Opens a file, creating it if need be. The new name lasts only after {@link #syncNames}. */
@@ -33,7 +33,7 @@ public interface Disk {
   interface File extends Closeable {
     long size() throws IOException;
 
-    /** Fills the buffer, or throws EOFException. */
+    /** Fills the buffer, or throws EOFException or {@link UnreadableException}. */
     void read(long position, ByteBuffer into) throws IOException;
 
     /** Writes the whole buffer. A full disk throws, perhaps after writing a part. */

@@ -1,9 +1,14 @@
 package squall.platform;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** All that one run of a server touches outside its own memory. A simulation replaces it whole. */
 public interface Platform {
+  /** The name of the store that is in use. The names of those put aside end with it. */
+  String STORE = "store";
+
   /** A new loop whose tasks do not wait for the disk, except to read. */
   Loop newLoop(String name);
 
@@ -33,8 +38,14 @@ public interface Platform {
   /** Opens the store, creating it if there is none. Throws {@link StoreException} if damaged. */
   KeyValueStore openStore();
 
-  /** Puts a closed or unopenable store out of the way, so that the next one opens empty. */
-  void discardStore();
+  /** The names of the stores on the disk, sorted. */
+  List<String> stores() throws IOException;
+
+  /** Gives a closed or unopenable store another name for good, so that the next one opens empty. */
+  void putStoreAside(String name) throws IOException;
+
+  /** Deletes a store that was put aside. */
+  void deleteStore(String name) throws IOException;
 
   /** Stops the process at once, as a crash would, after saying why. */
   void halt(String reason, Throwable cause);

@@ -10,6 +10,8 @@ public final class StoreException extends RuntimeException {
     DISK_FULL,
     /** A checksum failed or a file is missing. The data must be rebuilt from other servers. */
     DAMAGED,
+    /** As for an {@link UnreadableException}. */
+    UNREADABLE,
     OTHER
   }
 

@@ -154,7 +154,7 @@ public abstract class PlatformContract {
   }
 
   @Test
-  void flushedWritesLastUntilTheStoreIsDiscarded() throws IOException {
+  void flushedWritesLastUntilTheStoreIsPutAside() throws IOException {
     KeyValueStore store = start(0).openStore();
     store.write(List.of(put("a", "x".repeat(5_000))));
     store.flush();
@@ -164,8 +164,12 @@ public abstract class PlatformContract {
     try (KeyValueStore again = platform.openStore()) {
       assertThat(again.get(bytes("a"))).hasSize(5_000);
     }
-    platform.discardStore();
+    platform.putStoreAside("old-store");
+    assertThat(platform.stores()).containsExactly("old-store");
     assertThat(scan(platform.openStore(), "", "z")).isEmpty();
+    assertThat(platform.stores()).containsExactly("old-store", "store");
+    platform.deleteStore("old-store");
+    assertThat(platform.stores()).containsExactly("store");
   }
 
   @Test

@@ -36,6 +36,7 @@ import squall.replication.routing.Groups;
 import squall.replication.routing.Inbox;
 import squall.replication.routing.Services;
 import squall.replication.routing.Trust;
+import squall.replication.store.Copies;
 import squall.replication.store.IdentityFile;
 import squall.replication.store.Storage;
 import squall.replication.wire.Identity;
@@ -51,6 +52,7 @@ public final class Node implements Cluster {
   private final Loop upkeep;
   private final Storage storage;
   private final Roster roster;
+  private final Copies copies;
   private final Network network;
   private final Gossip gossip;
   private final Site site;
@@ -72,6 +74,7 @@ public final class Node implements Cluster {
     storage = new Storage(platform, config, Directories.unheard(config), upkeep);
     Identity identity = storage.identity();
     roster = new Roster(config.self(), identity.getDirectory(), identity.getLossesMap());
+    copies = new Copies(roster, identity.getOnlyCopy());
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
     Marks marks = new Marks(platform, storage, config.partitions() + 1, control.random());
@@ -91,10 +94,17 @@ public final class Node implements Cluster {
   /** Writes the one-time founding record. Every founder must be given the same settings. */
   public static void found(Disk disk, NodeConfig config, Map<String, ByteString> settings)
       throws IOException {
+    found(disk, config, settings, false);
+  }
+
+  /** The same. A founder whose store was {@code restored} from a backup never begins without it. */
+  public static void found(
+      Disk disk, NodeConfig config, Map<String, ByteString> settings, boolean restored)
+      throws IOException {
     if (!disk.list().isEmpty()) {
       throw new IOException("The data folder of server " + config.self() + " is not empty.");
     }
-    Identity.Builder identity = Identity.newBuilder().setFounding(true);
+    Identity.Builder identity = Identity.newBuilder().setFounding(true).setRestored(restored);
     identity.setClusterId(config.clusterId()).setSelf(config.self());
     IdentityFile.write(disk, identity.setDirectory(Directories.first(config, settings)).build());
   }
@@ -344,10 +354,13 @@ public final class Node implements Cluster {
   private final class Self implements Gossip.Owner {
     @Override
     public Pulse.Builder describe() {
-      boolean was = caughtUp;
       caughtUp = health.caughtUp();
-      if (caughtUp && !was) {
-        storage.rebuilt();
+      if (copies.update()) {
+        rosterChanged();
+      }
+      boolean needsRoom = diskFull() || freeDiskBytes() < reserveBytes;
+      if (storage.holdsSetAside() && (caughtUp || needsRoom) && copies.allHeld()) {
+        storage.deleteSetAside();
       }
       return Pulse.newBuilder()
           .addAllReports(groups.reports())
@@ -367,6 +380,7 @@ public final class Node implements Cluster {
     @Override
     public void rosterChanged() {
       Identity.Builder identity = storage.identity().toBuilder().putAllLosses(roster.losses());
+      identity.setOnlyCopy(copies.onlyCopy());
       storage.remember(identity.setDirectory(roster.directory()).build());
     }
   }

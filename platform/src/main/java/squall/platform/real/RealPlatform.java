@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,6 @@ import squall.platform.Disk;
 import squall.platform.KeyValueStore;
 import squall.platform.Loop;
 import squall.platform.Platform;
-import squall.platform.StoreException;
 
 /** Threads, sockets and one data folder, which it locks against other servers. */
 public final class RealPlatform implements Platform, AutoCloseable {
@@ -29,10 +27,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
 
-  private static final String STORE = "store";
-
-  private final Path storeFolder;
-  private final Path discardedFolder;
+  private final PinnedFolder folder;
   private final FileDisk disk;
   private final FileChannel lock;
   private final BootMemory bootMemory;
@@ -46,20 +41,26 @@ public final class RealPlatform implements Platform, AutoCloseable {
   private volatile boolean closed;
 
   /** Creates and locks the folder, and binds the peer port. */
-  public RealPlatform(Path folder, PeerSettings peers) throws IOException {
+  public RealPlatform(Path data, PeerSettings peers) throws IOException {
     // Unpacking the library takes a good part of the start-up, so it overlaps with the rest.
     Thread.ofPlatform().name("store-loader").daemon().start(RocksSettings::loadLibrary);
-    storeFolder = folder.resolve(STORE);
-    discardedFolder = folder.resolve("store.discarded");
+    FileDisk.createLasting(data.toAbsolutePath());
+    folder = new PinnedFolder(data);
     disk = new FileDisk(folder);
-    lock = lock(folder);
-    bootMemory = new BootMemory(folder, peers.clusterId());
+    bootMemory = new BootMemory(data, peers.clusterId());
+    try {
+      lock = lock(folder);
+    } catch (IOException e) {
+      folder.close();
+      throw e;
+    }
     try {
       network =
           new PeerNetwork(
               peers, Math.clamp(cores() / 3, 1, 4), bug -> halt("The peer network failed", bug));
     } catch (IOException e) {
       lock.close();
+      folder.close();
       throw e;
     }
     restarter = newLoop("restart");
@@ -112,31 +113,26 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   @Override
   public KeyValueStore openStore() {
-    deleteDiscarded();
-    RocksStore opened = RocksStore.open(storeFolder);
+    RocksStore opened = RocksStore.open(folder.path().resolve(STORE), folder::explain);
     store = opened;
-    try {
-      disk.syncNames();
-    } catch (IOException e) {
-      throw new StoreException(StoreException.Kind.OTHER, "cannot sync " + storeFolder, e);
-    }
     return opened;
   }
 
-  /** The folder is renamed first, so that a crash cannot leave half a store under its name. */
   @Override
-  public void discardStore() {
+  public List<String> stores() throws IOException {
+    return disk.folders(STORE);
+  }
+
+  @Override
+  public void putStoreAside(String name) throws IOException {
     store = null;
-    deleteDiscarded();
-    try {
-      if (Files.exists(storeFolder)) {
-        Files.move(storeFolder, discardedFolder);
-        disk.syncNames();
-      }
-    } catch (IOException e) {
-      throw new StoreException(StoreException.Kind.OTHER, "cannot move " + storeFolder, e);
-    }
-    deleteDiscarded();
+    disk.rename(STORE, name);
+    disk.syncNames();
+  }
+
+  @Override
+  public void deleteStore(String name) throws IOException {
+    disk.deleteFolder(name);
   }
 
   @Override
@@ -178,6 +174,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
     store().ifPresent(RocksStore::close);
     bootMemory.close();
     lock.close();
+    folder.close();
   }
 
   private void exec() {
@@ -188,16 +185,14 @@ public final class RealPlatform implements Platform, AutoCloseable {
     }
   }
 
-  private void deleteDiscarded() {
+  private static FileChannel lock(PinnedFolder folder) throws IOException {
+    Path path = folder.path().resolve(".lock");
+    FileChannel file;
     try {
-      OwnFolders.delete(discardedFolder);
+      file = FileChannel.open(path, CREATE, WRITE);
     } catch (IOException e) {
-      throw new StoreException(StoreException.Kind.OTHER, "cannot delete " + discardedFolder, e);
+      throw folder.explain(e);
     }
-  }
-
-  private static FileChannel lock(Path folder) throws IOException {
-    FileChannel file = FileChannel.open(folder.resolve(".lock"), CREATE, WRITE);
     try {
       if (file.tryLock() != null) {
         return file;

@@ -3,8 +3,10 @@ package squall.platform.real;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -13,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
@@ -41,6 +44,7 @@ public final class RocksStore implements KeyValueStore {
   private static final int SAMPLED_KEYS_OF_RANGE = 256;
   private static final long SAMPLED_BYTES_OF_RANGE = 16 << 20;
 
+  private final UnaryOperator<String> explain;
   private final Options options;
   private final RocksDB db;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
@@ -52,7 +56,8 @@ public final class RocksStore implements KeyValueStore {
 
   private boolean closed;
 
-  private RocksStore(Path folder, Options options, RocksDB db) {
+  private RocksStore(Path folder, UnaryOperator<String> explain, Options options, RocksDB db) {
+    this.explain = explain;
     this.options = options;
     this.db = db;
     this.reclaimer = new SpaceReclaimer(db, folder, views::isEmpty);
@@ -60,13 +65,34 @@ public final class RocksStore implements KeyValueStore {
 
   /** Opens the store in a folder, or makes one if the folder does not exist. */
   public static RocksStore open(Path folder) {
-    Options options = RocksSettings.options().setCreateIfMissing(!Files.exists(folder));
+    return open(folder, UnaryOperator.identity());
+  }
+
+  /** {@code explain} rewords each failure's message. */
+  static RocksStore open(Path folder, UnaryOperator<String> explain) {
+    Options options = RocksSettings.options();
     try {
-      return new RocksStore(folder, options, RocksDB.open(options, folder.toString()));
-    } catch (RocksDBException e) {
+      if (FileDisk.examine(folder).isEmpty()) {
+        create(folder);
+      }
+      // A killed process may have left a name that is visible but not yet lasting.
+      FileDisk.sync(folder.toAbsolutePath().resolveSibling(""));
+      return new RocksStore(folder, explain, options, RocksDB.open(options, folder.toString()));
+    } catch (RocksDBException | IOException e) {
       options.close();
-      throw failure("open " + folder, e);
+      throw failure("open " + folder, e, explain);
     }
+  }
+
+  /** It gets its name only once it is whole, so one that lacks a file is always damaged. */
+  private static void create(Path folder) throws IOException, RocksDBException {
+    Path unfinished = folder.resolveSibling("next-" + folder.getFileName());
+    OwnFolders.delete(unfinished);
+    try (Options options = RocksSettings.options().setCreateIfMissing(true)) {
+      RocksDB.open(options, unfinished.toString()).closeE();
+    }
+    FileDisk.sync(unfinished);
+    Files.move(unfinished, folder, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
@@ -86,6 +112,9 @@ public final class RocksStore implements KeyValueStore {
 
   @Override
   public void flush() {
+    // This fails at once after a full disk. A flush would queue work that takes a second to fail,
+    // and RocksDB resumes only when none is queued.
+    write(List.of());
     try (FlushOptions now = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       run("flush", () -> db.flush(now));
     }
@@ -245,7 +274,7 @@ public final class RocksStore implements KeyValueStore {
       checkState(!closed, "the store is closed");
       return call.make();
     } catch (RocksDBException e) {
-      throw failure(verb, e);
+      throw failure(verb, e, explain);
     } finally {
       use.readLock().unlock();
     }
@@ -260,23 +289,31 @@ public final class RocksStore implements KeyValueStore {
         });
   }
 
-  private static StoreException failure(String verb, RocksDBException e) {
-    return new StoreException(kindOf(e), "the store could not " + verb + ": " + e.getMessage(), e);
+  private static StoreException failure(String verb, Exception e, UnaryOperator<String> explain) {
+    StoreException.Kind kind =
+        e instanceof RocksDBException own ? kindOf(own) : StoreException.Kind.OTHER;
+    String message = "the store could not " + verb + ": " + e.getMessage();
+    return new StoreException(kind, explain.apply(message), e);
   }
 
-  private static StoreException.Kind kindOf(RocksDBException e) {
+  static StoreException.Kind kindOf(RocksDBException e) {
     Status status = e.getStatus();
     String text = String.valueOf(e.getMessage());
     if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
       return StoreException.Kind.DISK_FULL;
     }
     // A missing file has no code of its own.
-    if ((status != null && status.getCode() == Status.Code.Corruption)
-        || text.contains("No such file")
-        || text.contains("does not exist")) {
+    if (text.contains("No such file") || text.contains("does not exist")) {
       return StoreException.Kind.DAMAGED;
     }
-    return StoreException.Kind.OTHER;
+    if (text.contains("While pread") || text.contains("While reading")) {
+      return StoreException.Kind.UNREADABLE;
+    }
+    // While it opens, RocksDB calls any file that it cannot reach corrupt.
+    boolean corrupt = status != null && status.getCode() == Status.Code.Corruption;
+    return corrupt && !text.contains("IO error")
+        ? StoreException.Kind.DAMAGED
+        : StoreException.Kind.OTHER;
   }
 
   private interface Call<T extends @Nullable Object> {

@@ -15,6 +15,15 @@ final class Inode {
   private Bytes current = new Bytes();
   private Bytes synced = new Bytes();
   private boolean dropped;
+  private boolean unreadable;
+
+  void makeUnreadable() {
+    unreadable = true;
+  }
+
+  boolean unreadable() {
+    return unreadable;
+  }
 
   long size() {
     return current.size;

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import squall.platform.Disk;
+import squall.platform.UnreadableException;
 
 /** A simulated disk's files, as one run of a process sees them. */
 record OpenDisk(Run run, SimDisk disk) implements Disk {
@@ -22,7 +23,7 @@ record OpenDisk(Run run, SimDisk disk) implements Disk {
       run.beforeDiskChange();
       disk.files().create(name);
     }
-    return new OpenFile(disk.files().existing(name));
+    return new OpenFile(name, disk.files().existing(name));
   }
 
   @Override
@@ -54,10 +55,12 @@ record OpenDisk(Run run, SimDisk disk) implements Disk {
   }
 
   private final class OpenFile implements File {
+    private final String name;
     private final Inode file;
     private boolean closed;
 
-    OpenFile(Inode file) {
+    OpenFile(String name, Inode file) {
+      this.name = name;
       this.file = file;
     }
 
@@ -75,6 +78,9 @@ record OpenDisk(Run run, SimDisk disk) implements Disk {
       }
       if (position + into.remaining() > file.size()) {
         throw new EOFException("the file ends at " + file.size());
+      }
+      if (disk.failsRead() || file.unreadable()) {
+        throw new UnreadableException(name + " cannot be read: Input/output error", null);
       }
       file.read(position, into);
     }

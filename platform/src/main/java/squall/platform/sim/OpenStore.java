@@ -14,6 +14,9 @@ final class OpenStore implements KeyValueStore {
   private final SimDisk disk;
   private boolean closed;
 
+  /** After a flush has met a full disk, nothing is written until there is room. */
+  private boolean stopped;
+
   OpenStore(Run run, SimDisk disk) {
     disk.store().checkOpenable();
     this.run = run;
@@ -22,12 +25,12 @@ final class OpenStore implements KeyValueStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return contents().get(key);
+    return readable().get(key);
   }
 
   @Override
   public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-    try (Snapshot view = contents().snapshot()) {
+    try (Snapshot view = readable().snapshot()) {
       view.scan(from, to, visitor);
     }
   }
@@ -41,7 +44,8 @@ final class OpenStore implements KeyValueStore {
         needed += StoreContents.size(put.key(), put.value());
       }
     }
-    if (needed > disk.freeBytes()) {
+    stopped &= disk.freeBytes() == 0;
+    if (stopped || needed > disk.freeBytes()) {
       throw diskFull();
     }
     contents().write(changes);
@@ -50,7 +54,8 @@ final class OpenStore implements KeyValueStore {
   @Override
   public void flush() {
     run.beforeSync();
-    if (disk.freeBytes() == 0) {
+    stopped = disk.freeBytes() == 0;
+    if (stopped) {
       throw diskFull();
     }
     contents().flush();
@@ -67,6 +72,14 @@ final class OpenStore implements KeyValueStore {
       disk.store().loseMemory();
     }
     closed = true;
+  }
+
+  private StoreContents readable() {
+    StoreContents contents = contents();
+    if (disk.failsRead()) {
+      throw StoreContents.unreadable();
+    }
+    return contents;
   }
 
   private StoreContents contents() {

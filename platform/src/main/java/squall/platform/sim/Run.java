@@ -74,13 +74,26 @@ final class Run implements Platform, Network {
   @Override
   public KeyValueStore openStore() {
     checkAlive();
+    host.disk().store().create();
     return new OpenStore(this, host.disk());
   }
 
   @Override
-  public void discardStore() {
+  public List<String> stores() {
+    checkAlive();
+    return host.disk().storeNames();
+  }
+
+  @Override
+  public void putStoreAside(String name) {
     beforeDiskChange();
-    host.disk().store().clear();
+    host.disk().putStoreAside(name);
+  }
+
+  @Override
+  public void deleteStore(String name) {
+    beforeDiskChange();
+    host.disk().deleteStore(name);
   }
 
   /** Whoever runs the simulation starts a host again after any halt. */

@@ -3,7 +3,11 @@ package squall.platform.sim;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import squall.platform.Platform;
 
 /** A host's disk as a test sees it: its files, its store, and all that can go wrong with them. */
 public final class SimDisk {
@@ -11,8 +15,10 @@ public final class SimDisk {
   public static final class Backup {
     private final Folder files;
     private final StoreContents store;
+    private final Map<String, StoreContents> aside;
 
-    private Backup(Folder files, StoreContents store) {
+    private Backup(Folder files, StoreContents store, Map<String, StoreContents> aside) {
+      this.aside = new TreeMap<>(aside);
       this.files = files;
       this.store = store;
     }
@@ -22,11 +28,16 @@ public final class SimDisk {
   private final RandomGenerator random;
   private Folder files;
   private StoreContents store;
+
+  /** Nothing changes these, so backups share them. */
+  private Map<String, StoreContents> aside = new TreeMap<>();
+
   private long capacity = 1L << 40;
   private long minLatencyMicros = 200;
   private long maxLatencyMicros = 3_000;
   private boolean stalled;
   private boolean failsSyncs;
+  private int failingReads;
 
   SimDisk(Host host, RandomGenerator random) {
     this.host = host;
@@ -73,14 +84,16 @@ public final class SimDisk {
   }
 
   public long usedBytes() {
-    return files.bytes() + store.bytes();
+    return files.bytes()
+        + store.bytes()
+        + aside.values().stream().mapToLong(StoreContents::bytes).sum();
   }
 
   /** May be taken while the host is up. */
   public Backup backup() {
     StoreContents left = store.copy();
     left.loseMemory();
-    return new Backup(files.copy(), left);
+    return new Backup(files.copy(), left, aside);
   }
 
   /** Puts an old disk back. The host must be down. */
@@ -88,11 +101,12 @@ public final class SimDisk {
     checkState(!host.isUp(), "%s is up", host);
     files = backup.files.copy();
     store = backup.store.copy();
+    aside = new TreeMap<>(backup.aside);
   }
 
   /** Puts an empty disk in. The host must be down. */
   public void wipe() {
-    restore(new Backup(new Folder(random), new StoreContents(random)));
+    restore(new Backup(new Folder(random), new StoreContents(random), Map.of()));
   }
 
   /** Sorted. */
@@ -125,12 +139,55 @@ public final class SimDisk {
     files.lose(name);
   }
 
-  /** The store refuses to open until it is discarded. */
+  /** The next reads of files or of the store fail, though the data is whole. */
+  public void failReads(int count) {
+    failingReads = count;
+  }
+
+  /** Whether this read is one of those. */
+  boolean failsRead() {
+    boolean fails = failingReads > 0;
+    failingReads -= fails ? 1 : 0;
+    return fails;
+  }
+
+  /** Every read of this file fails from now on, under any name. */
+  public void makeUnreadable(String name) {
+    files.existing(name).makeUnreadable();
+  }
+
+  /** Reads of one random stored value fail, until it is replaced. False if the store is empty. */
+  public boolean makeStoredValueUnreadable() {
+    return store.makeValueUnreadable();
+  }
+
+  /** The store in use, if there is one, and those put aside. Sorted. */
+  public List<String> storeNames() {
+    Stream<String> inUse = store.exists() ? Stream.of(Platform.STORE) : Stream.empty();
+    return Stream.concat(inUse, aside.keySet().stream()).sorted().toList();
+  }
+
+  /** Loses a store for good. */
+  public void deleteStore(String name) {
+    if (name.equals(Platform.STORE)) {
+      store = new StoreContents(random);
+    }
+    aside.remove(name);
+  }
+
+  void putStoreAside(String name) {
+    checkState(aside.putIfAbsent(name, store) == null, "%s exists", name);
+    store = new StoreContents(random);
+  }
+
+  /** The store refuses to open from now on. */
   public void ruinStore() {
     store.ruin();
   }
 
-  /** Reads of one random stored value fail until it is replaced. False if the store is empty. */
+  /**
+   * One random stored value fails its checksum until it is replaced. False if the store is empty.
+   */
   public boolean damageStoredValue() {
     return store.damageValue();
   }

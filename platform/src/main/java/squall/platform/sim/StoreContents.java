@@ -20,11 +20,15 @@ final class StoreContents {
   /** Stands, by its identity, for a value whose checksum fails. */
   private static final byte[] DAMAGED = new byte[0];
 
+  /** The same, for one in a sector that cannot be read. */
+  private static final byte[] UNREADABLE = new byte[0];
+
   private final RandomGenerator random;
   private final List<List<Put>> undoByWrite = new ArrayList<>();
   private Version version = new Version(new TreeMap<>(Arrays::compareUnsigned));
   private long bytes;
   private boolean ruined;
+  private boolean exists;
 
   StoreContents(RandomGenerator random) {
     this.random = random;
@@ -83,18 +87,33 @@ final class StoreContents {
   }
 
   boolean damageValue() {
+    return replaceValue(DAMAGED);
+  }
+
+  boolean makeValueUnreadable() {
+    return replaceValue(UNREADABLE);
+  }
+
+  static StoreException unreadable() {
+    return new StoreException(
+        StoreException.Kind.UNREADABLE, "the store could not read: Input/output error", null);
+  }
+
+  private boolean replaceValue(byte[] with) {
     if (version.map.isEmpty()) {
       return false;
     }
-    set(Iterables.get(version.map.keySet(), random.nextInt(version.map.size())), DAMAGED);
+    set(Iterables.get(version.map.keySet(), random.nextInt(version.map.size())), with);
     return true;
   }
 
-  void clear() {
-    version = new Version(new TreeMap<>(Arrays::compareUnsigned));
-    undoByWrite.clear();
-    bytes = 0;
-    ruined = false;
+  void create() {
+    exists = true;
+  }
+
+  /** What a test has ruined is there, even if no process has made it yet. */
+  boolean exists() {
+    return exists || ruined;
   }
 
   StoreContents copy() {
@@ -103,6 +122,7 @@ final class StoreContents {
     copy.undoByWrite.addAll(undoByWrite);
     copy.bytes = bytes;
     copy.ruined = ruined;
+    copy.exists = exists;
     return copy;
   }
 
@@ -156,6 +176,8 @@ final class StoreContents {
     private static byte[] checked(byte[] value) {
       if (value == DAMAGED) {
         throw new StoreException(StoreException.Kind.DAMAGED, "a checksum failed", null);
+      } else if (value == UNREADABLE) {
+        throw unreadable();
       }
       return value;
     }

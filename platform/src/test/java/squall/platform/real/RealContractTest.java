@@ -13,10 +13,15 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import squall.platform.KeyValueStore;
+import squall.platform.KeyValueStore.Put;
 import squall.platform.Platform;
 import squall.platform.PlatformContract;
+import squall.platform.StoreException;
 
 class RealContractTest extends PlatformContract {
+  private static final byte[] KEY = {1};
+
   private final List<String> addresses = List.of(Loopback.freeAddress(), Loopback.freeAddress());
   private final Map<Integer, RealPlatform> running = new HashMap<>();
   private final Path folder;
@@ -26,16 +31,53 @@ class RealContractTest extends PlatformContract {
   }
 
   @Test
-  void discardingAStoreSparesAFolderMountedInIt() throws Exception {
+  void deletingAStoreSparesAFolderMountedInIt() throws Exception {
     Platform platform = start(0);
     shell("mkdir -p share server0/store/backups; touch share/kept");
     assumeTrue(shell("mount --bind share server0/store/backups") == 0, "Mounting needs root.");
     try {
-      assertThatThrownBy(platform::discardStore).hasStackTraceContaining("unmount it");
+      platform.putStoreAside("old-store");
+      assertThatThrownBy(() -> platform.deleteStore("old-store"))
+          .hasStackTraceContaining("unmount it");
       assertThat(folder.resolve("share/kept")).exists();
     } finally {
-      shell("umount server0/store*/backups");
+      shell("umount server0/*store/backups");
     }
+  }
+
+  @Test
+  void aFolderThatTakesThePlaceOfARunningServersIsLeftAlone() throws Exception {
+    KeyValueStore whole = start(0).openStore();
+    whole.write(List.of(new Put(KEY, KEY)));
+    whole.flush();
+    stop(0);
+    shell("mv server0 volume; cp -a volume expected");
+    Platform early = start(0);
+    KeyValueStore empty = early.openStore();
+
+    shell("mv server0 hidden; mv volume server0");
+    early.disk().open("identity").close();
+    empty.write(List.of(new Put(KEY, new byte[0])));
+    empty.flush();
+    stop(0);
+
+    assertThat(shell("diff -rq expected server0")).isZero();
+    assertThat(start(0).openStore().get(KEY)).isEqualTo(KEY);
+  }
+
+  @Test
+  void aFileThatCannotBeExaminedIsNotTakenAsAbsent() throws Exception {
+    Platform platform = start(0);
+    shell("ln -s log-1 server0/log-1; ln -s store server0/store");
+
+    assertThatThrownBy(platform.disk()::list)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(folder.resolve("server0").toString());
+    assertThatThrownBy(platform::stores).hasMessageContaining("server0/store");
+    assertThatThrownBy(platform::openStore)
+        .hasMessageContaining("server0/store")
+        .isInstanceOfSatisfying(
+            StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.OTHER));
   }
 
   private int shell(String script) throws Exception {

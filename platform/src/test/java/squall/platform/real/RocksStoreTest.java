@@ -2,6 +2,7 @@ package squall.platform.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,53 @@ class RocksStoreTest {
   }
 
   @Test
+  void aFileThatCannotBeReachedIsNoDamage() throws IOException {
+    filled(100).close();
+    Path table = only("*.sst");
+    Files.delete(table);
+    Files.createSymbolicLink(table, table);
+
+    assertThatThrownBy(() -> RocksStore.open(folder))
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            e -> assertThat(e.kind()).as(e.getMessage()).isEqualTo(StoreException.Kind.OTHER));
+  }
+
+  @Test
+  void aStoreThatTheDiskWasTooFullToMakeIsMadeAtTheNextTry() throws Exception {
+    onSmallDisk(
+        ballast -> {
+          fill(ballast);
+          assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("No space");
+
+          Files.delete(ballast);
+
+          filled(1).close();
+        });
+  }
+
+  @Test
+  void aFlushThatMetAFullDiskWorksOnceThereIsRoomHoweverOftenItWasTried() throws Exception {
+    onSmallDisk(
+        ballast -> {
+          try (RocksStore store = filled(1)) {
+            store.write(List.of(new Put(key(1), value(1))));
+            fill(ballast);
+            for (int i = 0; i < 200; i++) {
+              assertThat(flushes(store)).isFalse();
+            }
+
+            Files.delete(ballast);
+
+            Loopback.await(() -> flushes(store));
+          }
+          try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(key(1))).isEqualTo(value(1));
+          }
+        });
+  }
+
+  @Test
   void useAfterClosingIsRefused() {
     RocksStore store = filled(1);
     var snapshot = store.snapshot();
@@ -109,6 +158,33 @@ class RocksStoreTest {
     snapshot.close();
 
     assertThatThrownBy(() -> store.get(key(0))).hasMessage("the store is closed");
+  }
+
+  /** Gives the test a name for a file on the store's disk. */
+  private void onSmallDisk(ThrowingConsumer<Path> test) throws Exception {
+    String disk = folder.resolveSibling("").toString();
+    String[] mount = {"mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", disk};
+    assumeTrue(new ProcessBuilder(mount).start().waitFor() == 0, "Mounting needs root.");
+    try {
+      test.accept(folder.resolveSibling("ballast"));
+    } finally {
+      new ProcessBuilder("umount", "--lazy", disk).start().waitFor();
+    }
+  }
+
+  private static void fill(Path ballast) {
+    assertThatThrownBy(() -> Files.write(ballast, new byte[97 << 20]))
+        .hasMessageContaining("No space");
+  }
+
+  private static boolean flushes(RocksStore store) {
+    try {
+      store.flush();
+      return true;
+    } catch (StoreException e) {
+      assertThat(e.kind()).as(e.getMessage()).isEqualTo(StoreException.Kind.DISK_FULL);
+      return false;
+    }
   }
 
   private void assertReadingFindsDamage() {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import squall.replication.Keyspace;
 import squall.replication.Machine;
 import squall.replication.Receipt;
+import squall.replication.store.StoreKeys;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.DirectoryOutcome;
@@ -19,7 +20,7 @@ import squall.replication.wire.Listing;
  * from its first change. Each new version is passed to the server around it.
  */
 public final class DirectoryMachine implements Machine {
-  private static final byte[] KEY = {0};
+  private static final byte[] KEY = StoreKeys.directoryKey();
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_SERVERS = 64;
 

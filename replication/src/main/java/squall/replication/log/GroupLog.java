@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class GroupLog {
   private final int group;
   private final SharedLog shared;
   private final Loop loop;
-  private final Function<String, RuntimeException> damaged;
+  private final Function<IOException, RuntimeException> readFailed;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Membership> memberships = new ArrayList<>();
   private Runnable onSynced = () -> {};
@@ -42,13 +43,16 @@ public final class GroupLog {
   private int term;
   private int syncedTerm;
 
-  /** {@code damaged} is told of a failed read, and stops the server. */
+  /** {@code readFailed} stops the server. */
   public GroupLog(
-      Remains remains, SharedLog shared, Loop loop, Function<String, RuntimeException> damaged) {
+      Remains remains,
+      SharedLog shared,
+      Loop loop,
+      Function<IOException, RuntimeException> readFailed) {
     this.group = remains.group();
     this.shared = shared;
     this.loop = loop;
-    this.damaged = damaged;
+    this.readFailed = readFailed;
     term = syncedTerm = remains.term;
     reset(remains.saved());
     for (Entry entry : remains.entries) {
@@ -332,7 +336,11 @@ public final class GroupLog {
   }
 
   private RuntimeException unreadable(Entry entry, IOException cause) {
-    return damaged.apply(
-        "entry %d of group %d cannot be read: %s".formatted(entry.index(), group, cause));
+    if (cause instanceof DamageException || cause instanceof EOFException) {
+      String what =
+          "entry %d of group %d cannot be read: %s".formatted(entry.index(), group, cause);
+      return readFailed.apply(new DamageException(what));
+    }
+    return readFailed.apply(cause);
   }
 }

@@ -3,6 +3,7 @@ package squall.replication.log;
 import java.util.ArrayList;
 import java.util.List;
 import squall.replication.log.Segment.Place;
+import squall.replication.wire.EntryKind;
 import squall.replication.wire.Saved;
 
 /** What a start finds of one group: its saved state, and its records of the shared log. */
@@ -26,6 +27,10 @@ public final class Remains {
 
   public Saved saved() {
     return saved;
+  }
+
+  public boolean hasCommands() {
+    return entries.stream().anyMatch(entry -> entry.kind() == EntryKind.ENTRY_KIND_COMMAND);
   }
 
   public void replay(LogRecord record, Place place) {

@@ -1,11 +1,13 @@
 package squall.replication.log;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import squall.platform.Disk;
+import squall.platform.UnreadableException;
 
 /**
  * One file of the shared log: a header, then frames. A frame is the records of one sync. The log's
@@ -80,7 +82,7 @@ public final class Segment {
   public record Place(Segment segment, long offset, int bodyLength) {
     ByteString readBody() throws IOException {
       ByteBuffer bytes = ByteBuffer.allocate(LogRecord.OVERHEAD_BYTES + bodyLength);
-      segment.file.read(offset, bytes);
+      read(offset, bytes);
       if (!Checksums.intact(bytes.flip())) {
         throw new DamageException(this + " fails its checksum");
       }
@@ -89,11 +91,21 @@ public final class Segment {
 
     byte[] readPart(int from, int length, int crc32c) throws IOException {
       byte[] bytes = new byte[length];
-      segment.file.read(offset + LogRecord.HEADER_BYTES + from, ByteBuffer.wrap(bytes));
+      read(offset + LogRecord.HEADER_BYTES + from, ByteBuffer.wrap(bytes));
       if (Checksums.of(ByteBuffer.wrap(bytes)) != crc32c) {
         throw new DamageException(this + " fails its checksum");
       }
       return bytes;
+    }
+
+    /** The file may know itself by the name that it was made under. */
+    private void read(long position, ByteBuffer into) throws IOException {
+      try {
+        segment.file.read(position, into);
+      } catch (UnreadableException e) {
+        throw new UnreadableException(
+            this + " cannot be read: " + Throwables.getRootCause(e).getMessage(), e);
+      }
     }
 
     @Override

@@ -3,22 +3,20 @@ package squall.replication.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import squall.platform.Disk;
 import squall.replication.log.Checksums;
+import squall.replication.log.DamageException;
 import squall.replication.wire.Identity;
 
 /** The file that says whose disk this is, and caches the directory. It is replaced whole. */
 public final class IdentityFile {
-  private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
-  private static final String NAME = "identity";
+  static final String NAME = "identity";
   private static final String UNFINISHED = "next-identity";
   private static final int FORMAT = 1;
 
   private IdentityFile() {}
 
-  /** Empty if it is missing or damaged. Any peer can supply what it held. */
+  /** Empty if it is missing. Throws {@link DamageException} if it fails its checksum. */
   static Optional<Identity> read(Disk disk) throws IOException {
     if (!disk.list().contains(NAME)) {
       return Optional.empty();
@@ -29,8 +27,7 @@ public final class IdentityFile {
       file.read(0, bytes);
     }
     if (bytes.flip().remaining() < 2 * Integer.BYTES || !Checksums.intact(bytes)) {
-      LOG.warn("The file '{}' fails its checksum. Its contents will be fetched again.", NAME);
-      return Optional.empty();
+      throw new DamageException("the file '" + NAME + "' fails its checksum");
     }
     int format = bytes.getInt();
     if (format != FORMAT) {

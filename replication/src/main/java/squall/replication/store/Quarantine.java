@@ -1,15 +1,15 @@
 package squall.replication.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Disk;
 import squall.platform.Platform;
 import squall.replication.log.DamageException;
-import squall.replication.log.Segment;
 import squall.replication.log.SharedLog;
 
 /**
@@ -23,11 +23,13 @@ final class Quarantine {
 
   private final Platform platform;
   private final Disk disk;
+  private final Notes notes;
   private volatile boolean onlyCopy;
 
-  Quarantine(Platform platform) {
+  Quarantine(Platform platform, Notes notes) {
     this.platform = platform;
     this.disk = platform.disk();
+    this.notes = notes;
   }
 
   /** The only copy of anything is never set aside. */
@@ -35,26 +37,22 @@ final class Quarantine {
     this.onlyCopy = onlyCopy;
   }
 
-  RuntimeException stop(String what) {
-    RuntimeException failure = new IllegalStateException(what);
+  void stop(DamageException damage) {
+    String what = String.valueOf(damage.getMessage());
     String reason = "This server's data is damaged: " + what;
     if (onlyCopy) {
-      platform.halt(reason + ". No other server has a copy", failure);
-    } else if (leaveNote(what)) {
-      platform.restart(reason + ". It will be rebuilt from the others", failure);
+      platform.halt(reason + ". No other server has a copy", damage);
+    } else if (notes.leave(NOTE, what)) {
+      platform.restart(reason + ". It will be rebuilt from the others", damage);
     } else {
-      platform.halt(reason + ". Start it again to rebuild it", failure);
+      platform.halt(reason + ". Start it again to rebuild it", damage);
     }
-    return failure;
   }
 
   void checkNote() throws IOException {
-    if (disk.list().contains(NOTE)) {
-      try (Disk.File file = disk.open(NOTE)) {
-        ByteBuffer text = ByteBuffer.allocate(Math.toIntExact(file.size()));
-        file.read(0, text);
-        throw new DamageException(new String(text.array(), UTF_8));
-      }
+    Optional<String> note = notes.read(NOTE);
+    if (note.isPresent()) {
+      throw new DamageException(note.get());
     }
   }
 
@@ -62,39 +60,68 @@ final class Quarantine {
   void setAside(String what) throws IOException {
     if (onlyCopy) {
       throw new IOException(
-          "This server's data is damaged: %s. No other server has a copy, so restore its data folder from a backup."
+          ("This server's data is damaged: %s. No other server has a copy, so restore its data"
+               + " folder from a backup. If others do hold all its partitions, move the folder away"
+               + " and start it on an empty one.")
               .formatted(what));
     }
-    LOG.error("This server's data is damaged: {}. It will be rebuilt from the others.", what);
-    leaveNote(what);
-    platform.discardStore();
-    for (String name : SharedLog.segmentNames(disk)) {
-      disk.rename(name, SET_ASIDE + name);
+    List<String> segments = SharedLog.segmentNames(disk);
+    boolean hasStore = platform.stores().contains(Platform.STORE);
+    List<String> moved = new ArrayList<>(segments);
+    if (hasStore) {
+      moved.add(Platform.STORE);
+    }
+    String prefix = prefixFor(moved);
+    LOG.error(
+        "This server's data is damaged: {}. It will be rebuilt from the others, and is kept as {}*"
+            + " until they are seen to hold it.",
+        what,
+        prefix);
+    notes.leave(NOTE, what);
+    if (hasStore) {
+      platform.putStoreAside(prefix + Platform.STORE);
+    }
+    for (String name : segments) {
+      disk.rename(name, prefix + name);
     }
     disk.syncNames();
-    if (disk.list().contains(NOTE)) {
-      disk.delete(NOTE);
-      disk.syncNames();
-    }
+    notes.remove(NOTE);
+  }
+
+  /** For one file that is about to be replaced. */
+  void setFileAside(String name) throws IOException {
+    disk.rename(name, prefixFor(List.of(name)) + name);
+    disk.syncNames();
+  }
+
+  boolean holdsAny() throws IOException {
+    return !kept().isEmpty();
   }
 
   void deleteSetAside() throws IOException {
-    for (String name : disk.list()) {
-      if (name.startsWith(SET_ASIDE + Segment.PREFIX)) {
+    for (String name : kept()) {
+      if (name.endsWith(Platform.STORE)) {
+        platform.deleteStore(name);
+      } else {
         disk.delete(name);
       }
     }
   }
 
-  private boolean leaveNote(String what) {
-    try (Disk.File file = disk.open(NOTE)) {
-      file.write(0, ByteBuffer.wrap(what.getBytes(UTF_8)));
-      file.sync();
-      disk.syncNames();
-      return true;
-    } catch (IOException e) {
-      LOG.warn("No note of the damage could be left ({}). It will be found again.", e.toString());
-      return false;
+  private List<String> kept() throws IOException {
+    List<String> names = new ArrayList<>(disk.list());
+    names.addAll(platform.stores());
+    return names.stream().filter(name -> name.startsWith(SET_ASIDE)).toList();
+  }
+
+  /** What was set aside earlier may be the better copy, so nothing replaces it. */
+  private String prefixFor(List<String> names) throws IOException {
+    List<String> taken = kept();
+    for (int count = 1; ; count++) {
+      String prefix = count == 1 ? SET_ASIDE : SET_ASIDE + count + "-";
+      if (Collections.disjoint(taken, names.stream().map(prefix::concat).toList())) {
+        return prefix;
+      }
     }
   }
 }

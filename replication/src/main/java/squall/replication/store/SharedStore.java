@@ -1,7 +1,9 @@
 package squall.replication.store;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
@@ -16,6 +18,8 @@ import squall.platform.KeyValueStore.Change;
 import squall.platform.Loop;
 import squall.platform.OrderedReads;
 import squall.platform.StoreException;
+import squall.platform.UnreadableException;
+import squall.replication.log.DamageException;
 
 /**
  * The store that all groups share. Any loop may read it. Writes and flushes are made on a disk loop
@@ -27,16 +31,16 @@ public final class SharedStore implements OrderedReads {
 
   private final KeyValueStore store;
   private final Loop loop;
-  private final Function<String, RuntimeException> damaged;
+  private final Function<IOException, RuntimeException> readFailed;
   private final Queue<Runnable> steps = new ArrayDeque<>();
   private volatile boolean full;
 
-  /** {@code damaged} is told of a failed checksum, and stops the server. */
+  /** {@code readFailed} stops the server. */
   public SharedStore(
-      KeyValueStore store, Loop diskLoop, Function<String, RuntimeException> damaged) {
+      KeyValueStore store, Loop diskLoop, Function<IOException, RuntimeException> readFailed) {
     this.store = store;
     this.loop = diskLoop;
-    this.damaged = damaged;
+    this.readFailed = readFailed;
   }
 
   public boolean full() {
@@ -118,8 +122,15 @@ public final class SharedStore implements OrderedReads {
   }
 
   private RuntimeException failure(StoreException e) {
-    return e.kind() == StoreException.Kind.DAMAGED
-        ? damaged.apply("the store reports: " + e.getMessage())
-        : e;
+    return failedRead(e).map(readFailed).orElse(e);
+  }
+
+  /** A failure to read the store, as the same failure of a file would be reported. */
+  static Optional<IOException> failedRead(StoreException e) {
+    return switch (e.kind()) {
+      case DAMAGED -> Optional.of(new DamageException("the store reports: " + e.getMessage()));
+      case UNREADABLE -> Optional.of(new UnreadableException(String.valueOf(e.getMessage()), e));
+      case DISK_FULL, OTHER -> Optional.empty();
+    };
   }
 }

@@ -1,8 +1,11 @@
 package squall.replication.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +17,14 @@ import squall.platform.KeyValueStore.Change;
 import squall.platform.Loop;
 import squall.platform.Platform;
 import squall.platform.StoreException;
+import squall.platform.UnreadableException;
 import squall.replication.NodeConfig;
 import squall.replication.log.DamageException;
 import squall.replication.log.Remains;
 import squall.replication.log.SharedLog;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Identity;
+import squall.replication.wire.Saved;
 
 /** All that a server keeps on disk, opened and checked. */
 public final class Storage {
@@ -40,9 +45,11 @@ public final class Storage {
   private final Loop logLoop;
   private final Loop upkeep;
   private final Quarantine quarantine;
+  private final FailedReads failedReads;
   private final SharedLog log;
   private final SharedStore store;
   private final AtomicReference<@Nullable Identity> unwritten = new AtomicReference<>();
+  private final AtomicBoolean holdsSetAside = new AtomicBoolean();
   private Identity identity;
   private List<Remains> groups;
 
@@ -59,24 +66,26 @@ public final class Storage {
     this.upkeep = upkeep;
     disk = platform.disk();
     logLoop = platform.newDiskLoop("log");
-    quarantine = new Quarantine(platform);
-    Identity found = identify(unheard);
-    identity = found.toBuilder().setFounding(false).build();
-    noteCopies(identity.getDirectory());
-    Opened opened;
-    try {
-      quarantine.checkNote();
-      opened = open(found);
-    } catch (DamageException e) {
-      quarantine.setAside(String.valueOf(e.getMessage()));
-      opened = open(identity);
-    }
-    if (found.getFounding()) {
+    Notes notes = new Notes(disk);
+    quarantine = new Quarantine(platform, notes);
+    failedReads = new FailedReads(notes, logLoop::wallMs);
+    Optional<Identity> onDisk = identify();
+    Identity.Builder fresh = Identity.newBuilder().setDirectory(unheard);
+    Identity found =
+        onDisk.orElse(fresh.setClusterId(config.clusterId()).setSelf(config.self()).build());
+    identity = found.toBuilder().setFounding(false).setOnlyCopy(onlyCopy(found)).build();
+    quarantine.setOnlyCopy(identity.getOnlyCopy());
+    Opened opened = openOrSetAside(found);
+    if (onDisk.isEmpty()) {
+      replaceIdentity(opened);
+    } else if (found.getFounding()) {
       IdentityFile.write(disk, identity);
     }
+    failedReads.forget();
+    holdsSetAside.set(quarantine.holdsAny());
     log = opened.log();
     groups = opened.groups();
-    store = new SharedStore(opened.store(), platform.newBackgroundLoop("store"), quarantine::stop);
+    store = new SharedStore(opened.store(), platform.newBackgroundLoop("store"), this::damaged);
   }
 
   /** As it was at the start. */
@@ -112,33 +121,48 @@ public final class Storage {
     return taken;
   }
 
-  /** Restarts the server, which then rebuilds its data. */
-  public RuntimeException damaged(String what) {
-    return quarantine.stop(what);
+  /** Stops the server after a read has failed. Only data that is known to be bad is rebuilt. */
+  public RuntimeException damaged(IOException failure) {
+    switch (failure) {
+      case DamageException damage -> quarantine.stop(damage);
+      case UnreadableException unreadable -> {
+        failedReads.note(unreadable);
+        platform.restart("A read of this server's data failed: " + failure.getMessage(), failure);
+      }
+      default -> platform.halt("A read of this server's data failed: " + failure, failure);
+    }
+    return new UncheckedIOException(failure);
   }
 
   /** Caches a newer directory, in the background. */
   public void remember(Identity newer) {
-    noteCopies(newer.getDirectory());
+    quarantine.setOnlyCopy(onlyCopy(newer));
     if (unwritten.getAndSet(newer) == null) {
       upkeep.execute(this::writeIdentity);
     }
   }
 
-  /** The server has caught up, so a log that was set aside is of no more use. */
-  public void rebuilt() {
+  /** Whether damaged data is kept in the data folder. */
+  public boolean holdsSetAside() {
+    return holdsSetAside.get();
+  }
+
+  /** Only once the cluster is seen to hold all that it has committed. */
+  public void deleteSetAside() {
+    holdsSetAside.set(false);
     upkeep.execute(
         () -> {
           try {
             quarantine.deleteSetAside();
           } catch (IOException e) {
-            LOG.warn("A damaged log that was set aside cannot be deleted: {}", e.toString());
+            LOG.warn("Damaged data that was set aside cannot be deleted: {}", e.toString());
           }
         });
   }
 
-  private void noteCopies(Directory directory) {
-    quarantine.setOnlyCopy(directory.getReplicas() == 1 || directory.getServersCount() == 1);
+  private static boolean onlyCopy(Identity of) {
+    Directory directory = of.getDirectory();
+    return of.getOnlyCopy() || directory.getReplicas() == 1 || directory.getServersCount() == 1;
   }
 
   private void writeIdentity() {
@@ -155,13 +179,53 @@ public final class Storage {
     }
   }
 
-  private Identity identify(Directory unheard) throws IOException {
-    Identity found = IdentityFile.read(disk).orElse(null);
-    if (found == null) {
-      Identity.Builder fresh = Identity.newBuilder().setDirectory(unheard);
-      found = fresh.setClusterId(config.clusterId()).setSelf(config.self()).build();
-      IdentityFile.write(disk, found);
+  /** Empty if the file is missing or damaged. */
+  private Optional<Identity> identify() throws IOException {
+    Optional<Identity> found = Optional.empty();
+    try {
+      found = IdentityFile.read(disk);
+    } catch (DamageException e) {
+      LOG.warn("This server's identity is damaged: {}.", e.getMessage());
+    } catch (UnreadableException e) {
+      failedReads.requireLasting(e);
     }
+    if (found.isPresent()) {
+      checkOwn(found.get());
+    }
+    return found;
+  }
+
+  /**
+   * What the file held comes back from a peer, or from this server's copy of the directory group.
+   */
+  private void replaceIdentity(Opened opened) throws IOException {
+    boolean damaged = disk.list().contains(IdentityFile.NAME);
+    Remains directory = opened.groups().getLast();
+    boolean used = damaged || directory.saved().getIndex() > 0;
+    if (used && config.seeds().size() == 1 && !knowsDirectory(opened.store(), directory)) {
+      throw new IOException(
+          ("This server's data is damaged: the file '%s', which holds the tokens, is %s. No other"
+               + " server has a copy, so put back any copy of that file, or restore a backup. If"
+               + " other servers have joined since, move the folder away and start it on an empty"
+               + " one.")
+              .formatted(IdentityFile.NAME, damaged ? "bad" : "missing"));
+    }
+    if (damaged) {
+      quarantine.setFileAside(IdentityFile.NAME);
+    }
+    IdentityFile.write(disk, identity);
+  }
+
+  /** Each command carries its sender's directory. A group that has moved away is on a peer. */
+  private static boolean knowsDirectory(KeyValueStore store, Remains group) {
+    Saved saved = group.saved();
+    byte[] stored =
+        store.get(new StoreKeys(group.group(), saved.getSlot()).wrap(StoreKeys.directoryKey()));
+    boolean movedAway = saved.getIndex() == 0 && saved.hasMembership();
+    return (stored != null && stored.length > 0) || group.hasCommands() || movedAway;
+  }
+
+  private void checkOwn(Identity found) throws IOException {
     String onDisk =
         describe(found.getSelf(), found.getClusterId(), found.getDirectory().getPartitions());
     String configured = describe(config.self(), config.clusterId(), config.partitions());
@@ -170,19 +234,38 @@ public final class Storage {
           "The data folder belongs to %s, but this is %s. Use the right folder, or an empty one."
               .formatted(onDisk, configured));
     }
-    return found;
   }
 
   private static String describe(String server, String cluster, int partitions) {
     return "server %s of cluster %s with %d partitions".formatted(server, cluster, partitions);
   }
 
+  private Opened openOrSetAside(Identity found) throws IOException {
+    try {
+      quarantine.checkNote();
+      return open(found);
+    } catch (DamageException e) {
+      quarantine.setAside(String.valueOf(e.getMessage()));
+    } catch (UnreadableException e) {
+      failedReads.requireLasting(e);
+      quarantine.setAside(String.valueOf(e.getMessage()));
+    }
+    return open(identity);
+  }
+
   private Opened open(Identity as) throws IOException {
+    if (!platform.stores().contains(Platform.STORE)) {
+      if (as.getFounding() && as.getRestored()) {
+        throw Founding.lacks("the folder 'store'");
+      } else if (!SharedLog.segmentNames(disk).isEmpty()) {
+        throw new DamageException("it has a log, but the folder 'store' is missing");
+      }
+    }
     KeyValueStore opened = null;
     try {
       opened = platform.openStore();
       if (as.getFounding()) {
-        found(opened, as.getDirectory());
+        Founding.write(opened, as);
       }
       return read(opened);
     } catch (IOException | StoreException e) {
@@ -190,29 +273,16 @@ public final class Storage {
         opened.close();
       }
       if (e instanceof StoreException failure) {
-        throw failure.kind() == StoreException.Kind.DAMAGED
-            ? new DamageException("the store reports: " + e.getMessage())
-            : new IOException("The store cannot be opened: " + e.getMessage(), e);
+        throw SharedStore.failedRead(failure)
+            .orElse(new IOException("The store cannot be opened: " + e.getMessage(), e));
       }
       throw (IOException) e;
     }
   }
 
-  /** Every founder's replica starts from the same state, which is empty unless it was restored. */
-  private void found(KeyValueStore opened, Directory directory) throws IOException {
-    List<Change> changes = new ArrayList<>();
-    for (int group = 0; group < directory.getPlacementsCount(); group++) {
-      List<String> voters = directory.getPlacements(group).getServersList();
-      if (voters.contains(config.self()) && StoreKeys.readSaved(opened, group).getSlot() == 0) {
-        changes.add(StoreKeys.writeFounded(group, 1, voters));
-      }
-    }
-    opened.write(changes);
-    opened.flush();
-  }
-
   private Opened read(KeyValueStore opened) throws IOException {
-    AtomicLong unread = new AtomicLong(CHECKED_BYTES);
+    // A bad sector beyond the usual check would stop every run, and never a start.
+    AtomicLong unread = new AtomicLong(failedReads.noted() ? Long.MAX_VALUE : CHECKED_BYTES);
     opened.scan(
         new byte[0],
         new byte[] {-1},

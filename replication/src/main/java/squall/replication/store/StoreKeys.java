@@ -59,6 +59,11 @@ public record StoreKeys(int group, int slot) {
     return writeSaved(group, first.build());
   }
 
+  /** The one key of the directory group's state. */
+  public static byte[] directoryKey() {
+    return new byte[] {0};
+  }
+
   public StoreKeys next() {
     return new StoreKeys(group, slot % LAST_SLOT + 1);
   }

@@ -104,7 +104,11 @@ public record ClusterFolder(Path root) {
     settings.put(TokenTable.SETTING, createTokens(pin));
     for (Server server : config.servers()) {
       writeServer(config, server);
-      Node.found(new FileDisk(data(server.name())), config.node(server.name()), settings);
+      Node.found(
+          new FileDisk(data(server.name())),
+          config.node(server.name()),
+          settings,
+          backup.isPresent());
     }
     save(config);
   }
