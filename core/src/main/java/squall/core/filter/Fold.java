@@ -4,6 +4,8 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -35,6 +37,25 @@ public final class Fold {
       standing.removeIf(runs -> runs.jobs.isEmpty());
     }
     return standing.stream().map(Runs::standing).toList();
+  }
+
+  /**
+   * Splits some of one member's jobs by the place of the oldest member that ran the same test. That
+   * names a test at its index, whichever of its runs stands.
+   */
+  public static SortedMap<Integer, RoaringBitmap> byFirstRun(
+      List<? extends JobSet> members, JobSet member, RoaringBitmap jobs) {
+    SortedMap<Integer, RoaringBitmap> parts = new TreeMap<>();
+    RoaringBitmap rest = jobs;
+    for (int place = 0; !rest.isEmpty(); place++) {
+      JobSet older = members.get(place);
+      RoaringBitmap same = withSameParameters(older, member, RoaringBitmap.and(rest, older.all()));
+      if (!same.isEmpty()) {
+        parts.put(place, same);
+        rest = RoaringBitmap.andNot(rest, same);
+      }
+    }
+    return parts;
   }
 
   /** Those of some indexes at which two members have the same parameters. */

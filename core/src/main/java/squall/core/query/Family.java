@@ -2,6 +2,7 @@ package squall.core.query;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,13 @@ public record Family(List<Batch> members) {
       this(batch, jobs, batch.flaky());
     }
   }
+
+  /**
+   * Jobs that stand for tests.
+   *
+   * @param firstRun the ID of the oldest member that ran those tests
+   */
+  record Tests(long firstRun, Share share) {}
 
   /** Null if any member is not here. */
   static @Nullable Family find(PartitionView state, long original, List<Long> reruns) {
@@ -59,6 +67,25 @@ public record Family(List<Batch> members) {
     return fold(selection.narrow(indexes), selection).stream()
         .map(share -> new Share(share.batch, selection.pick(share), share.flaky))
         .toList();
+  }
+
+  /** The same jobs, in an order that does not depend on which run of a test stands. */
+  List<Tests> pickInOrder(RoaringBitmap indexes, Selection selection) {
+    List<Share> shares = pick(indexes, selection);
+    if (!comparesParameters()) {
+      return shares.stream().map(share -> new Tests(original().id, share)).toList();
+    }
+    var sets = members.stream().map(selection::jobsOf).toList();
+    List<Tests> tests = new ArrayList<>();
+    for (Share share : shares) {
+      Fold.byFirstRun(sets, selection.jobsOf(share.batch), share.jobs)
+          .forEach(
+              (place, jobs) ->
+                  tests.add(
+                      new Tests(members.get(place).id, new Share(share.batch, jobs, share.flaky))));
+    }
+    tests.sort(Comparator.comparingLong(Tests::firstRun));
+    return tests;
   }
 
   /**

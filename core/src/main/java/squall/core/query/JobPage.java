@@ -49,12 +49,12 @@ final class JobPage {
     add(job(share, index));
   }
 
-  void addEncoded(Family.Share share, int index) {
-    Job job = job(share, index);
+  void addEncoded(Family.Tests tests, int index) {
+    Job job = job(tests.share(), index);
     reply.addEncodedJobs(
         EncodedJob.newBuilder()
             .setIndex(index)
-            .setBatch(share.batch().id)
+            .setBatch(tests.firstRun())
             .setJob(job.toByteString()));
     count(job);
   }

@@ -1,5 +1,6 @@
 package squall.core.query;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -13,7 +14,7 @@ final class ListScan extends Scan {
 
   private final JobPage page;
   private final boolean encoded;
-  private List<Family.Share> picked = List.of();
+  private List<Family.Tests> picked = List.of();
   private PeekableIntIterator unlisted = NONE.getIntIterator();
 
   // The batch of the window, and the entry of the log at which its jobs were picked.
@@ -28,8 +29,8 @@ final class ListScan extends Scan {
 
   @Override
   void visit(Family family, RoaringBitmap window) {
-    picked = family.pick(window, selection);
-    unlisted = Family.indexes(picked).getIntIterator();
+    picked = family.pickInOrder(window, selection);
+    unlisted = Family.indexes(Lists.transform(picked, Family.Tests::share)).getIntIterator();
     pickedBatch = family.original().id;
     pickedAt = state.now().index();
   }
@@ -60,19 +61,23 @@ final class ListScan extends Scan {
     }
   }
 
-  /** Returns whether the page had room for all the jobs at an index. */
+  /**
+   * Returns whether the page had room for all the jobs at an index. A place among them is named by
+   * a test's first run, since another of its runs may stand when the next page is read.
+   */
   private boolean list(int at) {
-    for (Family.Share share : picked) {
-      boolean listed = at == from.getIndex() && share.batch().id < from.getBatch();
+    for (Family.Tests tests : picked) {
+      Family.Share share = tests.share();
+      boolean listed = at == from.getIndex() && tests.firstRun() < from.getBatch();
       if (listed || !share.jobs().contains(at)) {
         continue;
       }
       if (page.isFull()) {
-        reply.setNext(new JobId(share.batch().id, at).toRef());
+        reply.setNext(new JobId(tests.firstRun(), at).toRef());
         return false;
       }
       if (encoded) {
-        page.addEncoded(share, at);
+        page.addEncoded(tests, at);
       } else {
         page.add(share, at);
       }

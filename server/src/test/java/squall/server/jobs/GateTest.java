@@ -8,6 +8,7 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.product;
 import static squall.server.jobs.Desk.queue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -97,7 +98,7 @@ class GateTest {
     run(_ -> false);
 
     assertThat(ids(folded(sweep)))
-        .containsExactly(sweep + ":1", other + ":1", back + ":1", other + ":2", back + ":2");
+        .containsExactly(sweep + ":1", other + ":1", back + ":1", back + ":2", other + ":2");
     assertThat(ids(folded(sweep).putWhere("state", "flaky"))).containsExactly(back + ":2");
   }
 
@@ -251,6 +252,34 @@ class GateTest {
                 .boxed()
                 .flatMap(index -> sweeps.stream().map(each -> each + ":" + index))
                 .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aListingTakesEachTestOnceThoughAnotherRunComesToStandBetweenPages(int firstPage) {
+    String sweep = desk.submit(product(3, 1));
+    run(index -> index == 2);
+    rerun(id(sweep), Map.of("firmware", "new"));
+    run(_ -> true);
+    for (boolean cancelled : List.of(true, false)) {
+      String standing = cancelled ? rerun(id(sweep)) : "";
+      var request = ListJobsRequest.newBuilder().setSelector(folded(sweep)).setPageSize(firstPage);
+      var first = desk.call(JobsService::listJobs, request.build());
+      if (cancelled) {
+        desk.act(Verb.VERB_CANCEL, id(standing));
+      } else {
+        rerun(id(sweep));
+      }
+      List<Job> jobs = new ArrayList<>(first.getJobsList());
+      if (!first.getNextPageToken().isEmpty()) {
+        request.setPageToken(first.getNextPageToken()).setPageSize(100);
+        jobs.addAll(desk.call(JobsService::listJobs, request.build()).getJobsList());
+      }
+
+      assertThat(jobs)
+          .map(job -> job.getIndex() + " " + job.getParamsOrThrow("firmware"))
+          .containsExactlyInAnyOrder("1 fw0", "2 fw0", "2 new", "3 fw0");
+    }
   }
 
   @Test

@@ -36,7 +36,10 @@ final class IndexWalk {
   private final ReplyPage<EncodedJob> page;
   private long from;
 
-  /** Reruns may put several jobs at one index. Those at {@code from} start with this sweep's. */
+  /**
+   * Reruns may put several tests at one index. Those at {@code from} start with the one that this
+   * sweep ran first.
+   */
   private long fromSweep;
 
   /** What the last round's jobs weighed, for each index that it passed. */
