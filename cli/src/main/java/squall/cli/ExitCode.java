@@ -4,7 +4,7 @@ package squall.cli;
 public final class ExitCode {
   public static final int OK = 0;
 
-  /** A job failed or was cancelled, or a promise broke. */
+  /** A job failed or was cancelled, an export lacks its result, or a promise broke. */
   public static final int FAILED = 1;
 
   /** Bad usage or input, or no such ID. */

@@ -1,5 +1,6 @@
 package squall.cli;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.BindableService;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
@@ -23,6 +25,7 @@ import squall.api.AdminGrpc;
 import squall.api.Checkpoint;
 import squall.api.ClusterStatus;
 import squall.api.ClusterStatusRequest;
+import squall.api.Condition;
 import squall.api.Counts;
 import squall.api.FailuresReply;
 import squall.api.FailuresRequest;
@@ -40,6 +43,8 @@ import squall.api.ListActionsReply;
 import squall.api.ListActionsRequest;
 import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
+import squall.api.ListSweepsReply;
+import squall.api.ListSweepsRequest;
 import squall.api.LogsReply;
 import squall.api.Result;
 import squall.api.Selector;
@@ -63,6 +68,7 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private final List<Job> jobs = new CopyOnWriteArrayList<>();
   private final List<Message> requests = new CopyOnWriteArrayList<>();
   private final AtomicInteger callsToFail = new AtomicInteger();
+  private final Map<Class<?>, Runnable> changes = new ConcurrentHashMap<>();
   private final LoopbackServer server;
 
   public FakeCluster(BindableService... others) throws IOException {
@@ -115,6 +121,22 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
     }
   }
 
+  /** Puts a job in the place of the one with its index. */
+  public void replace(String sweep, Job.Builder job) {
+    job.setId(Ids.ofSweepJob(sweep, job.getIndex()));
+    jobs.replaceAll(old -> old.getId().equals(job.getId()) ? job.build() : old);
+  }
+
+  public void deleteSweep(String id) {
+    sweeps.remove(id);
+    jobs.removeIf(job -> job.getId().startsWith(id + ":"));
+  }
+
+  /** Makes a change once, before the next request of a type is answered. */
+  public void before(Class<? extends Message> request, Runnable change) {
+    changes.put(request, change);
+  }
+
   public void failNextCalls(int count) {
     callsToFail.set(count);
   }
@@ -125,6 +147,10 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
 
   private <R> void answer(Message request, StreamObserver<R> to, Supplier<R> reply) {
     requests.add(request);
+    // Requests that come together wait for it.
+    synchronized (this) {
+      Optional.ofNullable(changes.remove(request.getClass())).ifPresent(Runnable::run);
+    }
     try {
       if (callsToFail.getAndDecrement() > 0) {
         throw Status.UNAVAILABLE.withDescription("No leader.").asRuntimeException();
@@ -139,20 +165,28 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   private List<Job> select(Selector selector) {
     String id = selector.getId();
     List<Job> selected = new ArrayList<>(jobs);
-    selected.removeIf(job -> !job.getId().equals(id) && !job.getId().startsWith(id + ":"));
-    if (selected.isEmpty()) {
+    selected.removeIf(job -> !id.isEmpty() && !(job.getId() + ":").startsWith(id + ":"));
+    if (selected.isEmpty() && !id.isEmpty()) {
       throw Status.NOT_FOUND.withDescription("There is no " + id + ".").asRuntimeException();
     }
     if (!selector.getIndexes().isEmpty()) {
       var indexes = IndexRanges.parse(selector.getIndexes());
       selected.removeIf(job -> !indexes.contains(job.getIndex()));
     }
-    selector.getWhereMap().forEach((k, v) -> selected.removeIf(job -> !value(job, k).equals(v)));
+    selector.getWhereMap().forEach((k, v) -> selected.removeIf(job -> !has(job, k, v)));
+    for (Condition not : selector.getWhereNotList()) {
+      selected.removeIf(job -> has(job, not.getKey(), not.getValue()));
+    }
     return selected;
   }
 
-  private static String value(Job job, String key) {
-    return key.equals("state") ? Text.word(job.getState()) : job.getParamsOrDefault(key, "");
+  private static boolean has(Job job, String key, String value) {
+    if (!key.equals("state")) {
+      return job.getParamsOrDefault(key, "").equals(value);
+    }
+    List<String> states = Splitter.on(',').splitToList(value);
+    return states.contains(Text.word(job.getState()))
+        || (job.hasWaiver() && states.contains("waived"));
   }
 
   private List<Job> select(String id) {
@@ -193,6 +227,12 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   @Override
   public void getSweep(GetSweepRequest request, StreamObserver<Sweep> to) {
     answer(request, to, () -> sweep(request.getId()));
+  }
+
+  @Override
+  public void listSweeps(ListSweepsRequest request, StreamObserver<ListSweepsReply> to) {
+    List<Sweep> all = sweeps.keySet().stream().map(this::sweep).toList();
+    answer(request, to, () -> ListSweepsReply.newBuilder().addAllSweeps(all).build());
   }
 
   @Override

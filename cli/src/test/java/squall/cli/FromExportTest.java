@@ -116,7 +116,8 @@ class FromExportTest {
     String held = ok("submit --queue waits --array 1-5 -- true");
     ok("hold " + held + " --indexes 1-2");
 
-    Launcher.Result answer = from(export(held, "held.jsonl"), "status --state held");
+    Launcher.Result answer =
+        from(export(held + " --allow-unfinished", "held.jsonl"), "status --state held");
 
     assertThat(answer.ok()).isEqualTo(ok("status " + held + " --state held"));
     assertThat(answer.err()).contains("5 jobs had not ended");

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
@@ -22,14 +24,20 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.w3c.dom.Document;
 import org.xml.sax.InputSource;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
+import squall.api.FollowRequest;
+import squall.api.GetSweepRequest;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.ListJobsRequest;
 import squall.api.Result;
 import squall.api.Waiver;
+import squall.cli.testing.Launcher;
 
 /** Whatever a job printed stays text, in every format. */
 @Timeout(60)
@@ -110,6 +118,15 @@ class ResultsTest {
   }
 
   @Test
+  void junitTotalsHavePlainDigitsUnderAnyLocale() throws Exception {
+    Map<String, String> variables = new HashMap<>(desk.environment());
+    variables.put("JAVA_TOOL_OPTIONS", "-Duser.language=fa -Duser.country=IR");
+
+    assertThat(Launcher.inShell(variables, "\"$0\" results s1 --format junit").ok())
+        .contains("tests=\"3\" failures=\"1\"");
+  }
+
+  @Test
   void junitFailureHoldsTheOutput() throws Exception {
     assertThat(junit("s1").getElementsByTagName("failure").item(0).getTextContent())
         .contains("exit code -1", "<b>\"]]>");
@@ -125,6 +142,38 @@ class ResultsTest {
     }
     assertThat(junit("s1 --indexes 1-2 --state failed").getElementsByTagName("error").getLength())
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--state succeeded,failed", "--where state!=queued"})
+  void junitByStateIsNotGreenIfAFailureIsRerunAsItIsWritten(String filter) throws Exception {
+    cluster.addSweep("s2", "", job(1, JOB_STATE_SUCCEEDED), job(2, JOB_STATE_FAILED));
+    cluster.before(ListJobsRequest.class, () -> cluster.replace("s2", job(2, JOB_STATE_QUEUED)));
+
+    Document report = junit("s2 " + filter);
+
+    assertThat(report.getElementsByTagName("testcase").getLength()).isEqualTo(2);
+    assertThat(report.getElementsByTagName("error").getLength()).isEqualTo(1);
+    assertThat(report.getElementsByTagName("error").item(0).getTextContent()).contains("1 job");
+  }
+
+  @Test
+  void followingEndsThoughAWaiverChangesWhatItSelects() {
+    cluster.addSweep("s2", "", job(1, JOB_STATE_FAILED), job(2, JOB_STATE_QUEUED));
+    Runnable waiveAndEnd =
+        () -> {
+          cluster.replace(
+              "s2", job(1, JOB_STATE_FAILED).setWaiver(Waiver.newBuilder().setBy("qa")));
+          cluster.replace("s2", job(2, JOB_STATE_SUCCEEDED));
+        };
+    cluster.before(FollowRequest.class, () -> cluster.before(GetSweepRequest.class, waiveAndEnd));
+
+    Desk.Run run = desk.run("results s2 --follow --state failed --where state!=waived".split(" "));
+
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.out()).hasLineCount(1);
+    assertThat(desk.run("results s2 --follow --state waived".split(" ")).err())
+        .contains("Follow --state failed");
   }
 
   @Test

@@ -18,13 +18,9 @@ record BackupDownload(SquallClient client, LongConsumer progress) {
   private static final int ATTEMPTS = 10;
 
   long saveAs(Path given) throws IOException {
-    Path file = Files.exists(given) ? given.toRealPath() : given.toAbsolutePath();
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IOException(given + " is not a plain file. Give the backup a file's name.");
-    }
-    Path folder = file.resolveSibling("").toRealPath();
+    Path file = Drafts.target(given);
     // Only its owner can read a temporary file.
-    Path draft = Files.createTempFile(folder, "squall-backup-", ".partial");
+    Path draft = Files.createTempFile(file.resolveSibling(""), "squall-backup-", ".partial");
     draft.toFile().deleteOnExit();
     try {
       long bytes = insist(draft);

@@ -1,6 +1,8 @@
 package squall.cli.exports;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.ImmutableLongArray;
@@ -12,7 +14,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +25,12 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
+import squall.api.JobSpec;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.output.JobText;
+import squall.cli.output.Text;
+import squall.cli.select.Selectors;
 import squall.core.filter.Conditions;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
@@ -37,6 +45,8 @@ final class Excerpt implements ExportFile.Visitor {
 
   /** By sweep: each job's index, above its number in the spool. */
   private final Map<String, ImmutableLongArray.Builder> places = new HashMap<>();
+
+  private final Multiset<String> jobsBySweep = HashMultiset.create();
 
   private Selector asked;
   private Selector exported = Selector.getDefaultInstance();
@@ -69,15 +79,49 @@ final class Excerpt implements ExportFile.Visitor {
     String sweep = Ids.sweepOf(job.getId());
     boolean wanted =
         asked.getId().isEmpty()
-            ? asked.getQueue().isEmpty() || asked.getQueue().equals(JobText.queue(job.getSpec()))
+            ? isInAskedQueue(job.getSpec())
             : asked.getId().equals(job.getId()) || family().contains(sweep);
     if (wanted) {
       long place = (long) job.getIndex() << Integer.SIZE | spool.add(job);
       if (job.hasIndex() && !asked.getId().isEmpty()) {
         places.computeIfAbsent(sweep, _ -> ImmutableLongArray.builder()).add(place);
       }
+      if (job.hasIndex()) {
+        jobsBySweep.add(sweep);
+      }
       unfinished += JobCounts.hasEnded(job) ? 0 : 1;
     }
+  }
+
+  private boolean isInAskedQueue(JobSpec spec) {
+    return asked.getQueue().isEmpty() || asked.getQueue().equals(JobText.queue(spec));
+  }
+
+  /** What the file lacks of the sweeps that were asked about, though its selector takes it. */
+  Optional<String> gap() {
+    for (String sweep : jobsBySweep.elementSet()) {
+      if (!sweeps.containsKey(sweep)) {
+        return Optional.of("it has jobs of " + sweep + ", but not that sweep");
+      }
+    }
+    if (Selectors.isNarrowed(exported) || Selectors.isOneJob(exported)) {
+      return Optional.empty();
+    }
+    return sweeps.values().stream()
+        .filter(
+            sweep ->
+                asked.getId().isEmpty()
+                    ? isInAskedQueue(sweep.getJob())
+                    : family().contains(sweep.getId()))
+        .filter(sweep -> jobsBySweep.count(sweep.getId()) != sweep.getTotal())
+        .findFirst()
+        .map(
+            sweep ->
+                "%s has %s, and it holds %s"
+                    .formatted(
+                        sweep.getId(),
+                        Text.count(sweep.getTotal(), "job"),
+                        Text.count(jobsBySweep.count(sweep.getId()))));
   }
 
   /** With the export's own selector, if it named no ID or queue. */
@@ -130,22 +174,22 @@ final class Excerpt implements ExportFile.Visitor {
         .mapMulti((index, out) -> pick(runsAt(index, members), conditions).forEach(out));
   }
 
-  /** Of the runs at one index, oldest first: those that stand, and pass. */
+  /** Of the runs at one index, oldest first: those that stand and pass, as a cluster lists them. */
   private static List<Job> pick(List<Job> runs, Conditions conditions) {
     List<OneJob> members = Lists.transform(runs, OneJob::new);
     if (runs.size() == 1) {
-      OneJob only = members.getFirst();
-      RoaringBitmap flaky = only.job().getFlaky() ? only.all() : new RoaringBitmap();
-      return conditions.pick(only, only.all(), flaky).isEmpty() ? List.of() : runs;
+      return members.getFirst().passes(conditions) ? runs : List.of();
     }
-    List<Job> picked = new ArrayList<>();
+    SortedMap<Integer, Job> byFirstRun = new TreeMap<>();
     for (Fold.Standing<OneJob> run : Fold.of(members, members.getFirst().all())) {
       if (!conditions.pick(run.member(), run.jobs(), run.flaky()).isEmpty()) {
         Job job = run.member().job();
-        picked.add(run.flaky().isEmpty() ? job : job.toBuilder().setFlaky(true).build());
+        byFirstRun.put(
+            Fold.byFirstRun(members, run.member(), run.jobs()).firstKey(),
+            run.flaky().isEmpty() ? job : job.toBuilder().setFlaky(true).build());
       }
     }
-    return picked;
+    return List.copyOf(byFirstRun.values());
   }
 
   private List<Job> runsAt(int index, List<long[]> members) {

@@ -151,7 +151,7 @@ public final class ExportFile {
     return first == GZIP_FIRST_BYTE ? new GZIPInputStream(bytes, 64 << 10) : bytes;
   }
 
-  private static CliException notWhole(Path file, String why) {
+  static CliException notWhole(Path file, String why) {
     return CliException.usage(
         "%s is not a whole export: %s. Write one with: squall export SWEEP --out FILE",
         file, Text.line(Text.clip(why, 200)));

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
@@ -50,6 +51,10 @@ public final class ExportedJobs implements JobSource, Closeable {
     try {
       Excerpt excerpt = new Excerpt(asked, spool);
       ExportFile.read(file, excerpt);
+      Optional<String> gap = excerpt.gap();
+      if (gap.isPresent()) {
+        throw ExportFile.notWhole(file, gap.get());
+      }
       spool.flush();
       ExportedJobs jobs = new ExportedJobs(file, spool, excerpt);
       var _ = jobs.scope(excerpt.asked());

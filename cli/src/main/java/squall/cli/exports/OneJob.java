@@ -7,12 +7,17 @@ import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
+import squall.core.filter.Conditions;
 import squall.core.filter.JobSet;
 
-/** An exported job, as a filter sees it. */
-record OneJob(Job job, RoaringBitmap all) implements JobSet {
-  OneJob(Job job) {
+/** A job, as a filter sees it. */
+public record OneJob(Job job, RoaringBitmap all) implements JobSet {
+  public OneJob(Job job) {
     this(job, RoaringBitmap.bitmapOf(job.getIndex()));
+  }
+
+  public boolean passes(Conditions conditions) {
+    return !conditions.pick(this, all, itIf(job.getFlaky(), all)).isEmpty();
   }
 
   @Override

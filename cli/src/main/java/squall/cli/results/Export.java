@@ -1,14 +1,21 @@
 package squall.cli.results;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.AbstractSequentialIterator;
+import com.google.common.collect.FluentIterable;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import squall.api.Action;
 import squall.api.AdminGrpc;
 import squall.api.ClusterStatusRequest;
@@ -23,6 +30,7 @@ import squall.api.ListSweepsRequest;
 import squall.api.Release;
 import squall.api.Selector;
 import squall.api.Sweep;
+import squall.cli.CliException;
 import squall.cli.exports.ExportFile;
 import squall.cli.output.ProtoJson;
 import squall.cli.select.Selectors;
@@ -48,8 +56,10 @@ final class Export {
     this.json = ProtoJson.generator(out);
   }
 
-  /** Returns the number of jobs written. */
-  long write(Selector selector) throws IOException {
+  /** The jobs that were written, and how many of them had not ended. */
+  record Totals(long jobs, long unfinished) {}
+
+  Totals write(Selector selector) throws IOException {
     line("export", _ -> header(selector));
     if (Ids.isSweep(selector.getId())) {
       for (Sweep sweep : family(selector.getId())) {
@@ -59,16 +69,18 @@ final class Export {
       }
     } else {
       if (selector.getId().isEmpty()) {
-        writeSweeps(selector.getQueue());
-      } else if (client.job(selector.getId()).hasIndex()) {
-        line("sweep", sweep(Ids.sweepOf(selector.getId())));
+        writeSweepsAndJobs(selector);
+      } else {
+        if (client.job(selector.getId()).hasIndex()) {
+          line("sweep", sweep(Ids.sweepOf(selector.getId())));
+        }
+        writeJobs(selector);
       }
-      writeJobs(selector);
       writeActions(selector.toBuilder().clearWhere().clearWhereNot().build());
     }
     line("end", _ -> totals());
     json.flush();
-    return jobs;
+    return new Totals(jobs, unfinished);
   }
 
   /** A sweep and all that descend from it, each after its parent, and otherwise oldest first. */
@@ -107,24 +119,58 @@ final class Export {
     json.writeNumberField("unfinished", unfinished);
   }
 
-  private void writeSweeps(String queue) throws IOException {
-    var request = ListSweepsRequest.newBuilder().setQueue(queue).setDetail(true);
-    do {
-      ListSweepsReply page = client.call(JobsGrpc.getListSweepsMethod(), request.build());
-      for (Sweep sweep : page.getSweepsList()) {
-        line("sweep", sweep);
+  /** Of a queue or the cluster. Each sweep is there whole, or not at all if it came later. */
+  private void writeSweepsAndJobs(Selector selector) throws IOException {
+    Map<String, Integer> unwritten = new HashMap<>();
+    for (Sweep sweep : sweeps(selector.getQueue(), true)) {
+      line("sweep", sweep);
+      unwritten.put(sweep.getId(), sweep.getTotal());
+    }
+    for (Job job : client.list(selector)) {
+      if (!job.hasIndex()
+          || unwritten.computeIfPresent(Ids.sweepOf(job.getId()), (_, left) -> left - 1) != null) {
+        writeJob(job);
       }
-      request.setPageToken(page.getNextPageToken());
-    } while (!request.getPageToken().isEmpty());
+    }
+    unwritten.values().removeIf(left -> left == 0);
+    if (Selectors.isNarrowed(selector)) {
+      // A filter leaves jobs out by right, so only a sweep that is gone may lack some.
+      sweeps(selector.getQueue(), false).forEach(sweep -> unwritten.remove(sweep.getId()));
+    }
+    if (!unwritten.isEmpty()) {
+      throw CliException.usage(
+          "The export lacks jobs of %s, which was deleted or submitted meanwhile. Export again.",
+          Collections.min(unwritten.keySet()));
+    }
+  }
+
+  private Iterable<Sweep> sweeps(String queue, boolean detail) {
+    var request = ListSweepsRequest.newBuilder().setQueue(queue).setDetail(detail);
+    Function<String, ListSweepsReply> page =
+        token -> client.call(JobsGrpc.getListSweepsMethod(), request.setPageToken(token).build());
+    Iterable<ListSweepsReply> pages =
+        () ->
+            new AbstractSequentialIterator<>(page.apply("")) {
+              @Override
+              protected @Nullable ListSweepsReply computeNext(ListSweepsReply last) {
+                String token = last.getNextPageToken();
+                return token.isEmpty() ? null : page.apply(token);
+              }
+            };
+    return FluentIterable.from(pages).transformAndConcat(ListSweepsReply::getSweepsList);
   }
 
   private void writeJobs(Selector selector) throws IOException {
     for (Job job : client.list(selector)) {
-      writeFilesOnce(job);
-      line("job", _ -> JsonLayout.writeFields(json, job));
-      jobs++;
-      unfinished += JobStates.hasEnded(job) ? 0 : 1;
+      writeJob(job);
     }
+  }
+
+  private void writeJob(Job job) throws IOException {
+    writeFilesOnce(job);
+    line("job", _ -> JsonLayout.writeFields(json, job));
+    jobs++;
+    unfinished += JobStates.hasEnded(job) ? 0 : 1;
   }
 
   private void writeFilesOnce(Job job) throws IOException {

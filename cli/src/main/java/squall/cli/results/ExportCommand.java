@@ -4,7 +4,11 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Selector;
+import squall.cli.CliException;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
@@ -26,7 +31,8 @@ import squall.client.SquallClient;
       "Write all that an auditor needs, as JSON Lines.",
       "That is the commands, shipped files, parameters, attempts and results, and who submitted,"
           + " cancelled, held or reprioritised what. A sweep brings its reruns. With no ID, it"
-          + " exports the whole cluster."
+          + " exports the whole cluster.",
+      "It exits with 1 if a job had not ended, since the export then lacks that job's result."
     },
     footer = "  squall export $sweep --out release-42.jsonl.gz")
 final class ExportCommand extends ClientCommand {
@@ -40,6 +46,9 @@ final class ExportCommand extends ClientCommand {
       description = "Write here, whole or not at all, instead of to stdout. A .gz is compressed.")
   private @Nullable Path file;
 
+  @Option(names = "--allow-unfinished", description = "Exit with 0 even if a job had not ended.")
+  private boolean allowUnfinished;
+
   /** Accepted as by every command that reads, though there is no other format. */
   @Option(names = "--json", hidden = true)
   boolean json;
@@ -51,30 +60,57 @@ final class ExportCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) throws IOException {
     Selector selector = selection.oneOrAll();
-    long jobs =
+    Export.Totals totals =
         file == null
             ? new Export(client, terminal.out()).write(selector)
             : writeFile(client, selector, file);
-    if (jobs == 0) {
+    if (totals.jobs() == 0) {
       terminal.warn(Selectors.noMatch(selector));
     }
-    terminal.note("Exported " + Text.count(jobs, "job") + ".");
+    terminal.note("Exported " + Text.count(totals.jobs(), "job") + ".");
+    if (totals.unfinished() > 0 && !allowUnfinished) {
+      terminal.note(
+          ("squall: %s had not ended, so the export lacks results. Export again after 'squall"
+                  + " wait', or add --allow-unfinished.")
+              .formatted(Text.count(totals.unfinished(), "job")));
+      return ExitCode.FAILED;
+    }
     return ExitCode.OK;
   }
 
   /** The jobs may be deleted next, so the file is on the disk before this returns. */
-  private static long writeFile(SquallClient client, Selector selector, Path file)
+  private static Export.Totals writeFile(SquallClient client, Selector selector, Path given)
       throws IOException {
-    Path draft = Path.of(file + ".partial");
+    Path file = Drafts.target(given);
+    Optional<Version> before = Version.of(file);
+    Path draft = Drafts.beside(file);
+    draft.toFile().deleteOnExit();
     try {
-      long jobs;
-      try (OutputStream out = open(draft, file.toString().endsWith(".gz"))) {
-        jobs = new Export(client, out).write(selector);
+      Export.Totals totals;
+      try (OutputStream out = open(draft, given.toString().endsWith(".gz"))) {
+        totals = new Export(client, out).write(selector);
+      }
+      // A quicker export may have results that this one lacks, of jobs that are deleted by now.
+      Optional<Version> now = Version.of(file);
+      if (now.isPresent() && !now.equals(before)) {
+        throw CliException.usage(
+            "%s was written during this export, perhaps by another, and is left as it is.", given);
       }
       Drafts.publish(draft, file);
-      return jobs;
+      return totals;
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  private record Version(@Nullable Object inode, FileTime modified) {
+    static Optional<Version> of(Path file) throws IOException {
+      try {
+        BasicFileAttributes seen = Files.readAttributes(file, BasicFileAttributes.class);
+        return Optional.of(new Version(seen.fileKey(), seen.lastModifiedTime()));
+      } catch (NoSuchFileException _) {
+        return Optional.empty();
+      }
     }
   }
 

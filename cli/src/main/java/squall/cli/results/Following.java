@@ -11,6 +11,7 @@ import squall.api.Job;
 import squall.api.Selector;
 import squall.cli.select.Selectors;
 import squall.cli.watch.Outages;
+import squall.client.Drafts;
 import squall.client.Follower;
 import squall.client.JobStates;
 import squall.client.SquallClient;
@@ -23,42 +24,39 @@ import squall.client.SquallClient;
 record Following(
     SquallClient client, Selector selector, Outages outages, @Nullable Path cursorFile) {
   private static final Duration WAIT = Duration.ofSeconds(1);
+  private static final Duration LAST_WAIT = Duration.ofMillis(200);
 
   void writeTo(JobWriter writer) throws IOException, InterruptedException {
     boolean resumed = cursorFile != null && Files.exists(cursorFile);
-    String cursor = resumed && cursorFile != null ? Files.readString(cursorFile).strip() : "";
-    Follower follower = client.follow(selector, cursor);
-    long written = 0;
+    String saved = resumed && cursorFile != null ? Files.readString(cursorFile).strip() : "";
+    Follower follower = client.follow(selector, saved);
     while (true) {
-      // Counted before the poll, so that no job can end unseen between the two.
-      long total = outages.read(this::finalTotal);
-      if (!resumed && written == total) {
-        return;
-      }
-      List<Job> jobs = outages.read(() -> follower.poll(WAIT));
+      // Asked before the poll, so that no job can end unseen between the two. No count says when to
+      // stop, since a waiver changes what a filter selects.
+      boolean ended = outages.read(this::allEnded);
+      List<Job> jobs = outages.read(() -> follower.poll(ended ? LAST_WAIT : WAIT));
       jobs.forEach(writer::write);
       writer.flush();
-      save(follower.cursor());
-      written += jobs.size();
-      if (resumed && total >= 0 && jobs.isEmpty() && !follower.isBehind()) {
+      if (!follower.cursor().equals(saved)) {
+        saved = follower.cursor();
+        save(saved);
+      }
+      if (ended && jobs.isEmpty() && !follower.isBehind()) {
         return;
       }
     }
   }
 
-  /** How many jobs there are to write in all, or -1 while more may end. */
-  private long finalTotal() {
-    if (selector.getId().isEmpty()
-        || !JobStates.allEnded(Selectors.count(client, Selectors.inAnyState(selector)))) {
-      return -1;
-    }
-    return Selectors.count(client, selector).getTotal();
+  private boolean allEnded() {
+    return !selector.getId().isEmpty()
+        && JobStates.allEnded(Selectors.count(client, Selectors.inAnyState(selector)));
   }
 
   private void save(String cursor) throws IOException {
     if (cursorFile != null) {
-      Path draft = Files.writeString(Path.of(cursorFile + ".draft"), cursor + "\n");
-      Files.move(draft, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+      Path file = Drafts.target(cursorFile);
+      Path draft = Files.writeString(Drafts.beside(file), cursor + "\n");
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
   }
 }

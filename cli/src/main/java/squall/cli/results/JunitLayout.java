@@ -6,7 +6,9 @@ import com.google.common.collect.Streams;
 import com.google.common.xml.XmlEscapers;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import squall.api.Counts;
 import squall.api.Job;
 import squall.cli.output.JobText;
@@ -24,27 +26,29 @@ final class JunitLayout implements Layout {
 
   private final String suite;
   private final String totals;
-  private final long leftOut;
+  private final LongSupplier leftOut;
   private final TestNames names;
 
   /**
-   * @param counts absent if they could change while the jobs stream past
-   * @param leftOut jobs that have not passed, and that a filter on state may keep out of the report
+   * @param counts of the test cases, absent if they could change while the jobs stream past
+   * @param leftOut once all are written: the jobs that had not passed, and that a filter on state
+   *     kept out of the report
    */
-  JunitLayout(String suite, Optional<Counts> counts, long leftOut, TestNames names) {
+  JunitLayout(String suite, Optional<Counts> counts, LongSupplier leftOut, TestNames names) {
     this.suite = suite;
     this.leftOut = leftOut;
     this.names = names;
-    totals = counts.map(known -> totals(known, leftOut > 0 ? 1 : 0)).orElse("");
+    totals = counts.map(JunitLayout::totals).orElse("");
   }
 
-  private static String totals(Counts counts, int moreErrors) {
-    return " tests=\"%d\" failures=\"%d\" errors=\"%d\" skipped=\"%d\""
-        .formatted(
-            counts.getTotal() + moreErrors,
-            counts.getFailed() - counts.getWaived(),
-            counts.getCancelled() + moreErrors,
-            counts.getSkipped() + counts.getWaived());
+  private static String totals(Counts counts) {
+    return String.format(
+        Locale.ROOT,
+        " tests=\"%d\" failures=\"%d\" errors=\"%d\" skipped=\"%d\"",
+        counts.getTotal(),
+        counts.getFailed() - counts.getWaived(),
+        counts.getCancelled(),
+        counts.getSkipped() + counts.getWaived());
   }
 
   @Override
@@ -67,10 +71,11 @@ final class JunitLayout implements Layout {
   @Override
   public String foot() {
     StringBuilder xml = new StringBuilder();
-    if (leftOut > 0) {
+    long hidden = leftOut.getAsLong();
+    if (hidden > 0) {
       xml.append("<testcase classname=\"squall\" name=\"jobs left out by their state\">");
       String message =
-          "The filter on state may hide " + Text.count(leftOut, "job") + " that had not passed.";
+          "The filter on state hides " + Text.count(hidden, "job") + " that had not passed.";
       mark(xml, "error", message, "");
       xml.append("</testcase>\n");
     }

@@ -67,11 +67,13 @@ final class ResultsCommand extends ReadingCommand {
     if (selector.getWithReruns() && !readsAnExport()) {
       var _ = jobs.count(selector); // Refuses servers that cannot fold.
     }
-    try (JobWriter writer = new JobWriter(layout(jobs, selector), terminal.out())) {
+    StateFilter filter = new StateFilter(selector);
+    try (JobWriter writer = new JobWriter(layout(jobs, selector, filter), terminal.out())) {
       if (follow && jobs instanceof JobSource.Live(var client)) {
         new Following(client, selector, new Outages(terminal), cursorFile).writeTo(writer);
       } else {
-        writeAll(jobs, selector, writer);
+        writeAll(
+            format == Format.JUNIT ? filter.list(jobs) : jobs.list(selector), selector, writer);
       }
       writer.finish();
     }
@@ -92,16 +94,22 @@ final class ResultsCommand extends ReadingCommand {
       throw CliException.usage(
           "A JUnit report of some jobs could look like a pass of all. Leave out --follow.");
     }
+    List<String> states = Selectors.states(selector);
+    if (follow && states.contains("waived") && !states.contains("failed")) {
+      throw CliException.usage(
+          "A job is waived after it has ended, so --follow would miss it. Follow --state failed, or"
+              + " leave out --follow.");
+    }
     if (!follow && cursorFile != null) {
       throw CliException.usage("--cursor-file needs --follow.");
     }
   }
 
-  private Layout layout(JobSource jobs, Selector selector) {
+  private Layout layout(JobSource jobs, Selector selector, StateFilter filter) {
     return switch (format) {
       case JSONL -> new JsonLayout();
       case CSV -> new CsvLayout(parameters(jobs, selector));
-      case JUNIT -> junit(jobs, selector);
+      case JUNIT -> junit(jobs, selector, filter);
     };
   }
 
@@ -115,32 +123,32 @@ final class ResultsCommand extends ReadingCommand {
   }
 
   /** A CI server takes a report with no failure for a pass, whatever it leaves out. */
-  private static JunitLayout junit(JobSource jobs, Selector selector) {
+  private static JunitLayout junit(JobSource jobs, Selector selector, StateFilter filter) {
     Selector anyState = Selectors.inAnyState(selector);
     Counts all = jobs.countSome(anyState);
     boolean byState = !anyState.equals(selector);
     Counts shown = byState ? jobs.count(selector) : all;
+    if (endedBadly(all) > endedBadly(shown)) {
+      // The error that stands for those left out counts as a cancelled job does.
+      shown = JobStates.sum(shown, Counts.newBuilder().setTotal(1).setCancelled(1).build());
+    }
     boolean settled = !selector.getId().isEmpty() && JobStates.allEnded(all);
     TestNames names =
         new TestNames(sweep -> String.join(" ", jobs.sweep(sweep).getJob().getCommandList()));
     return new JunitLayout(
         Selectors.arguments(selector),
         settled ? Optional.of(shown) : Optional.empty(),
-        byState ? leftOut(all, shown) : 0,
+        filter::leftOut,
         names);
-  }
-
-  /** A job that has not ended may be in any state by the time that it is listed. */
-  private static long leftOut(Counts all, Counts shown) {
-    return Math.max(0, endedBadly(all) - endedBadly(shown)) + all.getQueued() + all.getRunning();
   }
 
   private static long endedBadly(Counts counts) {
     return counts.getFailed() - counts.getWaived() + counts.getCancelled();
   }
 
-  private void writeAll(JobSource source, Selector selector, JobWriter writer) throws IOException {
-    Iterator<Job> jobs = source.list(selector).iterator();
+  private void writeAll(Iterable<Job> listing, Selector selector, JobWriter writer)
+      throws IOException {
+    Iterator<Job> jobs = listing.iterator();
     if (!jobs.hasNext()) {
       terminal.warn(Selectors.noMatch(selector));
     }

@@ -39,12 +39,19 @@ final class TestNames {
   Name next(Job job) {
     String group = job.getSpec().getName().isEmpty() ? unnamedGroup(job) : job.getSpec().getName();
     String test = test(job);
-    if (usesByHash.size() == NAMES_REMEMBERED) {
+    if (usesByHash.size() >= NAMES_REMEMBERED) {
       return new Name(group, test + " (" + job.getId() + ")");
     }
+    // A numbered name is a name too, which another test may have as its own.
+    for (int uses; (uses = use(group, test)) > 1; ) {
+      test += " (" + uses + ")";
+    }
+    return new Name(group, test);
+  }
+
+  private int use(String group, String test) {
     long hash = Hashing.murmur3_128().hashUnencodedChars(group + '\0' + test).asLong();
-    int uses = usesByHash.merge(hash, 1, Integer::sum);
-    return new Name(group, uses == 1 ? test : test + " (" + uses + ")");
+    return usesByHash.merge(hash, 1, Integer::sum);
   }
 
   private String unnamedGroup(Job job) {

@@ -2,6 +2,7 @@ package squall.cli.select;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +61,24 @@ public final class Selectors {
         .addAllWhereNot(
             Iterables.filter(selector.getWhereNotList(), not -> !not.getKey().equals(STATE)))
         .build();
+  }
+
+  /** Its conditions on state, and nothing else. */
+  public static Selector onlyByState(Selector selector) {
+    return Selector.newBuilder()
+        .putAllWhere(Maps.filterKeys(selector.getWhereMap(), STATE::equals))
+        .addAllWhereNot(
+            Iterables.filter(selector.getWhereNotList(), not -> not.getKey().equals(STATE)))
+        .build();
+  }
+
+  /** At least its jobs, and those that only their state keeps out though they have not passed. */
+  public static Selector orNotPassed(Selector selector) {
+    Selector.Builder wider = inAnyState(selector).toBuilder();
+    if (selector.containsWhere(STATE)) {
+      wider.putWhere(STATE, selector.getWhereOrThrow(STATE) + ",queued,running,failed,cancelled");
+    }
+    return wider.build();
   }
 
   /** Whether it takes or leaves out jobs by their state. */

@@ -38,7 +38,7 @@ class JobWriterTest {
   void documentThatWasNotFinishedHasItsJobsAndNoEnd() throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
 
-    write(3, new JunitLayout("s1", Optional.empty(), 0, new TestNames(_ -> "run")), out);
+    write(3, new JunitLayout("s1", Optional.empty(), () -> 0, new TestNames(_ -> "run")), out);
 
     assertThat(out.toString(UTF_8)).contains("j2").endsWith("</testcase>\n");
   }

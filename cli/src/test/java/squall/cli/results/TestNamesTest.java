@@ -2,6 +2,7 @@ package squall.cli.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import squall.api.Job;
 import squall.cli.results.TestNames.Name;
@@ -24,5 +25,13 @@ class TestNamesTest {
     assertThat(next("s1", 7)).isEqualTo(new Name("unit {test}", "test=boot"));
     assertThat(next("s2", 7)).isEqualTo(new Name("soak {test}", "test=boot"));
     assertThat(next("s3", 9)).isEqualTo(new Name("soak {test}", "test=boot (2)"));
+  }
+
+  @Test
+  void aNumberedNameIsNotGivenToATestThatHasItAsItsOwn() {
+    assertThat(Stream.of("same", "same", "same (2)", "same (3)", "same"))
+        .map(value -> Job.newBuilder().setId("s1:1").setIndex(1).putParams("v", value).build())
+        .map(names::next)
+        .doesNotHaveDuplicates();
   }
 }

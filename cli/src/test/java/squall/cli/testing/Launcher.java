@@ -80,6 +80,19 @@ public final class Launcher {
     return run(Map.of(), args);
   }
 
+  /** Runs a line of bash, in which "$0" is the command. Its messages must be short. */
+  public static Result inShell(Map<String, String> variables, String line)
+      throws IOException, InterruptedException {
+    ProcessBuilder shell = new ProcessBuilder("bash", "-c", line, script().toString());
+    shell.environment().clear();
+    shell.environment().putAll(environment(variables));
+    Process process = shell.start();
+    process.getOutputStream().close();
+    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+    String err = new String(process.getErrorStream().readAllBytes(), UTF_8);
+    return new Result(process.waitFor(), out, err);
+  }
+
   private static Path writeScript() {
     try {
       Path build = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "launcher");
