@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,13 +17,14 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.cli.testing.Launcher;
 import squall.cli.testing.Ports;
 
@@ -35,6 +37,7 @@ class StoredByReleasesTest {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final int port = Ports.reserve();
+  private final Map<String, JsonNode> epochs = new HashMap<>();
   private final Path dir;
 
   StoredByReleasesTest(@TempDir Path dir) {
@@ -42,8 +45,9 @@ class StoredByReleasesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "71fcb14"})
-  void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release) throws Exception {
+  @CsvSource({"0.1.0, false", "71fcb14, false", "359f3ef, true", "25e4e1a, true"})
+  void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
+      throws Exception {
     unpack(Path.of("src/test/resources/releases", release + ".zip"));
     JsonNode calls = JSON.readTree(dir.resolve("calls.json").toFile());
     assertThat(calls).isNotEmpty();
@@ -57,9 +61,12 @@ class StoredByReleasesTest {
           .until(() -> send("/healthz", JSON.nullNode()).statusCode() == 200);
       for (JsonNode call : calls) {
         String path = call.get("path").asText();
-        HttpResponse<String> response = send(path, call.get("body"));
+        HttpResponse<String> response = send(path, withTodaysEpoch(path, call.get("body")));
         assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(200);
         JsonNode reply = JSON.readTree(response.body());
+        if (epochsSkip && path.equals("/v1/leases")) {
+          takeSkipsOut(call.at("/reply/leases"), reply.path("leases"));
+        }
         if (path.equals("/v1/jobs") && !call.get("body").has("key")) {
           assertThat(reply.get("ids")).as("new IDs").hasSameSizeAs(call.at("/reply/ids"));
           for (JsonNode id : reply.get("ids")) {
@@ -76,6 +83,27 @@ class StoredByReleasesTest {
     } finally {
       server.destroyForcibly().waitFor();
     }
+  }
+
+  /**
+   * The release was started again where it had run, and this version is started elsewhere. That is
+   * like a reboot, after which new leases' epochs skip ahead.
+   */
+  private void takeSkipsOut(JsonNode then, JsonNode now) {
+    assertThat(now).hasSameSizeAs(then);
+    for (int i = 0; i < then.size(); i++) {
+      ObjectNode lease = (ObjectNode) now.get(i);
+      assertThat(lease.get("epoch").asLong())
+          .isGreaterThanOrEqualTo(then.get(i).get("epoch").asLong());
+      epochs.put("/v1/jobs/" + lease.get("jobId").asText() + "/complete", lease.get("epoch"));
+      lease.set("epoch", then.get(i).get("epoch"));
+    }
+  }
+
+  private JsonNode withTodaysEpoch(String path, JsonNode body) {
+    return epochs.containsKey(path)
+        ? body.<ObjectNode>deepCopy().set("epoch", epochs.get(path))
+        : body;
   }
 
   /** A later version may add fields. */
