@@ -16,6 +16,8 @@ import static squall.core.proto.Ruling.RULING_STALE;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.CompleteRequest;
 import squall.api.Job;
@@ -245,6 +247,7 @@ class LeasesTest {
   void aSuspectIsChargedOnlyForLeasesThatReachedItsWorker() {
     shard.submitOne(spec());
     for (int i = 0; i < 5; i++) {
+      shard.worker = "w" + i;
       shard.lease();
       shard.letLeasesLapse();
     }
@@ -255,6 +258,57 @@ class LeasesTest {
     shard.renew(confirmed);
     shard.letLeasesLapse();
     assertThat(shard.lease().getLosses()).isEqualTo(Limits.LOSSES_TO_SUSPECT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 1"})
+  void grantsThatNeverReachOneWorkerMakeNoSuspect(byte format, int losses) {
+    shard.format = format;
+    shard.submitOne(spec());
+    for (int i = 0; i < 5; i++) {
+      shard.lease();
+      shard.letLeasesLapse();
+    }
+    Lease confirmed = shard.lease();
+    assertThat(confirmed.getLosses()).isEqualTo(losses);
+
+    shard.renew(confirmed);
+    shard.letLeasesLapse();
+    assertThat(shard.lease().getLosses()).isEqualTo(losses + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true, false, 0", "4, true, true, 1", "4, false, false, 1", "3, true, false, 1"})
+  void onlyAMachineThatRanAJobEndsARowOfLossesByHandingItBack(
+      byte format, boolean renewed, boolean unstarted, int losses) {
+    shard.format = format;
+    shard.submitOne(spec());
+    shard.lease();
+    shard.letLeasesLapse();
+    Lease lease = shard.lease();
+    if (renewed) {
+      shard.renew(lease);
+    }
+    Verdict.Builder release =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setUnstarted(unstarted);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, release)));
+
+    assertThat(shard.lease().getLosses()).isEqualTo(losses);
+  }
+
+  @Test
+  void aPassIsFlakyIfItsWorkerSaysThatAnEarlierAttemptFailed() {
+    JobId job = shard.submitOne(spec());
+    Verdict.Builder pass =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).setFailedBefore(true);
+    shard.apply(
+        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), pass).setProvisional(true)));
+    shard.letLeasesLapse();
+    Lease next = shard.lease();
+    assertThat(next.getProvisional().getFailedBefore()).isTrue();
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(next, pass)));
+
+    assertThat(shard.job(job).getFlaky()).isTrue();
   }
 
   @Test

@@ -136,6 +136,9 @@ public final class Shard {
   /** Whether two of the replicas save and restart at random. */
   public boolean fidgets = true;
 
+  /** Who takes the next leases. */
+  public String worker = "w";
+
   public Shard() {
     this(0, 1);
   }
@@ -260,7 +263,10 @@ public final class Shard {
     lanes.sort((a, b) -> Integer.compare(b.getKey().getPriority(), a.getKey().getPriority()));
     for (LaneHint lane : lanes) {
       Grant.Builder grant =
-          Grant.newBuilder().setLane(lane.getId()).setCount(count - leases.size()).setWorker("w");
+          Grant.newBuilder()
+              .setLane(lane.getId())
+              .setCount(count - leases.size())
+              .setWorker(worker);
       Granted granted = apply(Commands.newBuilder().addGrants(grant)).getGrants(0);
       leases.addAll(EncodedLeases.decode(granted.getLeasesList()));
     }

@@ -115,6 +115,9 @@ public final class Leases {
     if (!isRelease(verdict) || verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
       ledger.dropProvisionalResult(job);
     }
+    if (now.format() >= 4 && hasRun(job, verdict)) {
+      ledger.forgetLosses(job);
+    }
     if (isRelease(verdict) && verdict.getSliced() && job.batch.sliceMs() != 0) {
       ledger.endSlice(job, attempt(job, verdict));
     } else if (isRelease(verdict)) {
@@ -129,6 +132,12 @@ public final class Leases {
       }
     }
     return Ruling.RULING_ACCEPTED;
+  }
+
+  private static boolean hasRun(Started job, Verdict verdict) {
+    return verdict.getOutcome() == Outcome.OUTCOME_RELEASED
+        && job.confirmed()
+        && !verdict.getUnstarted();
   }
 
   /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
@@ -199,9 +208,13 @@ public final class Leases {
     return true;
   }
 
-  /** A suspect is started only after a renewal, so without one it cannot have killed anything. */
+  /** Such a job cannot have killed anything under a lease that was never renewed. */
+  private boolean startsOnlyAfterARenewal(Started job) {
+    return job.isSuspect() || (now.format() >= 4 && ledger.wasLostByItsWorker(job));
+  }
+
   private void expire(Started job) {
-    if (!job.progressed() && (job.confirmed() || !job.isSuspect())) {
+    if (!job.progressed() && (job.confirmed() || !startsOnlyAfterARenewal(job))) {
       ledger.countLoss(job);
     }
     Attempt.Builder attempt = job.attempt().setOutcome(Outcome.OUTCOME_LOST);

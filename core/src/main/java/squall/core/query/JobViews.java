@@ -101,6 +101,7 @@ public final class JobViews {
             .setOutcome(byExitCode ? Outcome.OUTCOME_UNSPECIFIED : outcome)
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())
+            .setFailedBefore(verdict.getFailedBefore())
             .setOutputBytes(output(verdict))
             .setCpuMs(verdict.getCpuMs())
             .setPeakMemoryMib(verdict.getPeakMemoryMib());

@@ -182,6 +182,18 @@ public final class Ledger {
     job.setLosses(job.losses() + 1);
   }
 
+  /** A machine ran it and lived to hand it back. */
+  public void forgetLosses(Started job) {
+    job.setLosses(0);
+  }
+
+  /** Whether its present worker, by name, has lost it before. */
+  public boolean wasLostByItsWorker(Started job) {
+    return attempts.of(job).stream()
+        .anyMatch(
+            it -> it.getOutcome() == Outcome.OUTCOME_LOST && it.getWorker().equals(job.worker()));
+  }
+
   /** An attempt failed, and the job is to run again. */
   public void countRetry(Started job, boolean excused) {
     if (excused) {
@@ -247,7 +259,8 @@ public final class Ledger {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      batch.addSucceeded(job.index, job.failures() > 0, verdict.getExitCode() != 0);
+      boolean flaky = job.failures() > 0 || verdict.getFailedBefore();
+      batch.addSucceeded(job.index, flaky, verdict.getExitCode() != 0);
     } else {
       batch.addFailed(job.index);
     }
