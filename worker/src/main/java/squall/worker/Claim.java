@@ -58,6 +58,15 @@ final class Claim {
   /** How its job ended by itself, which may be known long before the attempt is tidied up. */
   @Nullable Ending verdict;
 
+  /** When its command began, which is after its setup. */
+  long commandAtMs = Long.MAX_VALUE;
+
+  /** Set if its job has failed on this machine before, and was handed back in doubt. */
+  Doubts.@Nullable Charge charge;
+
+  /** Its job's exit was put down to the machine's leaving. */
+  boolean voided;
+
   /** When its job's processes came to that end, if it has any. */
   long decidedAtMs = Long.MIN_VALUE;
 
@@ -153,9 +162,17 @@ final class Claim {
   }
 
   /** Such an exit is no verdict, but the job's history keeps it. */
-  void noteExitAtShutdown(Ending exit) {
+  void voidExit(Ending exit) {
+    verdict = null;
+    voided = true;
     String detail = "it exited with code " + exit.exitCode() + " as its machine was leaving";
     releaseMark = release -> release.setDetail(detail);
+  }
+
+  /** How long its command ran, or has run. */
+  long ranMs(long nowMs) {
+    long endMs = decidedAtMs == Long.MIN_VALUE ? nowMs : decidedAtMs;
+    return endMs - Math.min(endMs, commandAtMs);
   }
 
   boolean hasSaved() {
@@ -190,14 +207,16 @@ final class Claim {
             .build();
   }
 
-  Report completion(Ending ending) {
+  Report completion(Ending thisAttempt) {
+    Ending ending = charge == null ? thisAttempt : charge.on(thisAttempt);
     CompleteRequest.Builder complete =
         CompleteRequest.newBuilder()
             .setId(jobId())
             .setEpoch(ref.getEpoch())
             .setOutcome(ending.outcome())
             .setExitCode(ending.exitCode())
-            .setFinallyFailed(ending.finallyFailed())
+            .setFinallyFailed(thisAttempt.finallyFailed())
+            .setFailedBefore(charge != null)
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());
     Outputs.put(complete, ending.output());
@@ -220,6 +239,7 @@ final class Claim {
             .setEpoch(ref.getEpoch())
             .setOutcome(outcome)
             .setDetail(Texts.detail(detail))
+            .setUnstarted(commandAtMs == Long.MAX_VALUE)
             .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())
             .setPeakMemoryMib(usage.peakMemoryMib());

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import squall.api.Lease;
 import squall.api.LeaseRef;
-import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
@@ -30,6 +29,7 @@ final class Claims {
   final SetupProgress setups = new SetupProgress();
 
   private final Troubles troubles;
+  private final Losses losses;
   private final Renewals renewals;
   private final FinallyScripts finallyScripts;
   private final Devices devices;
@@ -72,7 +72,16 @@ final class Claims {
     handBacks = new HandBacks(scheduler);
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
     evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, this::refuse);
-    judge = new Judge(scheduler, witness, observer, room::busySlots, this::report, onChange);
+    losses = new Losses(worker);
+    judge =
+        new Judge(
+            scheduler,
+            witness,
+            observer,
+            room::busySlots,
+            this::isTidyingAQuickFailure,
+            this::report,
+            onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
     troubles = new Troubles(throttle, witness, room::busySlots, this::report);
     failedSetups = new FailedSetups(scheduler, onChange);
@@ -100,6 +109,10 @@ final class Claims {
     return byJob.isEmpty() && running == 0;
   }
 
+  boolean runsJobs() {
+    return running > 0;
+  }
+
   /** Whether it runs jobs, and each of them has a checkpoint. */
   boolean movable() {
     for (Claim claim : byJob.values()) {
@@ -110,13 +123,26 @@ final class Claims {
     return running > 0;
   }
 
+  private boolean isTidyingAQuickFailure() {
+    long nowMs = scheduler.nowMs();
+    return byJob.values().stream()
+        .anyMatch(
+            it ->
+                it.run != null
+                    && it.verdict != null
+                    && !it.verdict.succeeded()
+                    && it.ranMs(nowMs) < Judge.QUICK_MS);
+  }
+
   /**
    * Takes a lease.
    *
-   * @param doubtful whether a renewal must confirm it before its job starts
+   * @param mayHaveExpired if so, a renewal must confirm it before its job starts
    */
-  void admit(Lease lease, boolean doubtful) {
+  void admit(Lease lease, boolean mayHaveExpired) {
     Claim claim = new Claim(lease);
+    claim.charge = judge.doubts.chargeFor(lease);
+    boolean doubtful = mayHaveExpired || losses.needsRenewal(lease);
     boolean fits = room.spare().covers(claim);
     boolean preempts = !fits && lease.getSpec().getPreempt();
     hasHadPreemptor |= lease.getSpec().getPreempt();
@@ -134,14 +160,13 @@ final class Claims {
     if (old != null) {
       replace(old, claim);
     }
+    String accusation = losses.accusation(lease);
     if (lease.hasProvisional()) {
       finish(claim, claim.completion(lease.getProvisional()));
     } else if (leaving) {
       release(claim, UNUSED);
-    } else if (lease.getLosses() >= Limits.LOSSES_TO_FAIL) {
-      String why =
-          "squall: not run again. The last %d machines that ran this job vanished before it made progress.\n"
-              .formatted(lease.getLosses());
+    } else if (!accusation.isEmpty()) {
+      String why = "squall: not run again. " + accusation + "\n";
       finish(claim, claim.completion(Ending.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
     } else if (fits || preempts || !hasHadPreemptor) {
       startIfReady(claim);
@@ -197,13 +222,21 @@ final class Claims {
   /** Voids the verdicts that the same shutdown may have caused. */
   void onShutdown() {
     shuttingDown = true;
+    voidFreshVerdicts();
+  }
+
+  private boolean mayComeOfLeaving(Ending exit) {
+    return exit.outcome() == Outcome.OUTCOME_UNSPECIFIED
+        && (shuttingDown || (leaving && exit.exitCode() == KILLED_BY_TERM));
+  }
+
+  private void voidFreshVerdicts() {
     for (Claim claim : all()) {
-      Ending voided = claim.verdict;
-      if (voided != null && scheduler.nowMs() < claim.verdictStandsAtMs()) {
-        claim.verdict = null;
-        claim.noteExitAtShutdown(voided);
+      Ending exit = claim.verdict;
+      if (exit != null && scheduler.nowMs() < claim.verdictStandsAtMs() && mayComeOfLeaving(exit)) {
+        claim.voidExit(exit);
         if (claim.run == null) {
-          release(claim, voided);
+          release(claim, exit);
         } else {
           claim.stop(Outcome.OUTCOME_RELEASED);
         }
@@ -214,6 +247,7 @@ final class Claims {
   /** Starts no more jobs. */
   void onLeaving() {
     leaving = true;
+    voidFreshVerdicts();
     for (Claim claim : all()) {
       if (claim.unstarted != null) {
         release(claim, UNUSED);
@@ -280,11 +314,7 @@ final class Claims {
         claim.verdictStandsAtMs() - scheduler.nowMs(),
         () -> {
           held--;
-          if (leaving && last.getComplete().getExitCode() == KILLED_BY_TERM) {
-            release(claim, UNUSED);
-          } else {
-            finish(claim, last);
-          }
+          finish(claim, last);
         });
   }
 
@@ -313,6 +343,9 @@ final class Claims {
       String why = reason == Outcome.OUTCOME_CANCELLED ? "it was cancelled" : "its lease is lost";
       observer.onNote("Stopping job " + claim.jobId() + ": " + why + ".");
     }
+    if (reason == Outcome.OUTCOME_LOST && !claim.closed) {
+      losses.onOutlived(claim.ref);
+    }
     claim.closed = true;
     claim.checkpoint = null;
     neverStart(claim);
@@ -339,19 +372,26 @@ final class Claims {
     private final Claim claim;
     private final Failure.Background background;
     private final String setupKey;
-    private final long startedMs = scheduler.nowMs();
 
     Attempt(Claim claim, Lease lease) {
       this.claim = claim;
       background = Failure.Background.of(lease, worker);
       setupKey = lease.getSetupKey();
-      if (!setupKey.isEmpty()) {
+      if (setupKey.isEmpty()) {
+        onCommand();
+      } else {
         setups.await(claim);
       }
     }
 
+    private void onCommand() {
+      claim.commandAtMs = scheduler.nowMs();
+      judge.onCommand(claim, background);
+    }
+
     @Override
     public void setUp() {
+      onCommand();
       setups.pass(claim, setupKey);
       slices.onSetUp(claim);
       onChange.run();
@@ -373,8 +413,8 @@ final class Claims {
     @Override
     public void decided(Ending soFar) {
       if (claim.verdict == null) {
-        if (shuttingDown && soFar.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
-          claim.noteExitAtShutdown(soFar);
+        if (mayComeOfLeaving(soFar)) {
+          claim.voidExit(soFar);
           return;
         }
         claim.decidedAtMs = scheduler.nowMs();
@@ -413,7 +453,8 @@ final class Claims {
     }
 
     private void conclude(Ending ending) {
-      if (claim.verdict == null && (claim.stopping || claim.askedToSave || shuttingDown)) {
+      if (claim.verdict == null
+          && (claim.stopping || claim.askedToSave || claim.voided || shuttingDown)) {
         // Even exit code 0 may mean only "I have saved", so the next holder must find out.
         release(claim, ending);
       } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
@@ -432,14 +473,14 @@ final class Claims {
       } else if (ending.succeeded()) {
         report(claim, claim.completion(ending));
         troubles.onSuccess();
-        judge.onSuccess();
+        judge.onSuccess(claim, background);
       } else {
         judge.onFailure(failure(ending));
       }
     }
 
     private Failure failure(Ending ending) {
-      return new Failure(claim, background, ending, scheduler.nowMs() - startedMs);
+      return new Failure(claim, background, ending, claim.ranMs(scheduler.nowMs()));
     }
   }
 }

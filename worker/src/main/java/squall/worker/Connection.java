@@ -35,8 +35,12 @@ final class Connection {
 
     void onMessage(ServerMessage message);
 
-    /** The server that we were with turned us away for a reason that waiting will not mend. */
-    void onRefused(String reason);
+    /**
+     * The server that we were with turned us away for a reason that waiting will not mend.
+     *
+     * @param forALease a whole lease has passed since the first did so
+     */
+    void onRefused(String reason, boolean forALease);
 
     /** Something changed that the next message, or the worker's exit, depends on. */
     void onChange();
@@ -66,6 +70,7 @@ final class Connection {
   private long suggestibleFromMs = Long.MIN_VALUE;
   private int failures;
   private int refusals;
+  private long firstRefusedMs;
   private long leaseMs = 30_000;
   private boolean everHeard;
   private boolean moving;
@@ -133,6 +138,10 @@ final class Connection {
 
   void learnLease(long ttlMs) {
     leaseMs = ttlMs;
+  }
+
+  long leaseMs() {
+    return leaseMs;
   }
 
   /** How long an answer may take. */
@@ -214,7 +223,8 @@ final class Connection {
       return FIRST_BACKOFF_MS;
     }
     long longestMs = Math.min(BACKOFF_MS, leaseMs / 15);
-    return firstRound ? longestMs / 2 : longestMs;
+    // Quick second tries would land among the first, and make a peak of them.
+    return firstRound && failures == 1 ? longestMs / 2 : longestMs;
   }
 
   private int pickServer() {
@@ -229,6 +239,16 @@ final class Connection {
     suggested = -1;
     return untried.remove(
         /* index */ wanted >= 0 ? wanted : scheduler.random().nextInt(untried.size()));
+  }
+
+  private void onRefusal(String why) {
+    if (refusals++ == 0) {
+      firstRefusedMs = scheduler.nowMs();
+    }
+    // One server alone may be behind on tokens.
+    if (refusals >= link.serverCount()) {
+      owner.onRefused(why, scheduler.nowMs() - firstRefusedMs > leaseMs);
+    }
   }
 
   private static boolean isRefusal(Status status) {
@@ -272,9 +292,8 @@ final class Connection {
       }
       String why = status.getDescription() == null ? "the stream ended" : status.getDescription();
       fail(status.getCause() == null ? why : why + " (" + status.getCause().getMessage() + ")");
-      // One server alone may be behind on tokens.
-      if (isRefusal(status) && ++refusals >= link.serverCount()) {
-        owner.onRefused(why);
+      if (isRefusal(status)) {
+        onRefusal(why);
       }
     }
   }

@@ -6,7 +6,11 @@ import squall.api.Attempt;
 import squall.api.Lease;
 import squall.api.Outcome;
 
-/** A failed attempt whose verdict is not yet reported. */
+/**
+ * A failed attempt whose verdict is not yet reported.
+ *
+ * @param ranMs how long its command ran, without its setup and finally scripts
+ */
 record Failure(Claim claim, Background background, Ending ending, long ranMs) {
 
   /**

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import squall.api.Outcome;
 import squall.api.Report;
@@ -16,7 +17,7 @@ import squall.api.Report;
  */
 final class Judge {
   /** A job that ran for longer got far enough to have failed by itself. */
-  private static final long QUICK_MS = 5_000;
+  static final long QUICK_MS = 5_000;
 
   private static final long HOLD_MS = 500;
 
@@ -44,10 +45,14 @@ final class Judge {
     QUARANTINED
   }
 
+  final Doubts doubts = new Doubts();
+
   private final Scheduler scheduler;
   private final Witness witness;
   private final Observer observer;
   private final IntSupplier busySlots;
+  private final BooleanSupplier moreFailuresDue;
+  private final Probation probation;
   private final BiConsumer<Claim, Report> report;
   private final Runnable onChange;
   private final Alarm alarm;
@@ -62,24 +67,37 @@ final class Judge {
   private long pausedAtMs;
   private int pausesInARow;
 
+  /**
+   * Makes a judge that trusts its machine.
+   *
+   * @param moreFailuresDue whether a command has failed at once, and its finally script still runs
+   */
   Judge(
       Scheduler scheduler,
       Witness witness,
       Observer observer,
       IntSupplier busySlots,
+      BooleanSupplier moreFailuresDue,
       BiConsumer<Claim, Report> report,
       Runnable onChange) {
     this.scheduler = scheduler;
     this.witness = witness;
     this.observer = observer;
     this.busySlots = busySlots;
+    this.moreFailuresDue = moreFailuresDue;
+    probation = new Probation(scheduler, onChange);
     this.report = report;
     this.onChange = onChange;
     alarm = new Alarm(scheduler, this::onAlarm);
   }
 
-  boolean takesJobs() {
-    return state == State.WORKING;
+  /** How many of so many slots the machine may use. */
+  int allowed(int slots) {
+    return switch (state) {
+      case WORKING -> slots;
+      case QUARANTINED -> Math.min(slots, probation.slots());
+      case ASKING, PAUSED -> 0;
+    };
   }
 
   /** Why this machine has taken itself out, or "". */
@@ -87,14 +105,39 @@ final class Judge {
     return quarantine;
   }
 
-  void onSuccess() {
+  void onCommand(Claim claim, Failure.Background job) {
+    if (state == State.QUARANTINED) {
+      scheduler.schedule(
+          QUICK_MS,
+          () -> {
+            if (claim.isInterruptible()) {
+              onGettingOn(claim, job);
+            }
+          });
+    }
+  }
+
+  private void onGettingOn(Claim claim, Failure.Background job) {
+    if (state == State.QUARANTINED && probation.isTelling(claim, job)) {
+      observer.onNote("Such jobs get on well here again, so the quarantine is over.");
+      alarm.clear();
+      enter(State.WORKING);
+    }
+  }
+
+  void onSuccess(Claim claim, Failure.Background job) {
+    onGettingOn(claim, job);
     provenUntilMs = scheduler.nowMs() + PROVEN_MS;
     pausesInARow = 0;
     reportHeld();
   }
 
   void onFailure(Failure failure) {
-    if (!mayBeOurFault(failure)) {
+    if (state == State.QUARANTINED && probation.isTry(failure.claim()) && isQuick(failure)) {
+      handBack(failure);
+      probation.onFailedTry();
+      doubts.clear();
+    } else if (!mayBeOurFault(failure)) {
       reportPlainly(failure);
     } else if (state == State.PAUSED || state == State.QUARANTINED) {
       handBack(failure);
@@ -103,13 +146,17 @@ final class Judge {
     }
   }
 
-  private boolean mayBeOurFault(Failure failure) {
-    Failure.Background job = failure.background();
+  private static boolean isQuick(Failure failure) {
     Outcome outcome = failure.ending().outcome();
-    long nowMs = scheduler.nowMs();
     return failure.ranMs() < QUICK_MS
         && (outcome == Outcome.OUTCOME_UNSPECIFIED || outcome == Outcome.OUTCOME_LAUNCH_FAILED)
-        && !job.expectedCodes().contains(failure.ending().exitCode())
+        && !failure.background().expectedCodes().contains(failure.ending().exitCode());
+  }
+
+  private boolean mayBeOurFault(Failure failure) {
+    Failure.Background job = failure.background();
+    long nowMs = scheduler.nowMs();
+    return isQuick(failure)
         && job.ourDoubts() < MOST_OWN_DOUBTS
         && job.doubts() < MOST_DOUBTS
         && !(job.doubts() > job.ourDoubts() && isProven())
@@ -140,13 +187,20 @@ final class Judge {
 
   private void onFailuresStopped() {
     boolean busy = busySlots.getAsInt() > 0;
-    if (busy && scheduler.nowMs() < holdUntilMs) {
+    if (busy && (scheduler.nowMs() < holdUntilMs || isAwaitingFailures())) {
       alarm.setIn(HOLD_MS);
     } else if (busy || held.size() < FEW || isProven()) {
       reportHeld();
     } else {
       askFleet();
     }
+  }
+
+  /** The wait may be long, so it is only for failures that the servers have as provisional. */
+  private boolean isAwaitingFailures() {
+    return !held.isEmpty()
+        && held.stream().allMatch(it -> it.claim().hasFinally)
+        && moreFailuresDue.getAsBoolean();
   }
 
   private boolean isProven() {
@@ -218,6 +272,7 @@ final class Judge {
 
   private void quarantine(long passed) {
     Ending example = victims.getLast().ending();
+    probation.begin(victims, busySlots.getAsInt());
     enter(State.QUARANTINED);
     String said = Texts.lastLine(example.output());
     quarantine =
@@ -255,6 +310,7 @@ final class Judge {
     Ending ending = failure.ending();
     String detail = ending.output() + "(exit code " + ending.exitCode() + ")";
     Claim claim = failure.claim();
+    doubts.add(claim.jobId(), ending);
     report.accept(claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, detail, ending));
   }
 

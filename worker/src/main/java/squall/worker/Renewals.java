@@ -7,8 +7,14 @@ import squall.api.RenewalAnswer;
 final class Renewals {
   private static final int UNCONFIRMED_TO_MOVE = 2;
 
-  /** Half a lease. A slow partition is as slow through any server, and a move costs both dearly. */
+  /**
+   * So many misses, or half a lease. A slow partition is as slow through any server, and a move
+   * costs both dearly.
+   */
   private static final int BUSY_TO_MOVE = 3;
+
+  /** After a miss it renews at least this often, though an overloaded server asks for less. */
+  private static final int RETRIES_IN_LEASE = 6;
 
   private record Sent(long id, long atMs) {}
 
@@ -24,6 +30,10 @@ final class Renewals {
   private long periodMs;
   private long nextId = 1;
   private long freshAsOfMs;
+
+  /** When the last renewal that this stream confirmed was sent, or else when it was opened. */
+  private long confirmedAsOfMs;
+
   private int unconfirmed;
   private boolean due;
 
@@ -40,6 +50,7 @@ final class Renewals {
     overdue.clear();
     unconfirmed = 0;
     freshAsOfMs = scheduler.nowMs();
+    confirmedAsOfMs = freshAsOfMs;
     renewNow();
   }
 
@@ -100,14 +111,23 @@ final class Renewals {
     } else {
       overdue.setIn(overdueMs());
     }
-    if (answer.getBusy() && unconfirmed + 1 < BUSY_TO_MOVE) {
-      unconfirmed++;
+    if (answer.getBusy()) {
+      onBusy();
     } else if (answer.getUnconfirmed()) {
       onUnconfirmed();
     } else {
       unconfirmed = 0;
+      confirmedAsOfMs = freshAsOfMs;
       connection.onServedWell();
     }
+  }
+
+  private void onBusy() {
+    long leaseMs = connection.leaseMs();
+    if (++unconfirmed >= BUSY_TO_MOVE || scheduler.nowMs() - confirmedAsOfMs >= leaseMs / 2) {
+      connection.move(connection.patienceMs() / 4);
+    }
+    beat.setBy(Math.max(scheduler.nowMs(), freshAsOfMs + leaseMs / RETRIES_IN_LEASE));
   }
 
   private void onUnconfirmed() {

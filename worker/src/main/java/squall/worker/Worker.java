@@ -148,7 +148,8 @@ public final class Worker {
   }
 
   private void sendNews() {
-    Offer offer = claims.room.offer(takesJobs() ? claims.throttle.slots() : 0);
+    Offer offer =
+        claims.room.offer(takesJobs() ? claims.judge.allowed(claims.throttle.slots()) : 0);
     boolean newOffer = sentOffer == null || !offer.equals(sentOffer);
     quiet &= !newOffer;
     WorkerStatus status = status();
@@ -217,7 +218,6 @@ public final class Worker {
         && !draining
         && !departure.isAnnounced()
         && !connection.isMoving()
-        && claims.judge.takesJobs()
         && claims.backlog() < BACKLOG + BACKLOG_FOR_SLOT * settings.slots();
   }
 
@@ -237,9 +237,7 @@ public final class Worker {
 
   private void admit(Lease lease) {
     connection.learnLease(lease.getTtlMs());
-    boolean mayHaveExpired = renewals.greatestDelayMs() > lease.getTtlMs() / 2;
-    boolean suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
-    claims.admit(lease, mayHaveExpired || suspect);
+    claims.admit(lease, renewals.greatestDelayMs() > lease.getTtlMs() / 2);
   }
 
   private void obey(Order order) {
@@ -307,8 +305,9 @@ public final class Worker {
     }
 
     @Override
-    public void onRefused(String reason) {
-      if (claims.isEmpty()) {
+    public void onRefused(String reason, boolean forALease) {
+      // After a lease, what it still has to report would be stale.
+      if (claims.isEmpty() || (forALease && !claims.runsJobs())) {
         exit(new Exit.Refused(reason));
       }
     }

@@ -3,7 +3,9 @@ package squall.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,90 @@ class BadMachineTest {
     List<FakeJob> jobs = failing(10);
     time.advance(2_000);
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED && job.executions == 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "1, 1, true", "2, 1, false", "2, 2, true"})
+  void failuresCountAfterAllIfTheJobPassesOnTheMachineThatDoubtedItself(
+      int failures, int retries, boolean passes) {
+    start(1);
+    cluster.sweep(4, 3_600_000);
+    time.advance(100);
+    start(1);
+    List<FakeJob> jobs = cluster.sweep(4, 10);
+    jobs.forEach(job -> job.earlyFailures = failures);
+    jobs.forEach(job -> job.spec.setRetries(retries));
+    time.advance(60_000);
+
+    assertThat(jobs).allMatch(job -> job.outcomes().contains(OUTCOME_MACHINE_IN_DOUBT));
+    assertThat(jobs)
+        .map(job -> job.state + " " + job.flaky)
+        .containsOnly(passes ? "JOB_STATE_SUCCEEDED true" : "JOB_STATE_FAILED false");
+  }
+
+  @Test
+  void theVictimsOfAMachineThatWasFoundBadPassCleanlyOnItOnceItIsMended() {
+    start(1);
+    FakeMachine bad = start(1).getFirst();
+    bad.broken = true;
+    List<FakeJob> jobs = new ArrayList<>(cluster.sweep(8, 1_000));
+    jobs.addAll(cluster.sweep(40, 3_600_000));
+    time.advance(60_000);
+    assertThat(isQuarantined(bad)).isTrue();
+    bad.broken = false;
+    time.advance(20 * 3_600_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && !job.flaky);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "60000, 0", "0, 6000"})
+  void aSlowFinallyOrSetupScriptDoesNotHideABrokenMachine(long tidyMs, long setupMs) {
+    List<FakeMachine> machines = start(3);
+    for (FakeMachine machine : machines) {
+      machine.realProcesses = true;
+      machine.tidyMs = tidyMs;
+      machine.setupMs = setupMs;
+    }
+    machines.getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(100, 20_000);
+    jobs.forEach(job -> job.spec.setSetupScript(setupMs == 0 ? "" : "fetch"));
+    jobs.forEach(job -> job.spec.setFinallyScript(tidyMs == 0 ? "" : "upload"));
+    time.advance(3_600_000);
+
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 600_000})
+  void aMachineWhoseTroubleIsOverWhenItIsQuarantinedSoonWorksAgain(long runMs) {
+    List<FakeMachine> machines = start(3);
+    FakeMachine unlucky = machines.getFirst();
+    unlucky.broken = true;
+    List<FakeJob> jobs = cluster.sweep(1_000, 1_000);
+    while (!isQuarantined(unlucky) && time.nowMs() < 60_000) {
+      time.advance(1);
+    }
+    assertThat(isQuarantined(unlucky)).isTrue();
+    unlucky.broken = false;
+    jobs.forEach(job -> job.runMs = runMs);
+    time.advance(15_000);
+
+    assertThat(isQuarantined(unlucky)).isFalse();
+    assertThat(unlucky.running()).isGreaterThan(1);
+  }
+
+  @Test
+  void aBrokenMachineTriesOnlyAFewJobsWhileItIsQuarantined() {
+    FakeMachine bad = start(3).getFirst();
+    bad.broken = true;
+    cluster.sweep(10_000, 1_000);
+    time.advance(30_000);
+    int tried = bad.copies.size();
+    time.advance(500_000);
+
+    assertThat(isQuarantined(bad)).isTrue();
+    assertThat(bad.copies).hasSize(tried);
   }
 
   private List<FakeMachine> start(int count) {

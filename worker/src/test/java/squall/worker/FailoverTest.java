@@ -3,6 +3,7 @@ package squall.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -190,6 +191,32 @@ class FailoverTest {
 
     assertThat(lucky).allMatch(machine -> machine.exit == null);
     assertThat(refused.exit).isEqualTo(new Exit.Refused("bad token"));
+  }
+
+  @Test
+  void aRefusedWorkerLetsItsJobEndAndThenGivesUp() {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    cluster.submit(100_000);
+    time.advance(1_000);
+    cluster.kill(machine.session().server);
+    Arrays.fill(cluster.health, Health.REFUSING);
+    time.advance(90_000);
+    assertThat(machine.exit).isNull();
+
+    time.advance(15_000);
+    assertThat(machine.exit).isEqualTo(new Exit.Refused("bad token"));
+  }
+
+  @Test
+  void machinesThatWereToldToRenewSeldomStillLeaveABusyServerInTime() {
+    cluster.renewalsInLease = 3;
+    start(200);
+    List<FakeJob> jobs = cluster.sweep(200, 120_000);
+    time.advance(30_000);
+    cluster.health[0] = Health.BUSY;
+    time.advance(100_000);
+
+    assertThat(jobs).allMatch(job -> job.outcomes().equals(List.of(OUTCOME_SUCCEEDED)));
   }
 
   private List<FakeMachine> start(int count) {

@@ -48,6 +48,8 @@ final class FakeCluster implements Witness {
   int gatherMs;
   long reportDelayMs;
   int reportsToBounce;
+  int renewalsInLease = 6;
+  boolean countsLosses;
 
   /** The queues that get no credit, with "" for light saves. */
   final Set<String> paced = new HashSet<>();
@@ -132,6 +134,7 @@ final class FakeCluster implements Witness {
   private void tick() {
     for (FakeJob job : jobs.values()) {
       if (job.state == JobState.JOB_STATE_RUNNING && job.expiresAtMs <= time.nowMs()) {
+        job.losses += countsLosses ? 1 : 0;
         job.endAttempt(Outcome.OUTCOME_LOST, JobState.JOB_STATE_QUEUED);
       }
     }
@@ -231,7 +234,7 @@ final class FakeCluster implements Witness {
       received.add(message);
       ServerMessage.Builder answer = ServerMessage.newBuilder();
       if (message.hasHello()) {
-        answer.setRenewEveryMs(leaseMs / 6).setGatherMs(gatherMs);
+        answer.setRenewEveryMs(leaseMs / renewalsInLease).setGatherMs(gatherMs);
       }
       status = message.hasStatus() ? message.getStatus() : status;
       offer = message.hasOffer() ? message.getOffer() : offer;
@@ -297,6 +300,9 @@ final class FakeCluster implements Witness {
           FakeJob job = job(report.getRelease().getId());
           boolean held = job.isHeldWith(report.getRelease().getEpoch());
           if (held) {
+            if (report.getRelease().getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+              job.provisional = null;
+            }
             job.endedAtMs = time.nowMs();
             job.endAttempt(
                 report.getRelease().getOutcome(),
@@ -328,6 +334,7 @@ final class FakeCluster implements Witness {
       } else if (result.getExitCode() != 0) {
         job.endAttempt(Outcome.OUTCOME_FAILED, JobState.JOB_STATE_FAILED);
       } else {
+        job.flaky = result.getFailedBefore();
         job.endAttempt(Outcome.OUTCOME_SUCCEEDED, JobState.JOB_STATE_SUCCEEDED);
       }
       return true;

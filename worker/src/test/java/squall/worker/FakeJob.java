@@ -14,10 +14,15 @@ import squall.api.Outcome;
 /** A job: how it behaves when it runs, and what the fake servers have on record. */
 final class FakeJob {
   final String id;
-  final long runMs;
+  long runMs;
   final JobSpec.Builder spec = JobSpec.newBuilder().setQueue("default");
   final List<Attempt> attempts = new ArrayList<>();
   int exitCode;
+
+  /** So many of its first executions fail at once, on any machine. */
+  int earlyFailures;
+
+  boolean flaky;
   int diskNeed;
   int losses;
   int executions;
@@ -65,7 +70,12 @@ final class FakeJob {
 
   void endAttempt(Outcome outcome, String detail, JobState next) {
     attempts.add(
-        Attempt.newBuilder().setWorker(holder).setOutcome(outcome).setDetail(detail).build());
+        Attempt.newBuilder()
+            .setEpoch(epoch)
+            .setWorker(holder)
+            .setOutcome(outcome)
+            .setDetail(detail)
+            .build());
     state = next;
   }
 }

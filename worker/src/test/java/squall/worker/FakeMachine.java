@@ -24,12 +24,16 @@ final class FakeMachine implements Runner {
   /** Between a job's end and its report, as for a finally script. */
   long tidyMs;
 
+  /** How long a setup script takes that passes, or 0 if a broken machine fails it. */
+  long setupMs;
+
   /** It cannot start a job while this many run. */
   int roomForJobs = Integer.MAX_VALUE;
 
   int disk = 100;
   long stopMs = 10;
   long saveMs = 500;
+  private long setUpAtMs = Long.MAX_VALUE;
   private final FakeCluster cluster;
 
   FakeMachine(FakeCluster cluster, int slots) {
@@ -78,6 +82,13 @@ final class FakeMachine implements Runner {
       process.execute(() -> events.ended(unstarted.with(new Trouble("no descriptors", false))));
     } else if (job.diskNeed > disk) {
       copy.endIn(job.runMs, Ending.exited(1, "").with(new Trouble("the disk is full", true)));
+    } else if (setupMs > 0) {
+      setUpAtMs = Math.min(setUpAtMs, cluster.time.nowMs() + setupMs);
+      long waitMs = Math.max(0, setUpAtMs - cluster.time.nowMs());
+      process.schedule(waitMs, events::setUp);
+      copy.endIn(waitMs + (broken ? 10 : job.runMs), Ending.exited(broken ? 1 : 0, ""));
+    } else if (job.executions <= job.earlyFailures) {
+      copy.endIn(10, Ending.exited(1, "data miscompare"));
     } else if (broken && !lease.getSetupKey().isEmpty()) {
       copy.endIn(10, Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
     } else if (broken) {

@@ -107,6 +107,20 @@ class VerdictsTest {
     assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {9_000, 10_500})
+  void aFinallyScriptDoesNotTurnAReclaimIntoAFailure(long noticeAtMs) {
+    FakeMachine machine = machine(1);
+    FakeJob job = withFinallyScript(machine, 143);
+    machine.tidyMs = 3_000;
+    time.advance(noticeAtMs);
+    machine.worker.leave(Duration.ofMinutes(2));
+    time.advance(20_000);
+
+    assertThat(job.provisional).isNull();
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
+  }
+
   private FakeJob withFinallyScript(FakeMachine machine, int exitCode) {
     machine.tidyMs = 300_000;
     FakeJob job = cluster.submit(10_000);

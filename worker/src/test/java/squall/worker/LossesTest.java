@@ -1,0 +1,84 @@
+package squall.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
+import static squall.api.Outcome.OUTCOME_LOST;
+import static squall.api.Outcome.OUTCOME_SUCCEEDED;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job is failed for killing machines only if six of them vanished under it. */
+class LossesTest {
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeTime time = cluster.time;
+  private final FakeJob job = cluster.submit(3_600_000);
+
+  @BeforeEach
+  void countLosses() {
+    cluster.countsLosses = true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneMachineThatIsPausedAgainAndAgainFailsNoJob(boolean anotherTakesOver) {
+    FakeMachine machine = new FakeMachine(cluster, 1);
+    pause(machine, 10);
+    if (anotherTakesOver) {
+      machine.worker.vanish();
+      new FakeMachine(cluster, 1);
+    }
+    time.advance(2 * 3_600_000);
+
+    assertThat(job.losses).isGreaterThanOrEqualTo(10);
+    assertThat(job.outcomes()).last().isEqualTo(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void aJobThatStallsItsOnlyMachineEveryTimeStillEnds() {
+    pause(new FakeMachine(cluster, 1), 31);
+
+    assertThat(job.outcomes()).hasSize(31).last().isEqualTo(OUTCOME_KILLS_MACHINES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sixMachinesThatVanishFailIt(boolean oneName) {
+    for (int i = 0; i < 7; i++) {
+      FakeMachine machine = new FakeMachine(cluster, Settings.of(oneName ? "rig" : "rig" + i, 1));
+      time.advance(1_000);
+      machine.worker.vanish();
+      time.advance(40_000);
+    }
+
+    assertThat(job.outcomes()).hasSize(7).last().isEqualTo(OUTCOME_KILLS_MACHINES);
+  }
+
+  @Test
+  void aJobThatThisNameHasLostStartsOnlyAfterARenewalAndSaysIfItNeverDid() {
+    job.holder = "rig";
+    job.endAttempt(OUTCOME_LOST, job.state);
+    FakeMachine machine = new FakeMachine(cluster, Settings.of("rig", 1));
+    while (job.epoch == 0) {
+      time.advance(1);
+    }
+    cluster.health[machine.session().server] = FakeCluster.Health.BUSY;
+    time.advance(100);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(100);
+
+    assertThat(job.executions).isZero();
+    assertThat(machine.reports().getFirst().getRelease().getUnstarted()).isTrue();
+  }
+
+  private void pause(FakeMachine machine, int times) {
+    for (int i = 0; i < times; i++) {
+      time.advance(10_000);
+      machine.process.pauseFor(40_000);
+      time.advance(40_000);
+    }
+  }
+}
