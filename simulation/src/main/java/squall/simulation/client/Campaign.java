@@ -1,6 +1,8 @@
 package squall.simulation.client;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import squall.api.JobSpec;
 import squall.api.Row;
@@ -24,6 +26,9 @@ public final class Campaign {
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
 
+  /** A grant, a start and a result, each of which may wait for a beat of 50 ms. */
+  private static final int THREE_BEATS_MS = 150;
+
   /** The most that the finally scripts of one submission take together. */
   private static final int ALL_FINALLY_MS = 20_000;
 
@@ -34,6 +39,10 @@ public final class Campaign {
   private final Wire wire;
   private final Submitter submitter;
   private final boolean hasLargeJobs;
+
+  /** By the token of a spread sweep's first job: the extra time for one run of it. */
+  private final Map<Long, Long> allowancesMs = new HashMap<>();
+
   private boolean hasPools;
   private long withheldMs;
 
@@ -55,8 +64,9 @@ public final class Campaign {
   }
 
   /**
-   * How much longer its spread sweeps may rightly take. A worker withholds the result of a job that
-   * has a finally script or was asked to save, and a cap may have such jobs run one after another.
+   * How much longer its spread sweeps and their reruns may rightly take. A worker withholds the
+   * result of a job that has a finally script or was asked to save, and a cap may have such jobs
+   * run one after another. So may a small pool, where a server grants one job at a time.
    */
   public long withheldMs() {
     return withheldMs;
@@ -64,7 +74,7 @@ public final class Campaign {
 
   public void submitAny() {
     if (stage.oneIn(10)) {
-      submitter.rerunAny();
+      allowFor(submitter.rerunAny().stream().findFirst().orElse(0L));
     } else if (stage.oneIn(5)) {
       SweepOptions.Builder options = SweepOptions.newBuilder();
       options.setMaxRunning(stage.oneIn(3) ? stage.between(1, 4) : 0);
@@ -103,10 +113,9 @@ public final class Campaign {
     if (!sweep.getJob().getCheckpointSignal().isEmpty() && !stage.oneIn(4)) {
       sweep.getJobBuilder().setSliceMs(stage.anyScale(10, 1_000));
     }
-    if (total >= SPREAD
-        && (sweep.getJob().getSliceMs() > 0 || !settings.getFinallyScript().isEmpty())) {
-      stage.trace().count("spread sweeps whose results are withheld", 1);
-      withheldMs += total * Runner.SHUTDOWN_RACE_MS;
+    if (total >= SPREAD) {
+      allowancesMs.put(Script.token(number, 1), total * extraMsForEach(sweep.getJob()));
+      allowFor(Script.token(number, 1));
     }
     if (!hasRows) {
       submitter.offer(Submission.sweep(number, total, sweep.setIndexes("1-" + total)));
@@ -145,6 +154,18 @@ public final class Campaign {
         Check.SAVED,
         (front, caller) -> front.jobs().stageRows(rows.build(), caller),
         _ -> submitter.offer(Submission.sweep(number, total, sweep)));
+  }
+
+  private long extraMsForEach(JobSpec job) {
+    if (job.getSliceMs() > 0 || !job.getFinallyScript().isEmpty()) {
+      stage.trace().count("spread sweeps whose results are withheld", 1);
+      return Runner.SHUTDOWN_RACE_MS;
+    }
+    return hasPools && stage.setup().front().thresholds().jobsInFlight() == 1 ? THREE_BEATS_MS : 0;
+  }
+
+  private void allowFor(long firstToken) {
+    withheldMs += allowancesMs.getOrDefault(firstToken, 0L);
   }
 
   private Script anyScript() {

@@ -64,12 +64,17 @@ public final class Submitter {
         reply -> done.accept(accept(submission, reply)));
   }
 
-  /** Picks an accepted submission, and reruns it if it is a sweep. */
-  void rerunAny() {
+  /**
+   * Picks an accepted submission, and reruns it if it is a sweep. Returns the tokens of the new
+   * jobs.
+   */
+  List<Long> rerunAny() {
     Accepted<?> original = accepted.isEmpty() ? null : stage.any(accepted);
-    if (original != null && !original.receipt.sweep().isEmpty()) {
-      offer(Submission.rerun(nextNumber(), original.receipt, original.submission.tokens()));
+    if (original == null || original.receipt.sweep().isEmpty()) {
+      return List.of();
     }
+    offer(Submission.rerun(nextNumber(), original.receipt, original.submission.tokens()));
+    return original.submission.tokens();
   }
 
   /** Sends an accepted submission again, as it was or with other jobs. */
