@@ -63,6 +63,9 @@ final class FleetView {
     for (String server : fleet.getSilentServersList()) {
       lines.add("Server " + server + " did not answer, so its machines are missing here.");
     }
+    if (fleet.getIncomplete()) {
+      lines.add("A partition did not answer, so the wanted slots may be out of date.");
+    }
     return Text.block(lines.toString());
   }
 

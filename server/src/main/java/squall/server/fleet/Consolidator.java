@@ -14,6 +14,7 @@ import squall.api.Hello;
 import squall.api.Order;
 import squall.server.FrontParts;
 import squall.server.board.Board;
+import squall.server.jobs.input.Stamp;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 import squall.server.proto.Occupancies;
@@ -46,8 +47,8 @@ final class Consolidator {
     return parts.cluster().settings().containsKey(SETTING);
   }
 
-  CompletableFuture<?> turn(boolean on) {
-    return Settings.change(parts, SETTING, on ? ByteString.copyFromUtf8("on") : null);
+  CompletableFuture<?> turn(boolean on, Stamp stamp) {
+    return Settings.change(parts, SETTING, on ? ByteString.copyFromUtf8("on") : null, stamp);
   }
 
   private void round() {

@@ -15,6 +15,8 @@ import squall.api.Order;
 import squall.core.model.Codecs;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
+import squall.server.call.SharedRead;
+import squall.server.jobs.input.Stamp;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
 
@@ -31,11 +33,13 @@ final class Drains {
   private final FrontParts parts;
   private final Sessions sessions;
   private final Survey<Done, Done> reviews;
+  private final SharedRead<List<Drain>> latest;
   private Map<String, Drain> inForce = Map.of();
 
   Drains(FrontParts parts, Sessions sessions) {
     this.parts = parts;
     this.sessions = sessions;
+    latest = new SharedRead<>(() -> Settings.refresh(parts).thenApply(_ -> reviewAndList()));
     reviews =
         new Survey<>(
             parts,
@@ -49,7 +53,13 @@ final class Drains {
     parts.loop().execute(this::keepReviewing);
   }
 
-  List<Drain> list() {
+  /** With every change that was answered before this call. */
+  CompletableFuture<List<Drain>> list() {
+    return latest.get();
+  }
+
+  private List<Drain> reviewAndList() {
+    review();
     return inForce.entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
         .map(Map.Entry::getValue)
@@ -66,23 +76,24 @@ final class Drains {
     }
   }
 
-  /** Completes once no server within reach would give those machines a job. */
-  CompletableFuture<?> add(Drain drain) {
-    if (inForce.size() >= MAX_DRAINS) {
+  void checkRoomFor(Drain drain) {
+    if (inForce.size() >= MAX_DRAINS && !inForce.containsKey(keyOf(drain))) {
       throw Refusal.Kind.TOO_LARGE.because(
           "There are " + MAX_DRAINS + " drains, the limit. Lift some, or drain by label.");
     }
-    return change(drain, drain.toByteString());
   }
 
-  CompletableFuture<?> lift(Drain drain) {
-    return change(drain, null);
+  /** Completes once no server within reach would give those machines a job. */
+  CompletableFuture<?> add(Drain drain, Stamp stamp) {
+    return change(drain, drain.toByteString(), stamp);
   }
 
-  private CompletableFuture<?> change(Drain drain, @Nullable ByteString value) {
-    String key =
-        drain.getLabel().isEmpty() ? byName(drain.getMachine()) : byLabel(drain.getLabel());
-    return Settings.change(parts, key, value)
+  CompletableFuture<?> lift(Drain drain, Stamp stamp) {
+    return change(drain, null, stamp);
+  }
+
+  private CompletableFuture<?> change(Drain drain, @Nullable ByteString value, Stamp stamp) {
+    return Settings.change(parts, keyOf(drain), value, stamp)
         .thenCompose(_ -> reviews.ask(Done.getDefaultInstance()));
   }
 
@@ -123,6 +134,10 @@ final class Drains {
       return order;
     }
     return drain.getNow() ? Order.ORDER_LEAVE : Order.ORDER_DRAIN;
+  }
+
+  private static String keyOf(Drain drain) {
+    return drain.getLabel().isEmpty() ? byName(drain.getMachine()) : byLabel(drain.getLabel());
   }
 
   private static String byName(String machine) {

@@ -2,8 +2,12 @@ package squall.server.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import squall.api.Done;
 import squall.api.FitReply;
 import squall.api.Fleet;
@@ -37,6 +41,7 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Specs;
+import squall.server.jobs.input.Stamp;
 import squall.server.lease.Balancer;
 import squall.server.lease.Sessions;
 
@@ -122,7 +127,8 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
           if (request.hasUndrain()) {
             Drains.check(request.getUndrain());
           }
-          return () -> change(request, token);
+          Stamp stamp = Stamp.of(scopeOf(request), request.getKey(), request);
+          return () -> change(request, token, stamp);
         });
   }
 
@@ -205,34 +211,54 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   }
 
   private CompletableFuture<Fleet> fleet(FleetRequest request) {
+    CompletableFuture<Fleet.Builder> settings =
+        drains
+            .list()
+            .thenCombine(
+                Freshness.refreshBoard(parts),
+                (inForce, heardAll) ->
+                    Fleet.newBuilder()
+                        .setWantedSlots(Historian.wantedSlots(parts.board()))
+                        .setIncomplete(!heardAll)
+                        .addAllDrains(inForce)
+                        .setBraked(parts.board().braked())
+                        .setConsolidate(consolidator.isOn()));
     return headcounts
         .ask(request)
         .thenCombine(
-            parts.hints().refresh(),
-            (results, _) ->
-                Headcount.merge(results.answers().values(), request)
+            settings,
+            (results, fleet) ->
+                fleet
+                    .mergeFrom(Headcount.merge(results.answers().values(), request).build())
                     .addAllSilentServers(results.silent())
-                    .setWantedSlots(Historian.wantedSlots(parts.board()))
                     .setMachineHours(historian.latest().getMachineHours())
-                    .addAllDrains(drains.list())
-                    .setBraked(parts.board().braked())
-                    .setConsolidate(consolidator.isOn())
                     .build());
   }
 
-  private CompletableFuture<Done> change(SetFleetRequest request, Token token) {
-    CompletableFuture<?> done = completedFuture(true);
+  /** Calls that share a scope have the same first step, so a conflict comes before any change. */
+  private static String scopeOf(SetFleetRequest request) {
+    return "set fleet "
+        + request.getAllFields().keySet().stream().map(FieldDescriptor::getNumber).toList();
+  }
+
+  private CompletableFuture<Done> change(SetFleetRequest request, Token token, Stamp stamp) {
+    List<Supplier<CompletableFuture<?>>> steps = new ArrayList<>();
     if (request.hasUndrain()) {
-      done = done.thenCompose(_ -> drains.lift(request.getUndrain()));
+      steps.add(() -> drains.lift(request.getUndrain(), stamp.step("undrain")));
     }
     if (request.hasDrain()) {
-      done = done.thenCompose(_ -> drains.add(request.getDrain()));
+      drains.checkRoomFor(request.getDrain());
+      steps.add(() -> drains.add(request.getDrain(), stamp.step("drain")));
     }
     if (request.hasConsolidate()) {
-      done = done.thenCompose(_ -> consolidator.turn(request.getConsolidate()));
+      steps.add(() -> consolidator.turn(request.getConsolidate(), stamp.step("consolidate")));
     }
     if (request.hasBraked()) {
-      done = done.thenCompose(_ -> queues.brake(request.getBraked(), token));
+      steps.add(() -> queues.brake(request.getBraked(), token, stamp.step("brake")));
+    }
+    CompletableFuture<?> done = steps.isEmpty() ? completedFuture(true) : steps.removeFirst().get();
+    for (Supplier<CompletableFuture<?>> step : steps) {
+      done = done.thenCompose(_ -> Calls.afterSaving(step.get()));
     }
     return done.thenApply(_ -> Done.getDefaultInstance());
   }

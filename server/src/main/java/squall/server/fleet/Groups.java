@@ -49,18 +49,19 @@ final class Groups {
   }
 
   CompletableFuture<Group> describe(String name) {
-    return parts
-        .hints()
-        .refresh()
-        .thenCompose(
-            _ -> demand.apply(!parts.board().braked() && parts.memory().startedShortage() == null))
+    return Freshness.refreshBoard(parts).thenCompose(complete -> describe(name, complete));
+  }
+
+  private CompletableFuture<Group> describe(String name, boolean heardAll) {
+    return demand
+        .apply(!parts.board().braked() && parts.memory().startedShortage() == null)
         .thenCompose(
             waiting -> {
               List<String> keys =
                   waiting.stream().map(WaitingJobs::getSetupKey).distinct().toList();
               return survey
                   .ask(GroupQuestion.newBuilder().setName(name).addAllSetupKeys(keys).build())
-                  .thenApply(results -> merge(results, waiting));
+                  .thenApply(results -> merge(results, waiting, heardAll));
             });
   }
 
@@ -116,7 +117,8 @@ final class Groups {
     return Multisets.copyHighestCountFirst(kinds).elementSet().stream().limit(MAX_KINDS).toList();
   }
 
-  private Group merge(Survey.Results<GroupPart> results, List<WaitingJobs> waiting) {
+  private Group merge(
+      Survey.Results<GroupPart> results, List<WaitingJobs> waiting, boolean heardAll) {
     Collection<GroupPart> answers = results.answers().values();
     List<String> unreachable =
         parts.cluster().members().stream()
@@ -129,7 +131,7 @@ final class Groups {
             .setRunningSlots(
                 parts.board().queues().stream().mapToLong(QueueView::runningSlots).sum())
             .addAllUnreachableServers(unreachable)
-            .setIncomplete(unreachable.size() < results.silent().size());
+            .setIncomplete(!heardAll || unreachable.size() < results.silent().size());
     Multiset<Hello> kinds = LinkedHashMultiset.create();
     long bytes = 0;
     for (GroupPart part : answers) {

@@ -24,13 +24,18 @@ import squall.api.SetQueueRequest;
 import squall.api.Token;
 import squall.core.model.PoolKeys;
 import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
 import squall.core.proto.SetPolicy;
 import squall.server.FrontParts;
 import squall.server.board.Board;
 import squall.server.board.QueueView;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.chores.Courier;
 import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.Stamp;
 
 /** Shows and changes how queues share the fleet, and the sizes of pools. */
 public final class QueueSettings {
@@ -81,7 +86,9 @@ public final class QueueSettings {
             .setSelector(Selector.newBuilder().setQueue(name))
             .setDetail(detail.strip());
     Order.Builder order =
-        Order.newBuilder().setSetPolicy(SetPolicy.newBuilder().setSettings(request));
+        Stamp.of("set queue " + name, request.getKey(), request)
+            .order()
+            .setSetPolicy(SetPolicy.newBuilder().setSettings(request.toBuilder().clearKey()));
     return () ->
         announceSettings(parts.board().queue(name), order.setAudit(audit), token)
             .thenCompose(_ -> currentBoard())
@@ -123,7 +130,8 @@ public final class QueueSettings {
     SetQueueRequest.Builder cap =
         SetQueueRequest.newBuilder().setName(PoolKeys.of(name)).setMaxRunning(request.getSize());
     Order.Builder order =
-        Order.newBuilder()
+        Stamp.of("set pool " + name, request.getKey(), request)
+            .order()
             .setSetPolicy(SetPolicy.newBuilder().setSettings(cap))
             .setAudit(
                 Action.newBuilder()
@@ -147,9 +155,9 @@ public final class QueueSettings {
     }
   }
 
-  CompletableFuture<?> brake(boolean on, Token token) {
+  CompletableFuture<?> brake(boolean on, Token token, Stamp stamp) {
     Action.Builder audit = Action.newBuilder().setWhat("brake").setDetail(on ? "on" : "off");
-    return announce(Order.newBuilder().setSetBraked(on).setAudit(audit), token);
+    return announce(stamp.order().setSetBraked(on).setAudit(audit), token);
   }
 
   /** A pool, or a queue with settings, takes memory in every partition, even with no jobs. */
@@ -162,10 +170,18 @@ public final class QueueSettings {
   }
 
   private CompletableFuture<?> announce(Order.Builder order, Token token) {
-    return parts
-        .partitions()
-        .orderOnce(Board.POLICY_HOME, order.setBy(token.getName()).build())
-        .thenCompose(reply -> courier.delivered(Board.POLICY_HOME, reply.getNotice()));
+    Order signed = order.setBy(token.getName()).build();
+    CompletableFuture<OrderReply> sent =
+        signed.getKey().isEmpty()
+            ? parts.partitions().orderOnce(Board.POLICY_HOME, signed)
+            : parts.partitions().order(Board.POLICY_HOME, signed);
+    return sent.thenCompose(
+        reply -> {
+          if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
+            throw Keys.conflict();
+          }
+          return Calls.afterSaving(courier.delivered(Board.POLICY_HOME, reply.getNotice()));
+        });
   }
 
   private CompletableFuture<Board> currentBoard() {

@@ -5,44 +5,51 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Answer;
 import squall.replication.Cluster;
-import squall.replication.Receipt;
 import squall.server.FrontParts;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
+import squall.server.jobs.input.Stamp;
 
-/** Changes the cluster's settings from the front's loop. */
+/** Reads and changes the cluster's settings from the front's loop. */
 final class Settings {
   private static final int REFRESH_TIMEOUT_MS = 4_000;
 
   private Settings() {}
 
-  /** Sets a value, or with null removes it, whatever it was. */
-  static CompletableFuture<Answer> change(
-      FrontParts parts, String key, @Nullable ByteString value) {
-    Cluster cluster = parts.cluster();
-    CompletableFuture<Answer> changed = new CompletableFuture<>();
-    cluster.refreshSettings(
-        REFRESH_TIMEOUT_MS,
-        parts.loop(),
-        refreshed -> {
-          if (refreshed instanceof Answer.Value) {
-            ByteString expected = cluster.settings().get(key);
-            cluster.changeSetting(
-                key, expected, value, Receipt.NONE, parts.loop(), changed::complete);
-          } else {
-            changed.complete(refreshed);
-          }
-        });
-    return changed.thenApply(
-        answer ->
-            switch (answer) {
-              case Answer.Value _ -> answer;
-              case Answer.Refused(String reason) -> throw unsure(reason);
-              case Answer.Unknown(String reason) -> throw unsure(reason);
-            });
+  /** Completes once this server's copy has every change that was answered before this call. */
+  static CompletableFuture<Answer> refresh(FrontParts parts) {
+    return Calls.<Answer>ask(
+            done -> parts.cluster().refreshSettings(REFRESH_TIMEOUT_MS, parts.loop(), done))
+        .thenApply(answer -> ifDone(answer, "The fleet's settings are out of reach"));
   }
 
-  private static Refusal unsure(String reason) {
-    return Refusal.Kind.UNAVAILABLE.because(
-        "The change may not be saved (" + reason + "). Repeat it.");
+  /** Sets a value, or with null removes it, whatever it was. A repeat changes nothing. */
+  static CompletableFuture<Answer> change(
+      FrontParts parts, String key, @Nullable ByteString value, Stamp stamp) {
+    Cluster cluster = parts.cluster();
+    return refresh(parts)
+        .thenCompose(
+            _ -> {
+              // A repeat goes to the directory too, whose answer waits until all servers have it.
+              var _ = stamp.isDoneIn(cluster);
+              ByteString expected = cluster.settings().get(key);
+              return Calls.<Answer>ask(
+                  done ->
+                      cluster.changeSetting(
+                          key, expected, value, stamp.receipt(), parts.loop(), done));
+            })
+        .thenApply(answer -> ifDone(answer, "The change may not be saved"));
+  }
+
+  private static Answer ifDone(Answer answer, String otherwise) {
+    return switch (answer) {
+      case Answer.Value _ -> answer;
+      case Answer.Refused(String reason) -> throw unsure(otherwise, reason);
+      case Answer.Unknown(String reason) -> throw unsure(otherwise, reason);
+    };
+  }
+
+  private static Refusal unsure(String what, String reason) {
+    return Refusal.Kind.UNAVAILABLE.because(what + " (" + reason + "). Repeat the call.");
   }
 }

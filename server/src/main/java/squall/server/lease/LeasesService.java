@@ -24,8 +24,11 @@ import squall.server.route.Reply;
 
 /** What workers call: single calls for any language, and the stream onto the same code. */
 public final class LeasesService extends LeasesGrpc.LeasesImplBase {
-  /** A longer wait is cut short, as nothing else shows that its caller still lives. */
-  private static final long MAX_WAIT_MS = 300_000;
+  /**
+   * A longer wait is cut short, as nothing else shows that its caller still lives. A job that is
+   * granted to a vanished machine at the end of it is back a lease later, and so within a minute.
+   */
+  private static final long MAX_WAIT_MS = 20_000;
 
   private final FrontParts parts;
   private final Sessions sessions;
