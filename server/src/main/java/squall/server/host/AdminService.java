@@ -32,6 +32,7 @@ import squall.server.call.Refusal.Kind;
 import squall.server.host.config.Addresses;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
+import squall.server.jobs.input.Stamp;
 
 /** Servers, backups and tokens. Every change is logged with the name of the token that made it. */
 final class AdminService extends AdminGrpc.AdminImplBase {
@@ -124,16 +125,26 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void createToken(Token request, StreamObserver<Token> caller) {
     String by = callerName();
-    Token token =
-        request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(TokenTable.newSecret()).build();
+    String secret = request.getSecret().isEmpty() ? TokenTable.newSecret() : request.getSecret();
+    Token token = request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(secret).build();
     Calls.answerOnLoop(
         loop,
         caller,
         () ->
             tokens
-                .change(table -> table.with(token))
-                .thenApply(_ -> logged(by, "created token " + token.getName()))
-                .thenApply(_ -> token));
+                .change(
+                    Stamp.of("create token", secret, request.toBuilder().clearSecret().build()),
+                    table -> table.with(token))
+                .thenApply(table -> created(table, secret, by)));
+  }
+
+  private static Token created(TokenTable table, String secret, String by) {
+    Token token = table.opensWith(secret);
+    if (token == null) {
+      throw Kind.CONFLICT.because("The token with this secret was revoked. Draw a new secret.");
+    }
+    logged(by, "created token " + token.getName());
+    return token.toBuilder().setSecret(secret).build();
   }
 
   @Override

@@ -5,16 +5,15 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
-import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.api.ListTokensReply;
 import squall.api.Role;
+import squall.api.Secrets;
 import squall.api.Token;
 import squall.core.model.Codecs;
 import squall.server.call.Refusal;
@@ -42,11 +41,8 @@ public final class TokenTable {
     this.byHash = hashed.stream().collect(toUnmodifiableMap(Token::getSecret, TokenTable::shown));
   }
 
-  /** 256 random bits, which is why a fast hash with no salt is enough. */
   public static String newSecret() {
-    byte[] bits = new byte[32];
-    new SecureRandom().nextBytes(bits);
-    return PREFIX + BaseEncoding.base64Url().omitPadding().encode(bits);
+    return Secrets.draw();
   }
 
   static boolean couldBeSecret(String text) {
@@ -76,12 +72,20 @@ public final class TokenTable {
     return byHash.get(hash);
   }
 
+  /** The token that has this secret, if any. */
+  public @Nullable Token opensWith(String secret) {
+    return find(hash(secret));
+  }
+
   /** Adds a token, given with its secret. */
   public TokenTable with(Token token) {
     check(token);
     if (hashed.stream().anyMatch(other -> other.getName().equals(token.getName()))) {
       throw Kind.CONFLICT.because(
           "A token named '" + token.getName() + "' exists. Revoke it, or choose another name.");
+    }
+    if (opensWith(token.getSecret()) != null) {
+      throw Kind.CONFLICT.because("Another token has this secret. Draw a new one.");
     }
     if (hashed.size() >= MAX_TOKENS) {
       throw Kind.CONFLICT.because("There are " + MAX_TOKENS + " tokens, the limit. Revoke some.");
@@ -108,6 +112,11 @@ public final class TokenTable {
   private static void check(Token token) {
     if (!token.getName().matches("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}")) {
       throw Kind.INVALID.because("A token's name is 1 to 64 letters, digits and any of . _ @ -");
+    }
+    if (!Secrets.isWellFormed(token.getSecret())) {
+      throw Kind.INVALID.because(
+          "A `secret` is 'sq_' and 32 random bytes in URL-safe Base64, with no padding. Leave it"
+              + " out to have one drawn.");
     }
     if (token.getRole() == Role.ROLE_UNSPECIFIED || token.getRole() == Role.UNRECOGNIZED) {
       throw Kind.INVALID.because(

@@ -11,11 +11,11 @@ import squall.api.Token;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Cluster;
-import squall.replication.Receipt;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.call.Refusal.Kind;
 import squall.server.call.SharedRead;
+import squall.server.jobs.input.Stamp;
 
 /** Recognises tokens from this server's copy of the cluster's settings, and changes them there. */
 public final class Tokens implements TokenCheck {
@@ -84,29 +84,36 @@ public final class Tokens implements TokenCheck {
 
   /** Edits the latest table, and tries again if another admin got there first. On the loop. */
   public CompletableFuture<TokenTable> change(UnaryOperator<TokenTable> edit) {
-    return change(edit, CHANGE_ATTEMPTS);
+    return change(Stamp.NONE, edit);
   }
 
-  private CompletableFuture<TokenTable> change(UnaryOperator<TokenTable> edit, int attempts) {
+  /** The same, but a repeat of a change that was made edits nothing. */
+  public CompletableFuture<TokenTable> change(Stamp stamp, UnaryOperator<TokenTable> edit) {
+    return change(stamp, edit, CHANGE_ATTEMPTS);
+  }
+
+  private CompletableFuture<TokenTable> change(
+      Stamp stamp, UnaryOperator<TokenTable> edit, int attempts) {
     return refresh
         .get()
         .thenCompose(
             old -> {
-              TokenTable edited = edit.apply(old.table());
-              return replace(old, edited)
+              TokenTable edited =
+                  stamp.isDoneIn(cluster) ? current().table() : edit.apply(old.table());
+              return replace(old, edited, stamp)
                   .thenCompose(
                       outcome ->
                           outcome instanceof Answer.Refused && attempts > 1
-                              ? change(edit, attempts - 1)
+                              ? change(stamp, edit, attempts - 1)
                               : CompletableFuture.completedFuture(ifDone(outcome, edited)));
             });
   }
 
-  private CompletableFuture<Answer> replace(Parsed old, TokenTable edited) {
+  private CompletableFuture<Answer> replace(Parsed old, TokenTable edited, Stamp stamp) {
     return Calls.ask(
         done ->
             cluster.changeSetting(
-                TokenTable.SETTING, old.stored(), edited.stored(), Receipt.NONE, loop, done));
+                TokenTable.SETTING, old.stored(), edited.stored(), stamp.receipt(), loop, done));
   }
 
   private CompletableFuture<Pass> recogniseAfterRefresh(String hash, Executor later) {

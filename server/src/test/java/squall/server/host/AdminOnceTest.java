@@ -1,0 +1,69 @@
+package squall.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import squall.api.Done;
+import squall.api.ListTokensReply;
+import squall.api.ListTokensRequest;
+import squall.api.RevokeTokenRequest;
+import squall.api.Role;
+import squall.api.Secrets;
+import squall.api.Token;
+
+/** A repeat of an admin's call gets the first answer, and undoes nothing that came after it. */
+class AdminOnceTest {
+  private final WholeServer server = new WholeServer(1);
+
+  AdminOnceTest() throws IOException {
+    server.call("CreateToken", token("admin").clearSecret(), Token.class);
+  }
+
+  private static Token.Builder token(String name) {
+    return Token.newBuilder().setName(name).setRole(Role.ROLE_ADMIN).setSecret(Secrets.draw());
+  }
+
+  private List<String> names() {
+    return server
+        .call("ListTokens", ListTokensRequest.newBuilder(), ListTokensReply.class)
+        .getTokensList()
+        .stream()
+        .map(Token::getName)
+        .toList();
+  }
+
+  private Status.Code codeOf(String method, Message.Builder request) {
+    return Objects.requireNonNull(server.send(method, List.of(request.build()), 60_000).status)
+        .getCode();
+  }
+
+  @Test
+  void aRepeatOfCreateGetsTheSameTokenAndAnotherCallerIsRefused() {
+    Token.Builder ci = token("ci");
+    Token made = server.call("CreateToken", ci, Token.class);
+
+    assertThat(made.getSecret()).isEqualTo(ci.getSecret());
+    assertThat(server.call("CreateToken", ci, Token.class)).isEqualTo(made);
+    assertThat(codeOf("CreateToken", token("ci"))).isEqualTo(Status.Code.FAILED_PRECONDITION);
+    assertThat(codeOf("CreateToken", ci.setName("twin")))
+        .isEqualTo(Status.Code.FAILED_PRECONDITION);
+    assertThat(codeOf("CreateToken", ci.setSecret("hunter2")))
+        .isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(names()).containsExactly("admin", "ci");
+  }
+
+  @Test
+  void aLateCopyOfCreateBringsNoRevokedTokenBack() {
+    Token.Builder ci = token("ci");
+    server.call("CreateToken", ci, Token.class);
+    server.call("RevokeToken", RevokeTokenRequest.newBuilder().setName("ci"), Done.class);
+
+    assertThat(codeOf("CreateToken", ci)).isEqualTo(Status.Code.FAILED_PRECONDITION);
+    assertThat(names()).containsExactly("admin");
+  }
+}
