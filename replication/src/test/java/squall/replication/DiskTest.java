@@ -3,12 +3,15 @@ package squall.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import squall.platform.KeyValueStore;
 import squall.platform.sim.SimDisk;
 import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
+import squall.replication.store.StoreKeys;
 
 class DiskTest {
   private static final long ROOMY = 1L << 40;
@@ -197,6 +200,50 @@ class DiskTest {
     assertThat(b.node().counters().leaders()).isZero();
     disk.setStalled(false);
     cluster.settle();
+  }
+
+  @Test
+  void aFollowerWithAFullDiskIsSentOneWindowHoweverOftenTheLeaderTrims() {
+    var busy = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(1000, 1 << 30));
+    Box leader = busy.leader(0);
+    Box full = busy.others(leader).getFirst();
+    Wires wires = new Wires(busy.world);
+    full.host.disk().setCapacity(0);
+
+    long sent = 0;
+    for (int i = 0; i < 400; i++) {
+      busy.<Answer>await(done -> busy.propose(leader, 0, 200_000, done));
+      busy.world.runFor(50);
+      sent +=
+          wires.seen.stream()
+              .filter(each -> each.to(full) && each.message().hasAppend())
+              .mapToLong(each -> each.message().getSerializedSize())
+              .sum();
+      wires.seen.clear();
+    }
+
+    assertThat(sent).isLessThan(25 << 20);
+    full.host.disk().setCapacity(ROOMY);
+    busy.settle();
+  }
+
+  @Test
+  void aRestartReplaysLittleHoweverManyEntriesTheLogKeeps() throws IOException {
+    var alone = SimCluster.of(1, 1, 3, Tuning.DEFAULT);
+    Box only = alone.box("a");
+    for (int i = 0; i < 700; i++) {
+      for (int j = 0; j < 100; j++) {
+        alone.propose(only, 0, 8, _ -> {});
+      }
+      alone.world.runFor(50);
+    }
+    long applied = only.ledger(0).head().count();
+    only.kill();
+
+    try (KeyValueStore store = only.host.start().openStore()) {
+      assertThat(applied).isGreaterThan(70_000);
+      assertThat(applied - StoreKeys.readSaved(store, 0).getIndex()).isLessThan(45_000);
+    }
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final Map<String, Map<Traffic, Link>> links = new ConcurrentHashMap<>();
   private final Cache<String, Boolean> refusalsLogged =
       CacheBuilder.newBuilder().maximumSize(256).expireAfterWrite(Duration.ofMinutes(1)).build();
+  private final Strangers strangers = new Strangers();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedMessages = new LongAdder();
   private volatile @Nullable Receiver receiver;
@@ -174,6 +175,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 4096, 1 << 18))
+            .handler(strangers)
             .childHandler(initializer(this::accept))
             .bind(local)
             .awaitUninterruptibly();
@@ -190,7 +192,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.answering(channel));
     }
-    Caller caller = new Caller(channel.remoteAddress().getHostString());
+    Caller caller = new Caller(channel);
     channel.pipeline().addLast(new PeerConnection(self, null, caller, onBug));
   }
 
@@ -242,9 +244,16 @@ public final class PeerNetwork implements Network, AutoCloseable {
   /** The far end of an accepted connection. */
   private final class Caller implements PeerConnection.Owner {
     private final String host;
+    private final SocketChannel channel;
 
-    Caller(String host) {
-      this.host = host;
+    Caller(SocketChannel channel) {
+      this.host = channel.remoteAddress().getHostString();
+      this.channel = channel;
+    }
+
+    @Override
+    public void ready() {
+      strangers.proven(channel);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import squall.platform.Platform;
 
 /** A host's disk as a test sees it: its files, its store, and all that can go wrong with them. */
@@ -36,6 +37,7 @@ public final class SimDisk {
   private long minLatencyMicros = 200;
   private long maxLatencyMicros = 3_000;
   private boolean stalled;
+  private @Nullable String hungLoop;
   private boolean failsSyncs;
   private int failingReads;
 
@@ -55,6 +57,20 @@ public final class SimDisk {
   /** While a disk is stalled, its disk loops run nothing. Other loops can still read. */
   public void setStalled(boolean stalled) {
     this.stalled = stalled;
+    wakeLoops();
+  }
+
+  /** The loop of this name runs nothing, as if one of its calls had hung. Null lets it go on. */
+  public void setHungLoop(@Nullable String name) {
+    hungLoop = name;
+    wakeLoops();
+  }
+
+  boolean hangs(String loop) {
+    return loop.equals(hungLoop);
+  }
+
+  private void wakeLoops() {
     Run run = host.run();
     if (run != null) {
       run.wakeLoops();

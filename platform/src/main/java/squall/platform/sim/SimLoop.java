@@ -82,7 +82,7 @@ final class SimLoop implements Loop {
   }
 
   private void takeTurn() {
-    if (run != null && !run.mayRun(waitsForDisk)) {
+    if (run != null && (!run.mayRun(waitsForDisk) || run.host().disk().hangs(name))) {
       turnDue = false;
       return;
     }

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.LoggerFactory;
 import squall.platform.Inbox;
+import squall.platform.Network;
 import squall.platform.Network.Traffic;
 
 class PeerNetworkTest {
@@ -146,6 +151,48 @@ class PeerNetworkTest {
 
   private boolean warned(String text) {
     return warnings.stream().anyMatch(warning -> warning.contains(text));
+  }
+
+  @Test
+  void silentCallersMakeWayForNewerOnesAndForPeers() throws IOException {
+    List<ByteString> received = new CopyOnWriteArrayList<>();
+    start(settings(there, there, null))
+        .network()
+        .listen(
+            new Network.Receiver() {
+              @Override
+              public void receive(String from, ByteString message) {
+                received.add(message);
+              }
+
+              @Override
+              public void disconnected(String address) {}
+            });
+    List<Socket> silent = new ArrayList<>();
+    try {
+      for (int i = 0; i < 3 * Strangers.LIMIT; i++) {
+        silent.add(
+            new Socket(InetAddress.getLoopbackAddress(), HostAndPort.fromString(there).getPort()));
+      }
+      sendUntil(start(settings(here, here, null)), there, () -> !received.isEmpty());
+
+      assertThat(silent.stream().filter(PeerNetworkTest::isOpen).count())
+          .isLessThanOrEqualTo(2 * Strangers.LIMIT);
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean isOpen(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      socket.getInputStream().readAllBytes();
+      return false;
+    } catch (IOException e) {
+      return e instanceof SocketTimeoutException;
+    }
   }
 
   private static void sendUntil(RealPlatform from, String to, BooleanSupplier condition) {

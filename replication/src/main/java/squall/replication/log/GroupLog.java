@@ -297,7 +297,8 @@ public final class GroupLog {
     }
   }
 
-  private long bytesThrough(long index) {
+  /** A running total of the entries' sizes. That of a trimmed entry is the base's. */
+  public long bytesThrough(long index) {
     return index <= baseIndex ? baseBytes : entry(index).bytesThrough;
   }
 

@@ -1,14 +1,18 @@
 package squall.replication.log;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,13 +46,14 @@ public final class SharedLog {
   private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final LongAdder bytesWritten = new LongAdder();
+  private final AtomicLong waitingBytes = new AtomicLong();
   private final LongAdder syncs = new LongAdder();
 
   /** Each segment opens with these, so that dropping older ones forgets no term. */
   private final Map<Integer, Integer> terms = new TreeMap<>();
 
   private volatile ImmutableList<Segment> segments = ImmutableList.of();
-  private volatile boolean failing;
+  private volatile @Nullable String failure;
   private Disk.@Nullable File deleted;
 
   public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
@@ -71,6 +76,7 @@ public final class SharedLog {
 
   /** The records last together or not at all. With none, this only waits for earlier appends. */
   void append(List<LogRecord> records, Loop caller, Consumer<List<Place>> done) {
+    waitingBytes.addAndGet(sizeOnDisk(records));
     queue.add(new Write(records, caller, caller.nowMs(), done));
     wake();
   }
@@ -124,7 +130,17 @@ public final class SharedLog {
 
   /** Whether the last write failed. It is tried again until it works. */
   public boolean failing() {
-    return failing;
+    return failure != null;
+  }
+
+  /** Why the last write failed, if it did. */
+  public Optional<String> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /** The size of the appends that are not yet synced, and so are on the heap. */
+  public long waitingBytes() {
+    return waitingBytes.get();
   }
 
   public long bytes() {
@@ -150,12 +166,16 @@ public final class SharedLog {
     long bytes = 0;
     for (Write write : queue) {
       batch.add(write);
-      bytes += write.records().stream().mapToLong(LogRecord::sizeOnDisk).sum();
+      bytes += sizeOnDisk(write.records());
       if (bytes >= FRAME_BYTES) {
         break;
       }
     }
     return batch;
+  }
+
+  private static long sizeOnDisk(List<LogRecord> records) {
+    return records.stream().mapToLong(LogRecord::sizeOnDisk).sum();
   }
 
   private void write(List<Write> batch) {
@@ -165,11 +185,12 @@ public final class SharedLog {
       places = records.isEmpty() ? List.of() : writeFrame(records);
     } catch (IOException e) {
       // The whole frame is written again, since a failed sync may have dropped its pages.
-      setFailing(true, e.toString());
+      setFailure(requireNonNullElse(e.getMessage(), e.toString()));
       loop.schedule(RETRY_MS, () -> write(batch));
       return;
     }
-    setFailing(false, "");
+    setFailure(null);
+    waitingBytes.addAndGet(-sizeOnDisk(records));
     int from = 0;
     for (Write write : batch) {
       List<Place> own = places.subList(from, from + write.records().size());
@@ -224,12 +245,12 @@ public final class SharedLog {
     }
   }
 
-  private void setFailing(boolean now, String cause) {
-    if (now && !failing) {
+  private void setFailure(@Nullable String cause) {
+    if (cause != null && !failing()) {
       LOG.warn("The log cannot be written ({}). Trying again until it can.", cause);
-    } else if (failing && !now) {
+    } else if (cause == null && failing()) {
       LOG.info("The log can be written again.");
     }
-    failing = now;
+    failure = cause;
   }
 }

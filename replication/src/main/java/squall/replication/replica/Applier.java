@@ -42,6 +42,11 @@ final class Applier implements Machine.CommandLog {
   private Saved saved;
 
   private long applied;
+
+  /** The time spent applying since that save was begun, and the time that beginning it took. */
+  private long spentMs;
+
+  private long lastSaveMs;
   private boolean due;
   private boolean closed;
   private int pauses;
@@ -75,6 +80,7 @@ final class Applier implements Machine.CommandLog {
   /** No save is begun or written after this, so that none can undo a snapshot. */
   void close() {
     closed = true;
+    seat.site.blockedSinceMs.remove(this);
   }
 
   /** Nothing is applied until each pause has had its {@link #resume}. */
@@ -95,9 +101,16 @@ final class Applier implements Machine.CommandLog {
   }
 
   void saveIfDue() {
-    if (!keyspace.saving() && (keyspace.bufferedBytes() >= saveBytes() || machine.wantsSave())) {
+    if (!keyspace.saving()
+        && (keyspace.bufferedBytes() >= saveBytes()
+            || machine.wantsSave()
+            || seat.site.replay.saveDue(unsavedWorkMs(), lastSaveMs))) {
       save(0, () -> {});
     }
+  }
+
+  private long unsavedWorkMs() {
+    return ReplayBudget.workMs(applied - saved.getIndex(), spentMs);
   }
 
   /** With a fixed amount, the cost of saves would grow as the square of the load. */
@@ -142,14 +155,20 @@ final class Applier implements Machine.CommandLog {
     }
     long usedBytes = 0;
     long waitAt = saveBytes() * BUFFERS_BEFORE_WAITING;
-    while (applied < log.commit() && !(keyspace.saving() && keyspace.bufferedBytes() >= waitAt)) {
+    while (applied < log.commit()) {
+      if (keyspace.saving() && keyspace.bufferedBytes() >= waitAt) {
+        seat.site.blockedSinceMs.putIfAbsent(this, seat.loop.nowMs());
+        break;
+      }
       if (usedBytes >= limitBytes) {
         wake();
         break;
       }
       Entry entry = log.entry(applied + 1);
       usedBytes += ENTRY_BYTES + entry.bytes();
+      long beganMs = seat.loop.nowMs();
       apply(entry);
+      spentMs += seat.loop.nowMs() - beganMs;
       saveIfDue();
     }
     log.evictBodies(applied);
@@ -170,17 +189,22 @@ final class Applier implements Machine.CommandLog {
   }
 
   private void save(long releaseThrough, Runnable rightAfterWrite) {
+    long beganMs = seat.loop.nowMs();
+    long workMs = unsavedWorkMs();
+    spentMs = 0;
     Saved record = describe(releaseThrough);
     saved = record;
     machine.save(record.getReleased());
     Supplier<List<Change>> frozen = keyspace.freeze();
     seat.site.saves.increment();
+    lastSaveMs = seat.loop.nowMs() - beganMs;
     // An entry may be applied before it is synced here, and the saved state may refer to it.
     log.afterSync(
         () -> {
           if (!closed) {
             write(frozen, record);
             rightAfterWrite.run();
+            seat.site.replay.saved(workMs, seat.loop.nowMs());
           }
         });
   }
@@ -196,6 +220,7 @@ final class Applier implements Machine.CommandLog {
         seat.loop,
         () -> {
           keyspace.thaw();
+          seat.site.blockedSinceMs.remove(this);
           wake();
         });
   }

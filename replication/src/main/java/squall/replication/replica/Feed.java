@@ -35,6 +35,10 @@ final class Feed {
   private int attempt;
   private long sent;
   private long windowFrom;
+
+  /** The log's running total where the window begins. It is kept, since that may be trimmed. */
+  private long windowFromBytes;
+
   private long acknowledged;
   private long round;
   private boolean sentThisTick;
@@ -109,7 +113,7 @@ final class Feed {
     while (!needsSnapshot
         && sent >= log.baseIndex()
         && sent < limit()
-        && log.bytesBetween(Math.max(windowFrom, acknowledged), sent) < window) {
+        && bytesInFlight() < window) {
       send(endOfBatch());
     }
   }
@@ -172,6 +176,15 @@ final class Feed {
   private void goBackTo(long index) {
     attempt++;
     sent = windowFrom = index;
+    windowFromBytes = log.bytesThrough(index);
+  }
+
+  private long bytesInFlight() {
+    long from = Math.max(windowFrom, acknowledged);
+    if (from >= log.baseIndex()) {
+      windowFromBytes = log.bytesThrough(from);
+    }
+    return log.bytesThrough(sent) - windowFromBytes;
   }
 
   /**

@@ -66,6 +66,11 @@ final class Follower {
       }
       return;
     }
+    if (seat.site.choked()) {
+      // A rejection would bring the entries again at once. The leader keeps asking where it is.
+      acceptLeader(from, message.getTerm());
+      return;
+    }
     long index = consensus.append(from, message.getTerm(), append);
     follow(from);
     matched = Math.max(matched, index);

@@ -1,10 +1,10 @@
 package squall.replication.store;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -29,10 +29,13 @@ public final class SharedStore implements OrderedReads {
   private static final Logger LOG = LoggerFactory.getLogger(SharedStore.class);
   private static final long RETRY_MS = 500;
 
+  private record Step(Runnable action, long queuedAtMs) {}
+
   private final KeyValueStore store;
   private final Loop loop;
   private final Function<IOException, RuntimeException> readFailed;
-  private final Queue<Runnable> steps = new ArrayDeque<>();
+  private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+  private volatile long stepEndedAtMs = Long.MIN_VALUE;
   private volatile boolean full;
 
   /** {@code readFailed} stops the server. */
@@ -45,6 +48,12 @@ public final class SharedStore implements OrderedReads {
 
   public boolean full() {
     return full;
+  }
+
+  /** For how long the write or flush whose turn it is has not ended. */
+  public long stalledMs() {
+    Step step = steps.peek();
+    return step == null ? 0 : loop.nowMs() - Math.max(step.queuedAtMs(), stepEndedAtMs);
   }
 
   @Override
@@ -94,9 +103,9 @@ public final class SharedStore implements OrderedReads {
   }
 
   private void enqueue(Runnable step) {
+    steps.add(new Step(step, loop.nowMs()));
     loop.execute(
         () -> {
-          steps.add(step);
           if (!full) {
             drain();
           }
@@ -106,7 +115,8 @@ public final class SharedStore implements OrderedReads {
   private void drain() {
     try {
       for (; !steps.isEmpty(); steps.remove()) {
-        steps.element().run();
+        steps.element().action().run();
+        stepEndedAtMs = loop.nowMs();
       }
       full = false;
     } catch (StoreException e) {
