@@ -69,7 +69,7 @@ public final class Partition {
             state.failureLimits);
     PartitionView view = new PartitionView(state);
     RowFilters rowFilters = new RowFilters(view);
-    grants = new Grants(state.batches, state.queues, state.ledger, new JobViews(view));
+    grants = new Grants(state.now, state.batches, state.queues, state.ledger, new JobViews(view));
     orders = new Orders(state, leases, rowFilters);
     queries = new Queries(view, rowFilters);
     hashes = new StateHashes(state);

@@ -11,6 +11,7 @@ import squall.core.state.Batches;
 import squall.core.state.Bucket;
 import squall.core.state.Lane;
 import squall.core.state.Ledger;
+import squall.core.state.Now;
 import squall.core.state.QueueState;
 import squall.core.state.Queues;
 import squall.core.state.Started;
@@ -23,6 +24,7 @@ public final class Grants {
   /** Entries of a lane that one entry of the log may find empty and drop. */
   private static final int SKIPS_IN_ENTRY = 2_000;
 
+  private final Now now;
   private final Batches batches;
   private final Queues queues;
   private final Ledger ledger;
@@ -35,7 +37,8 @@ public final class Grants {
   private long bytesLeft;
   private int skipsLeft;
 
-  public Grants(Batches batches, Queues queues, Ledger ledger, JobViews views) {
+  public Grants(Now now, Batches batches, Queues queues, Ledger ledger, JobViews views) {
+    this.now = now;
     this.batches = batches;
     this.queues = queues;
     this.ledger = ledger;
@@ -70,7 +73,8 @@ public final class Grants {
       if (lane.length() < grant.getMinLength() && keepsInStep(lane, batch)) {
         break;
       }
-      Bucket bucket = batch == null ? null : batch.bucket(lane.bucketKind(batch));
+      Bucket bucket =
+          batch == null || isSetAside(batch) ? null : batch.bucket(lane.bucketKind(batch));
       if (batch == null || bucket == null) {
         lane.removeFirst();
         skipsLeft--;
@@ -83,6 +87,11 @@ public final class Grants {
         describe(job, answer);
       }
     }
+  }
+
+  /** A lane does not count the jobs of a blocked batch, which gets new entries when it is freed. */
+  private boolean isSetAside(Batch batch) {
+    return batch.blocked() && now.format() >= 4;
   }
 
   /**

@@ -1,0 +1,49 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Verb;
+import squall.core.model.JobId;
+import squall.core.proto.Act;
+import squall.core.proto.Filter;
+import squall.core.proto.LaneRoom;
+import squall.core.proto.Order;
+
+/** A batch that is released while there is no room for one of its lanes. */
+class LaneRoomTest {
+  private final Shard shard = new Shard();
+
+  @Test
+  void itTakesNoOtherJobsPlaceInALaneThatItHadLeft() {
+    List<JobId> later = releaseWithoutRoom();
+
+    assertThat(shard.lease(1_000)).map(shard::id).containsAll(later).hasSize(103);
+    shard.order(Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_FOR_ALL));
+    assertThat(shard.lease(1_000)).hasSize(4);
+  }
+
+  @Test
+  void anEntryOfFormat3GrantsWhatItDidThen() {
+    shard.format = 3;
+    List<JobId> later = releaseWithoutRoom();
+
+    assertThat(shard.lease(1_000)).map(shard::id).doesNotContainAnyElementsOf(later).hasSize(103);
+  }
+
+  /** Returns the three jobs that wait behind three of its four. */
+  private List<JobId> releaseWithoutRoom() {
+    IntStream.range(0, 100).forEach(lane -> shard.submitOne(spec().setPriority(-1 - lane)));
+    long batch = shard.submit(Shard.jobs(spec(), 4));
+    List<JobId> later = IntStream.range(0, 3).mapToObj(_ -> shard.submitOne(spec())).toList();
+    Filter.Builder one = Filter.newBuilder().setIndexes("0");
+    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_PRIORITIZE).setPriority(7).setFilter(one));
+    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_HOLD));
+    shard.order(Order.newBuilder().setLaneRoom(LaneRoom.LANE_ROOM_NONE));
+    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_RELEASE));
+    return later;
+  }
+}
