@@ -23,6 +23,15 @@ public final class Causes {
   /** Matching costs at most a step for each instruction of the pattern and character of output. */
   private static final int MAX_INSTRUCTIONS = 500;
 
+  /** Compiling takes a few instructions for each of these characters, and so a few megabytes. */
+  private static final int MAX_WRITTEN_OUT = 100_000;
+
+  /**
+   * All that may come between a group and its count ends in one of these: the group itself, flags,
+   * an empty \Q\E, or another repeat. A count after anything else repeats one character or class.
+   */
+  private static final String MAY_END_GROUP = ")E}*+?";
+
   private static final int STEPS_FOR_JOB = 4 << 20;
   private static final Pattern REPEAT = Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}");
 
@@ -104,7 +113,7 @@ public final class Causes {
   private static Pattern compile(String text) {
     try {
       // The library writes out nested repeats in full, so they are bounded before it sees them.
-      Pattern pattern = copies(text) > 100 * MAX_INSTRUCTIONS ? null : Pattern.compile(text);
+      Pattern pattern = writtenOut(text) > MAX_WRITTEN_OUT ? null : Pattern.compile(text);
       if (pattern == null || pattern.programSize() > MAX_INSTRUCTIONS) {
         throw new IllegalArgumentException(
             "The pattern is too large. Shorten it, or write + in place of a count such as {100}.");
@@ -118,18 +127,17 @@ public final class Causes {
     }
   }
 
-  /** The most copies that its counted repeats can make of any part. */
-  private static double copies(String pattern) {
-    double copies = 1;
-    double innermost = 1;
-    for (Matcher repeat = REPEAT.matcher(pattern); repeat.find(); ) {
+  /** No less than its length with every count written out. A group may be all that precedes it. */
+  private static double writtenOut(String pattern) {
+    double length = 0;
+    int measured = 0;
+    for (Matcher repeat = REPEAT.matcher(pattern); repeat.find(); measured = repeat.end()) {
       double count = Math.max(1, Double.parseDouble(repeat.group(1)));
-      if (pattern.startsWith(")", repeat.start() - 1)) {
-        copies *= count;
-      } else {
-        innermost = Math.max(innermost, count);
-      }
+      int start = repeat.start();
+      length += start - measured;
+      boolean ofGroup = start > 0 && MAY_END_GROUP.indexOf(pattern.charAt(start - 1)) >= 0;
+      length = ofGroup ? length * count : length + count;
     }
-    return copies * innermost;
+    return length + pattern.length() - measured;
   }
 }
