@@ -5,7 +5,9 @@ import static java.util.Comparator.comparingInt;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
@@ -27,6 +29,11 @@ public final class Groups {
   private static final int VALUES_KEPT = 32;
   private static final String OTHER = "(other messages)";
 
+  private static final Attempt FORGOTTEN =
+      Attempt.newBuilder()
+          .setOutcome(Outcome.OUTCOME_FAILED)
+          .setDetail("(the attempt that failed is no longer kept)")
+          .build();
   private static final Set<Outcome> FAILURES =
       EnumSet.range(Outcome.OUTCOME_FAILED, Outcome.OUTCOME_KILLS_MACHINES);
 
@@ -66,19 +73,36 @@ public final class Groups {
       addFailed(job);
       return true;
     }
-    for (Attempt attempt : job.getAttemptsList().reversed()) {
-      if (FAILURES.contains(attempt.getOutcome())
-          && !job.getSpec().getRetryOnList().contains(attempt.getExitCode())) {
-        Result.Builder result =
-            Result.newBuilder()
-                .setOutcome(attempt.getOutcome())
-                .setExitCode(attempt.getExitCode())
-                .setOutput(attempt.getDetail());
-        addFailed(job.toBuilder().setResult(result).clearAttempts().addAttempts(attempt).build());
-        return true;
-      }
+    Optional<Attempt> failure = lastFailure(job, job.getSpec().getRetryOnList());
+    failure.ifPresent(attempt -> addFlaky(job, attempt));
+    return failure.isPresent();
+  }
+
+  /**
+   * Takes a flaky job if {@link #add} does not. Either it used up the retries of its {@code
+   * retry_on}, or so many attempts followed its failure that this is no longer kept.
+   */
+  void addUnexplained(Job job) {
+    if (job.getState() == JobState.JOB_STATE_SUCCEEDED
+        && lastFailure(job, job.getSpec().getRetryOnList()).isEmpty()) {
+      addFlaky(job, lastFailure(job, List.of()).orElse(FORGOTTEN));
     }
-    return false;
+  }
+
+  private static Optional<Attempt> lastFailure(Job job, List<Integer> excused) {
+    return job.getAttemptsList().reversed().stream()
+        .filter(attempt -> FAILURES.contains(attempt.getOutcome()))
+        .filter(attempt -> !excused.contains(attempt.getExitCode()))
+        .findFirst();
+  }
+
+  private void addFlaky(Job job, Attempt attempt) {
+    Result.Builder result =
+        Result.newBuilder()
+            .setOutcome(attempt.getOutcome())
+            .setExitCode(attempt.getExitCode())
+            .setOutput(attempt.getDetail());
+    addFailed(job.toBuilder().setResult(result).clearAttempts().addAttempts(attempt).build());
   }
 
   private void addFailed(Job job) {

@@ -71,34 +71,51 @@ public final class Inquiry {
   }
 
   private CompletableFuture<FailuresReply> answer(Scope scope, int limit) {
-    CompletableFuture<Boolean> done = each(Scopes.inStates(scope, states(scope)), this::add);
+    Scope asked = Scopes.inStates(scope, states(scope));
+    CompletableFuture<Boolean> done = each(asked, job -> add(job, scope.getRerunsCount() > 0));
     // Here are the failures of jobs that passed in a rerun, newest first.
     for (long sweep :
         Stream.concat(scope.getRerunsList().reversed().stream(), Stream.of(scope.getBatch()))
             .toList()) {
       Scope failed = Scopes.inStates(Scope.newBuilder().setBatch(sweep).build(), "failed", "flaky");
-      done =
-          done.thenCompose(
-              _ ->
-                  passedInRerun.isEmpty() ? completedFuture(true) : each(failed, this::addEarlier));
+      done = done.thenCompose(_ -> explain(failed, this::addEarlier));
     }
+    done = done.thenCompose(_ -> explain(asked, groups::addUnexplained));
     Traits all = new Traits(SAMPLE_JOBS);
     Scope ended = Scopes.inStates(scope, "succeeded", "failed");
     return done.thenCompose(_ -> groups.isEmpty() ? completedFuture(true) : sample(ended, all::add))
         .thenApply(_ -> groups.largest(limit, all));
   }
 
-  private void add(Job job) {
-    if (!groups.add(job)) {
+  private void add(Job job, boolean hasReruns) {
+    if (groups.add(job)) {
+      return;
+    }
+    if (hasReruns) {
       passedInRerun.addLong(identity(job));
+    } else {
+      groups.addUnexplained(job);
     }
   }
 
   private void addEarlier(Job job) {
-    if (passedInRerun.contains(identity(job))) {
+    if (groups.add(job.toBuilder().clearWaiver().build())) {
       passedInRerun.removeLong(identity(job));
-      groups.add(job.toBuilder().clearWaiver().build());
     }
+  }
+
+  /** Visits the runs in a scope of those flaky jobs whose failure has not been found yet. */
+  private CompletableFuture<Boolean> explain(Scope scope, Consumer<Job> visitor) {
+    if (passedInRerun.isEmpty()) {
+      return completedFuture(true);
+    }
+    return each(
+        scope,
+        job -> {
+          if (passedInRerun.contains(identity(job))) {
+            visitor.accept(job);
+          }
+        });
   }
 
   private CompletableFuture<Boolean> each(Scope scope, Consumer<Job> visitor) {

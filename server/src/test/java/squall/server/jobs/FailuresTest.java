@@ -10,10 +10,14 @@ import com.google.protobuf.util.Structs;
 import com.google.protobuf.util.Values;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.CompleteRequest;
 import squall.api.FailuresRequest;
 import squall.api.Lease;
+import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
+import squall.api.Verb;
 
 class FailuresTest {
   private final Desk desk = new Desk();
@@ -68,7 +72,13 @@ class FailuresTest {
     String sweep = desk.submit(array("1"));
 
     assertRefused(400, () -> groups(of(sweep).setPattern("(a"))).contains("missing closing )");
-    for (String costly : List.of("a{900}", "(((a{1000}){1000}){1000}){1000}")) {
+    List<String> tooLarge =
+        List.of(
+            "a{900}",
+            "(((a{1000}){1000}){1000}){1000}",
+            "((a{1000})\\Q\\E{1000})\\Q\\E{1000}",
+            "((" + "a".repeat(950) + "){220}){220}");
+    for (String costly : tooLarge) {
       assertRefused(400, () -> groups(of(sweep).setPattern(costly))).contains("too large");
     }
     assertThat(groups(of(sweep).setPattern("\\w{8}-\\w{4}-\\w{4}-\\w{4}-\\w{12} \\d{10}")))
@@ -89,5 +99,40 @@ class FailuresTest {
     flaky.getSelectorBuilder().setWithReruns(true);
 
     assertThat(groups(flaky)).containsExactly("2 no reply", "1 bad checksum");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlakyJobIsCountedThoughItsFailureIsNoLongerKept(boolean withRerun) {
+    String sweep = desk.submit(array("1").setJob(job("test").setRetries(1)));
+    desk.end(desk.lease(1), _ -> "no reply");
+    desk.cluster.advance(10_000);
+    for (int slice = 0; slice < 25; slice++) {
+      Lease lease = desk.lease(1).getFirst();
+      desk.cluster.call(
+          desk.cluster.front(0).leases()::release,
+          ReleaseRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch()).build());
+    }
+    desk.end(desk.lease(1), _ -> "");
+    if (withRerun) {
+      desk.act(Verb.VERB_CANCEL, id(desk.rerun(id(sweep).putWhere("state", "succeeded"))));
+    }
+
+    var flaky = id(sweep).putWhere("state", "flaky").setWithReruns(withRerun);
+    assertThat(groups(FailuresRequest.newBuilder().setSelector(flaky)))
+        .containsExactly("1 (the attempt that failed is no longer kept)");
+  }
+
+  @Test
+  void aJobThatFailedPastItsLimitOfExcusesIsFlaky() {
+    desk.submit(job("test").setQueue("q").setRetries(1).addRetryOn(1).setRetryOnLimit(1));
+    for (String failure : List.of("board is busy", "board is gone", "")) {
+      desk.end(desk.lease(1), _ -> failure);
+      desk.cluster.advance(10_000);
+    }
+
+    var flaky = Desk.queue("q").putWhere("state", "flaky");
+    assertThat(groups(FailuresRequest.newBuilder().setSelector(flaky)))
+        .containsExactly("1 board is gone");
   }
 }
