@@ -67,7 +67,15 @@ class IdsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0-5000", "1,64,65,128,129,100000", "3-90000:7", "2147483000-2147483647"})
+  @ValueSource(
+      strings = {
+        "0-5000",
+        "1,64,65,128,129,100000",
+        "3-90000:7",
+        "0-999999:3,5-400000:2",
+        "65000-800000",
+        "2147483000-2147483647"
+      })
   void eachIndexOfASpreadSweepIsInThePartitionThatItsIdNames(String text) {
     RoaringBitmap indexes = IndexRanges.parse(text);
     long sweep = BatchIds.of(1, 2, true, true);
@@ -80,5 +88,15 @@ class IdsTest {
       }
     }
     assertThat(found).isEqualTo(indexes.getCardinality());
+  }
+
+  @Test
+  void aWideStepIsRefusedInANewRequestButStillReadFromALog() {
+    String wide = "0-1999999999:200";
+
+    assertThatThrownBy(() -> IndexRanges.parseNew(wide)).hasMessageContaining("smaller step");
+    assertThat(IndexRanges.parse(wide).getCardinality()).isEqualTo(10_000_000);
+    assertThat(IndexRanges.parseNew("1-100000000:10").getCardinality()).isEqualTo(10_000_000);
+    assertThat(IndexRanges.parseNew("0-1999999999:2000").getCardinality()).isEqualTo(1_000_000);
   }
 }

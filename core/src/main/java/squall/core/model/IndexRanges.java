@@ -1,10 +1,17 @@
 package squall.core.model;
 
 import com.google.common.base.Splitter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.roaringbitmap.Container;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
+import org.roaringbitmap.RunContainer;
 import squall.api.Limits;
 
 /** Indexes as users write them: inclusive ranges with optional steps, such as 1-100,200-300:10. */
@@ -15,29 +22,71 @@ public final class IndexRanges {
   /** Ranges with a step are expanded one index at a time, by every partition. */
   private static final int MAX_STEPPED = 10_000_000;
 
+  /** As many as the largest sweep without a step has. */
+  private static final int MAX_STEPPED_PAGES = Limits.JOBS_IN_SWEEP / Limits.ROWS_IN_PAGE;
+
+  /** How many neighbouring indexes a bitmap keeps together. */
+  private static final int CONTAINER = 1 << 16;
+
   private record Range(long first, long last, long step) {
     long count() {
       return (last - first) / step + 1;
+    }
+
+    /** About how many pages of rows its indexes lie in. */
+    long pages() {
+      return Math.min(count(), (last - first) / Limits.ROWS_IN_PAGE + 1);
+    }
+
+    void forEach(IntConsumer visitor) {
+      for (long index = first; index <= last; index += step) {
+        visitor.accept((int) index);
+      }
     }
   }
 
   private IndexRanges() {}
 
+  /**
+   * The same as {@link #parse}, for text that is not yet in a log. It also refuses what would keep
+   * partitions from their leases for too long.
+   */
+  public static RoaringBitmap parseNew(String text) {
+    List<Range> ranges = ranges(text);
+    if (ranges.stream().filter(r -> r.step > 1).mapToLong(Range::pages).sum() > MAX_STEPPED_PAGES) {
+      throw new IllegalArgumentException(
+          ("Ranges with a step may hold at most %d indexes, unless they span at most %d numbers."
+                  + " Use a smaller step and multiply {index} in the job, or split the sweep.")
+              .formatted(MAX_STEPPED_PAGES, Limits.JOBS_IN_SWEEP));
+    }
+    return expand(ranges);
+  }
+
   /** Throws IllegalArgumentException, with a message for the user, if the text is not valid. */
   public static RoaringBitmap parse(String text) {
+    return expand(ranges(text));
+  }
+
+  private static List<Range> ranges(String text) {
     List<Range> ranges =
         Splitter.on(',').trimResults().splitToStream(text).map(IndexRanges::range).toList();
     if (ranges.stream().filter(r -> r.step > 1).mapToLong(Range::count).sum() > MAX_STEPPED) {
       throw new IllegalArgumentException(
           "Ranges with a step may hold at most " + MAX_STEPPED + " indexes. Split the sweep.");
     }
+    return ranges;
+  }
+
+  private static RoaringBitmap expand(List<Range> ranges) {
     RoaringBitmap indexes = new RoaringBitmap();
     long wholeUpTo = 0;
     for (Range range : ranges.stream().sorted((a, b) -> Long.compare(a.first, b.first)).toList()) {
-      if (range.step > 1) {
-        for (long index = range.first; index <= range.last; index += range.step) {
-          indexes.add((int) index);
-        }
+      if (range.step > 1 && range.count() > CONTAINER) {
+        RoaringBitmapWriter<RoaringBitmap> writer = RoaringBitmapWriter.writer().get();
+        range.forEach(writer::add);
+        indexes.or(writer.get());
+      } else if (range.step > 1) {
+        range.forEach(indexes::add);
       } else if (range.last >= wholeUpTo) {
         indexes.add(Math.max(range.first, wholeUpTo), range.last + 1);
         wholeUpTo = range.last + 1;
@@ -49,17 +98,31 @@ public final class IndexRanges {
   /** Those of a spread sweep's indexes that live in one partition. */
   public static RoaringBitmap share(
       RoaringBitmap indexes, int home, int partition, int partitions) {
-    RoaringBitmap pages = new RoaringBitmap();
-    for (long next = indexes.nextValue(0); next >= 0; ) {
-      int page = JobId.sweepPage((int) next);
-      page += Math.floorMod(partition - JobId.partitionOfPage(home, page, partitions), partitions);
-      long end = (page + 1L) * Limits.ROWS_IN_PAGE + 1;
-      pages.add(Math.max(0, end - Limits.ROWS_IN_PAGE), end);
-      next = end > Integer.MAX_VALUE ? -1 : indexes.nextValue((int) end);
+    RoaringBitmap share = new RoaringBitmap();
+    Map<Integer, Container> masks = new HashMap<>();
+    for (ContainerPointer each = indexes.getContainerPointer();
+        each.getContainer() != null;
+        each.advance()) {
+      int firstPage = JobId.sweepPage(each.key() * CONTAINER);
+      int skipped =
+          Math.floorMod(partition - JobId.partitionOfPage(home, firstPage, partitions), partitions);
+      Container own =
+          each.getContainer().and(masks.computeIfAbsent(skipped, _ -> mask(skipped, partitions)));
+      if (!own.isEmpty()) {
+        share.append(each.key(), own);
+      }
     }
-    pages.runOptimize();
-    pages.and(indexes);
-    return pages;
+    return share;
+  }
+
+  /** One partition's pages in a container, whose first index is the last of a page. */
+  private static Container mask(int skippedPages, int partitions) {
+    Container mask = new RunContainer();
+    int rows = Limits.ROWS_IN_PAGE;
+    for (int first = (skippedPages - 1) * rows + 1; first < CONTAINER; first += partitions * rows) {
+      mask = mask.iadd(Math.max(0, first), Math.min(CONTAINER, first + rows));
+    }
+    return mask;
   }
 
   private static Range range(String text) {

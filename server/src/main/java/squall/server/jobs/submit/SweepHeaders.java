@@ -121,7 +121,7 @@ final class SweepHeaders {
   }
 
   private static SweepDefinition.Builder array(String text) {
-    RoaringBitmap indexes = Checks.parsed(() -> IndexRanges.parse(text));
+    RoaringBitmap indexes = Checks.parsed(() -> IndexRanges.parseNew(text));
     Table.checkTotal(indexes.getLongCardinality());
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setTotal(indexes.getCardinality());
     return text.length() <= MAX_INDEXES_TEXT
