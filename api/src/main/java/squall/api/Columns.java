@@ -24,6 +24,7 @@ public final class Columns {
   /** Throws IllegalArgumentException, with a message for the user, unless the names can be used. */
   public static void check(List<String> columns) {
     Map<String, String> byVariable = new HashMap<>();
+    Map<String, String> byFolded = new HashMap<>();
     for (String column : columns) {
       checkName(column);
       String earlier = byVariable.put(variable(column), column);
@@ -31,6 +32,12 @@ public final class Columns {
         throw new IllegalArgumentException(
             "The columns '%s' and '%s' would both be %s. Rename one."
                 .formatted(earlier, column, variable(column)));
+      }
+      earlier = byFolded.put(fold(column), column);
+      if (earlier != null) {
+        throw new IllegalArgumentException(
+            "The columns '%s' and '%s' differ only in letter case. Rename one."
+                .formatted(earlier, column));
       }
     }
   }
@@ -54,6 +61,19 @@ public final class Columns {
   public static String variable(String column) {
     return "SQUALL_PARAM_"
         + NOT_IN_VARIABLE.matcher(column.toUpperCase(Locale.ROOT)).replaceAll("_");
+  }
+
+  /**
+   * A name in lower case, letter by letter. Two names give the same exactly if they are {@link
+   * String#equalsIgnoreCase}, which is not so with {@link String#toLowerCase}.
+   */
+  public static String fold(String name) {
+    StringBuilder folded = new StringBuilder();
+    name.codePoints()
+        .map(Character::toUpperCase)
+        .map(Character::toLowerCase)
+        .forEach(folded::appendCodePoint);
+    return folded.toString();
   }
 
   /** The value under a name, in any letter case. */

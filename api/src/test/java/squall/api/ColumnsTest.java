@@ -34,4 +34,21 @@ class ColumnsTest {
   void refusesAColumnThatWouldHideTheIndex() {
     assertThatIllegalArgumentException().isThrownBy(() -> Columns.check(List.of("index")));
   }
+
+  @Test
+  void refusesColumnsThatDifferOnlyInLetterCase() {
+    for (List<String> columns : List.of(List.of("\u0130", "i"), List.of("\u212a", "k"))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Columns.check(columns))
+          .withMessageContaining("letter case");
+    }
+  }
+
+  @Test
+  void foldingAgreesWithComparingInAnyCase() {
+    for (int letter = 0; letter <= Character.MAX_CODE_POINT; letter++) {
+      String name = Character.toString(letter);
+      assertThat(Columns.fold(name).equalsIgnoreCase(name)).isTrue();
+    }
+  }
 }

@@ -3,23 +3,29 @@ package squall.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.Shard.spec;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Action;
 import squall.api.Axis;
 import squall.api.Durations;
 import squall.api.FollowReply;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.Row;
 import squall.api.Selector;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Order;
 import squall.core.proto.Query;
+import squall.core.proto.StagePages;
 import squall.core.proto.SweepDefinition;
 import squall.core.proto.Verdict;
 
@@ -81,6 +87,21 @@ final class StoredPoisonTest {
 
     assertThat(shard.query(Query.newBuilder().setActions(0)).getActions(0).getSelector())
         .isEqualTo(selector);
+  }
+
+  @Test
+  void ofTwoColumnsThatDifferOnlyInCaseTheCheckedOneGivesASetting() {
+    ByteString id = ByteString.copyFromUtf8("sixteen bytes id");
+    StagePages.Builder rows = StagePages.newBuilder().setRowsId(id).addNumbers(0);
+    rows.addAllPages(Shard.pages(List.of(Row.newBuilder().addValues("7").addValues("x").build())));
+    rows.getGroupsBuilder().putByCombination(",,7", Codecs.encode(RoaringBitmap.bitmapOf(1)));
+    shard.order(Order.newBuilder().setStage(rows));
+    SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1").setRowsId(id);
+    sweep.addColumns("\u0130").addColumns("i").getOptionsBuilder().setPriorityColumn("i");
+    shard.submit(Shard.sweep(spec().addCommand("test"), sweep));
+
+    assertThat(shard.jobs().getFirst().getSpec().getPriority()).isEqualTo(7);
+    assertThat(shard.lease().getSpec().getPriority()).isEqualTo(7);
   }
 
   /** As a stock client gets it. */

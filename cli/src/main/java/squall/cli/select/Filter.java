@@ -3,11 +3,11 @@ package squall.cli.select;
 import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import squall.api.Columns;
 import squall.api.Selector;
 import squall.cli.CliException;
 
@@ -71,6 +71,6 @@ public final class Filter {
 
   private static String lowerKey(String pair) {
     int end = Math.max(0, pair.indexOf('='));
-    return pair.substring(0, end).toLowerCase(Locale.ROOT) + pair.substring(end);
+    return Columns.fold(pair.substring(0, end)) + pair.substring(end);
   }
 }

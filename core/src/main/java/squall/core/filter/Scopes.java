@@ -1,11 +1,11 @@
 package squall.core.filter;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static squall.api.Columns.fold;
 
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -103,12 +103,12 @@ public final class Scopes {
   /** Against a sweep. A slip in a key would otherwise select nothing, and look like good news. */
   public static void checkKeys(Scope scope, List<String> columns, JobSpec spec) {
     List<String> known = new ArrayList<>(List.of(STATE, NAME));
-    columns.forEach(name -> known.add(lower(name).equals(STATE) ? PARAM + name : name));
+    columns.forEach(name -> known.add(fold(name).equals(STATE) ? PARAM + name : name));
     known.addAll(new TreeMap<>(spec.getTagsMap()).keySet());
     for (String key : keys(scope).toList()) {
       checkArgument(
           Stream.concat(known.stream(), columns.stream().map(name -> PARAM + name))
-              .anyMatch(choice -> lower(choice).equals(key)),
+              .anyMatch(choice -> fold(choice).equals(key)),
           "This sweep has no column or tag '%s'. Choose from: %s.",
           key,
           String.join(", ", known));
@@ -117,32 +117,32 @@ public final class Scopes {
 
   private static Filter filter(Selector selector) {
     if (!selector.getIndexes().isEmpty()) {
-      var _ = IndexRanges.parse(selector.getIndexes());
+      var _ = IndexRanges.parseNew(selector.getIndexes());
     }
     Map<String, String> where = new TreeMap<>();
     selector
         .getWhereMap()
         .forEach(
             (key, value) -> {
-              boolean isNew = where.put(lower(key), checked(key, value)) == null;
-              checkArgument(isNew, "`where` has the key '%s' twice.", lower(key));
+              boolean isNew = where.put(fold(key), checked(key, value)) == null;
+              checkArgument(isNew, "`where` has the key '%s' twice.", fold(key));
             });
     Filter.Builder filter = Filter.newBuilder().setIndexes(selector.getIndexes());
     for (Condition not : selector.getWhereNotList()) {
       checkArgument(!not.getKey().isEmpty(), "A condition in `where_not` has no `key`.");
       filter
           .addWhereNotBuilder()
-          .setKey(lower(not.getKey()))
+          .setKey(fold(not.getKey()))
           .setValue(checked(not.getKey(), not.getValue()));
     }
     return filter.putAllWhere(where).build();
   }
 
   private static String checked(String key, String value) {
-    if (!lower(key).equals(STATE)) {
+    if (!fold(key).equals(STATE)) {
       return value;
     }
-    List<String> states = Splitter.on(',').trimResults().splitToList(lower(value));
+    List<String> states = Splitter.on(',').trimResults().splitToList(fold(value));
     for (String state : states) {
       checkArgument(
           STATES.contains(state),
@@ -151,9 +151,5 @@ public final class Scopes {
           String.join(", ", STATES));
     }
     return String.join(",", states);
-  }
-
-  private static String lower(String text) {
-    return text.toLowerCase(Locale.ROOT);
   }
 }

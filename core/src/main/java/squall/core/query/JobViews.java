@@ -1,5 +1,6 @@
 package squall.core.query;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import java.util.List;
@@ -289,6 +290,11 @@ public final class JobViews {
       Batch batch, JobSpec spec, Map<String, String> params) {
     SweepOptions options = batch.header().getSweep().getOptions();
     return RowSetting.applyAll(
-        spec.toBuilder(), options, setting -> Columns.lookUp(params, setting.column(options)));
+        spec.toBuilder(), options, setting -> firstInAnyCase(params, setting.column(options)));
+  }
+
+  /** The column that was checked, if an earlier release took two that differ only in case. */
+  private static @Nullable String firstInAnyCase(Map<String, String> params, String column) {
+    return params.get(Iterables.find(params.keySet(), column::equalsIgnoreCase, column));
   }
 }
