@@ -92,7 +92,11 @@ public final class Orders {
     OrderReply.Builder reply = OrderReply.newBuilder();
     switch (order.getKindCase()) {
       case SUBMIT -> reply = submissions.submit(order);
-      case STAGE -> state.rows.stage(order.getStage());
+      case STAGE ->
+          reply.setRuling(
+              state.rows.stage(order.getStage())
+                  ? Ruling.RULING_ACCEPTED
+                  : Ruling.RULING_KEY_CONFLICT);
       case ACT_ON_BATCH -> reply = actions.onBatch(order.getActOnBatch());
       case ACT_ON_QUEUE -> reply = actions.onQueue(order.getActOnQueue());
       case SET_POLICY ->

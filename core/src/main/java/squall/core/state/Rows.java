@@ -3,6 +3,7 @@ package squall.core.state;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,8 +87,14 @@ public final class Rows {
     return Math.floorMod(position, Limits.ROWS_IN_PAGE);
   }
 
-  /** A page that is here already stays as it is, since a sweep may be reading it. */
-  public void stage(StagePages staged) {
+  /**
+   * A page that is here already stays as it is, since a sweep may be reading it. Returns false, and
+   * changes nothing, if it is another than the one given.
+   */
+  public boolean stage(StagePages staged) {
+    if (now.format >= 4 && contradictsStored(staged)) {
+      return false;
+    }
     ByteString id = staged.getRowsId();
     RowsRecord before = record(id);
     RoaringBitmap pages = Codecs.bitmap(before.getPages());
@@ -119,6 +126,21 @@ public final class Rows {
             .setStagedAtMs(now.clockMs)
             .setLargestRowBytes(
                 Math.max(before.getLargestRowBytes(), staged.getLargestRowBytes())));
+    return true;
+  }
+
+  private boolean contradictsStored(StagePages staged) {
+    RoaringBitmap pages = Codecs.bitmap(record(staged.getRowsId()).getPages());
+    for (int i = 0; i < staged.getNumbersCount(); i++) {
+      int number = staged.getNumbers(i);
+      if (pages.contains(number)
+          && !Arrays.equals(
+              store.get(Keys.rowsPage(staged.getRowsId(), number)),
+              staged.getPages(i).toByteArray())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public Staged staged(ByteString id) {

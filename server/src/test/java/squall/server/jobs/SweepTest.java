@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Axis;
+import squall.api.Condition;
 import squall.api.Counts;
 import squall.api.FailureGroup;
 import squall.api.FailuresRequest;
@@ -301,5 +302,39 @@ class SweepTest {
     desk.end(desk.lease(1), _ -> "");
 
     assertThat(desk.lease(3_000)).hasSize(2_500);
+  }
+
+  @Test
+  void rowsThatDifferFromThoseStagedUnderTheirKeyAreRefused() {
+    SubmitSweepRequest.Builder sweep =
+        SubmitSweepRequest.newBuilder().setKey("release").setJob(Desk.job("test", "{limit}"));
+    sweep.getRowsBuilder().addColumns("test").addColumns("limit").setCount(2).setDigest("digest");
+    stage(sweep, 0, 2, "1s");
+
+    assertRefused(409, () -> stage(sweep, 0, 2, "2s")).contains("Other rows");
+    stage(sweep, 0, 2, "1s");
+    assertThat(desk.get(desk.submit(sweep) + ":1").getParamsMap()).containsEntry("limit", "1s");
+  }
+
+  @Test
+  void aConditionFindsAColumnWhoseNameHasNoSimpleLowerCase() {
+    String column = "\u0130slem";
+    var axis = Axis.newBuilder().setName(column).addValues("keep").addValues("drop");
+    String sweep =
+        desk.submit(SubmitSweepRequest.newBuilder().setJob(Desk.job("t")).addProduct(axis));
+    var keep = Condition.newBuilder().setKey(column).setValue("keep");
+
+    assertThat(desk.count(id(sweep).putWhere(column, "keep"))).isEqualTo(1);
+    assertThat(desk.act(Verb.VERB_CANCEL, id(sweep).addWhereNot(keep))).isEqualTo(1);
+  }
+
+  @Test
+  void aStepThatWouldKeepPartitionsFromTheirLeasesIsRefused() {
+    String wide = "0-1999999999:200";
+    String sweep = desk.submit(array("1-5"));
+
+    assertRefused(400, () -> desk.submit(array(wide))).contains("smaller step");
+    assertRefused(400, () -> desk.act(Verb.VERB_CANCEL, id(sweep).setIndexes(wide)))
+        .contains("smaller step");
   }
 }

@@ -32,10 +32,12 @@ import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
+import squall.core.proto.Ruling;
 import squall.core.proto.StagePages;
 import squall.core.proto.Staged;
 import squall.core.proto.SweepDefinition;
 import squall.server.call.Calls;
+import squall.server.call.Refusal;
 import squall.server.chores.Courier;
 import squall.server.jobs.input.Checks;
 import squall.server.route.Partitions;
@@ -85,8 +87,17 @@ final class Staging {
             Order order = Order.newBuilder().setStage(pages).build();
             sent.add(admission.blamingDisks(partition, partitions.order(partition, order)));
           });
-      return Calls.all(sent).thenApply(_ -> StageRowsReply.getDefaultInstance());
+      return Calls.all(sent).thenApply(Staging::answer);
     };
+  }
+
+  private static StageRowsReply answer(List<OrderReply> replies) {
+    if (replies.stream().anyMatch(reply -> reply.getRuling() == Ruling.RULING_KEY_CONFLICT)) {
+      throw Refusal.Kind.CONFLICT.because(
+          "Other rows are already stored under this `key` and row set. Do not submit the sweep:"
+              + " stage its rows again with a new key.");
+    }
+    return StageRowsReply.getDefaultInstance();
   }
 
   /**
