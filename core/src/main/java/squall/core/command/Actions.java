@@ -67,6 +67,12 @@ final class Actions {
     return state.now.format() >= 3 && state.families.original(batch) != null;
   }
 
+  /** Its verdict is still open, and its dependants wait for that. */
+  private boolean awaitsRerun(Batch sweep) {
+    return state.now.format() >= 4
+        && !state.families.members(sweep).stream().allMatch(Batch::hasEnded);
+  }
+
   /** Acts on a batch whose home this is, here and in its other partitions. */
   OrderReply.Builder onWhole(Batch batch, Act act) {
     OrderReply.Builder reply = OrderReply.newBuilder();
@@ -112,7 +118,7 @@ final class Actions {
       return 0;
     }
     if (!BatchIds.isSpread(sweep.id)) {
-      return countsForOriginal(sweep) ? 0 : delete(sweep);
+      return countsForOriginal(sweep) || awaitsRerun(sweep) ? 0 : delete(sweep);
     }
     if (state.now.isHomeOf(sweep.id) && sweep.hasEnded()) {
       reply.addBatches(sweep.id);

@@ -111,12 +111,13 @@ public record Family(List<Batch> members) {
     return runs;
   }
 
-  /** Of some indexes at which every run has ended, those that would fail a gate. */
-  public RoaringBitmap notPassed(RoaringBitmap ended, Selection selection) {
+  /** Those of some indexes that would fail a gate, going by the runs that have ended. */
+  public RoaringBitmap notPassed(RoaringBitmap indexes, Selection selection) {
     RoaringBitmap inDoubt = new RoaringBitmap();
-    members.forEach(member -> inDoubt.or(notPassed(member, ended)));
+    members.forEach(member -> inDoubt.or(notPassed(member, indexes)));
     RoaringBitmap found = new RoaringBitmap();
-    fold(inDoubt, selection).forEach(share -> found.or(notPassed(share.batch, share.jobs)));
+    Fold.of(members.stream().map(selection::jobsOf).map(StoredJobs::ended).toList(), inDoubt)
+        .forEach(standing -> found.or(notPassed(standing.member().batch(), standing.jobs())));
     return found;
   }
 

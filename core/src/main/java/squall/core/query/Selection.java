@@ -63,6 +63,6 @@ public final class Selection {
   }
 
   StoredJobs jobsOf(Batch batch) {
-    return new StoredJobs(partition, rows, batch);
+    return new StoredJobs(partition, rows, batch, false);
   }
 }

@@ -12,10 +12,18 @@ import squall.core.state.PartitionView;
 import squall.core.state.Started;
 
 /** A partition's batch, as a filter sees it. */
-record StoredJobs(PartitionView partition, RowFilters rows, Batch batch) implements JobSet {
+record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean endedOnly)
+    implements JobSet {
+  /** The same without its jobs that have not ended. */
+  StoredJobs ended() {
+    return new StoredJobs(partition, rows, batch, true);
+  }
+
   @Override
   public RoaringBitmap all() {
-    return batch.all();
+    return endedOnly && !batch.hasEnded()
+        ? RoaringBitmap.or(batch.succeeded(), batch.failed(), batch.cancelledAmong(batch.all()))
+        : batch.all();
   }
 
   @Override

@@ -23,8 +23,8 @@ public final class Prerequisites {
 
   /** Judges a batch and its reruns as a gate does. */
   public interface Gate {
-    /** A new set of the indexes that do not pass, of some at which every run has ended. */
-    RoaringBitmap notPassed(List<Batch> family, RoaringBitmap ended);
+    /** A new set of the indexes that do not pass, going by the runs that have ended. */
+    RoaringBitmap notPassed(List<Batch> family, RoaringBitmap among);
   }
 
   private final Store store;
@@ -77,8 +77,8 @@ public final class Prerequisites {
   }
 
   /**
-   * Keeps which of its events were unsuccessful, as are those that still wait for a rerun. Usually
-   * that is an empty value.
+   * Keeps which of its events were unsuccessful, by the runs that have ended. Usually that is an
+   * empty value. In entries of format 3, so were all that still waited for a rerun.
    */
   public void deleted(Batch batch, Gate gate) {
     if (now.format < 3) {
@@ -89,7 +89,7 @@ public final class Prerequisites {
     List<Batch> family = families.members(batch);
     RoaringBitmap bad = batch.all().clone();
     bad.add(ALL);
-    RoaringBitmap over = happened(family, bad);
+    RoaringBitmap over = now.format >= 4 ? bad.clone() : happened(family, bad);
     bad.andNot(over);
     bad.or(unsuccessful(family, over, gate));
     store.put(Keys.deleted(batch.id), Codecs.encode(bad).toByteArray());

@@ -211,4 +211,37 @@ class PipelinesTest {
     }
     assertThat(desk.count(queue("default"))).isEqualTo(1_500);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_100})
+  void aQueuesDeleteLeavesASweepWhoseRerunHasNotEnded(int size) {
+    String tests = desk.submit(Desk.array("1-" + size).setJob(job("test").setQueue("tests")));
+    desk.run(_ -> 0);
+    desk.rerun(id(tests).setIndexes("2").putWhere("state", "succeeded"));
+    List<Lease> again = desk.lease(1);
+    String report = desk.submit(job("report").setAfter(tests));
+
+    assertThat(desk.act(Verb.VERB_DELETE, Desk.queue("tests"))).isZero();
+
+    desk.cluster.advance(1_000);
+    assertThat(desk.lease(1)).isEmpty();
+    desk.end(again, _ -> "");
+    desk.cluster.advance(1_000);
+    assertThat(desk.lease(1)).map(Lease::getJobId).containsExactly(report);
+  }
+
+  @Test
+  void aDeletedSweepIsJudgedByTheRunsThatHadEnded() {
+    String tests = desk.submit(Desk.array("1-3"));
+    desk.run(index -> index == 3 ? 1 : 0);
+    desk.rerun(id(tests).putWhere("state", "succeeded,failed"));
+    desk.end(desk.lease(3).stream().filter(run -> run.getIndex() == 2).toList(), _ -> "broke");
+    String next = desk.submit(Desk.array("1-3").setJob(job("ship").setAfterEach(tests)));
+
+    desk.act(Verb.VERB_DELETE, id(tests));
+
+    desk.cluster.advance(1_000);
+    assertThat(desk.lease(3)).map(Lease::getJobId).containsExactly(next + ":1");
+    assertThat(desk.sweep(next).getCancelled()).isEqualTo(2);
+  }
 }

@@ -5,6 +5,7 @@ import static squall.server.board.Board.POLICY_HOME;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import squall.api.SetQueueRequest;
 import squall.api.Verb;
@@ -20,6 +21,7 @@ import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
 import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
 
 /**
@@ -140,16 +142,31 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
     }
     return Standings.COUNTS
         .read(finder, sweeps)
+        .thenCompose(standings -> Calls.all(standings.stream().map(this::hasEnded).toList()))
         .thenCompose(
-            standings -> {
+            verdicts -> {
               DeleteSweeps.Builder ended = DeleteSweeps.newBuilder();
-              standings.stream()
-                  .filter(sweep -> sweep.exists() && sweep.unfinished() == 0)
-                  .forEach(sweep -> ended.addSweeps(sweep.batch()));
+              IntStream.range(0, sweeps.size())
+                  .filter(verdicts::get)
+                  .forEach(i -> ended.addSweeps(sweeps.get(i)));
               return send(home, deed.step("sweeps", fromBatch).setDeleteSweeps(ended));
             })
         .thenCompose(
             reply -> courier.delivered(home, reply.getNotice()).thenApply(_ -> reply.getChanged()));
+  }
+
+  /** While a rerun of it has not, its verdict is still open. */
+  private CompletableFuture<Boolean> hasEnded(Standing sweep) {
+    boolean ended = sweep.exists() && sweep.unfinished() == 0;
+    if (!ended || sweep.home().getRerunsCount() == 0) {
+      return completedFuture(ended);
+    }
+    return Standings.COUNTS
+        .read(finder, sweep.home().getRerunsList())
+        .thenCompose(
+            reruns ->
+                Calls.all(reruns.stream().filter(Standing::exists).map(this::hasEnded).toList()))
+        .thenApply(verdicts -> !verdicts.contains(false));
   }
 
   private CompletableFuture<OrderReply> send(int partition, Order.Builder order) {
