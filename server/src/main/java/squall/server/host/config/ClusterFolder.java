@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -86,6 +87,8 @@ public record ClusterFolder(Path root) {
   public void found(ClusterConfig config, @Nullable Path outsideAuthority, Optional<Backup> backup)
       throws IOException {
     checkHoldsNoCluster();
+    boolean authorityIsHere = isAuthority(outsideAuthority);
+    checkReplacesNothing(authorityIsHere);
     config.servers().forEach(server -> checkFree(server.name()));
     String trusted =
         outsideAuthority == null ? null : Pem.write(Pem.certificates(outsideAuthority));
@@ -96,9 +99,9 @@ public record ClusterFolder(Path root) {
     }
     PrivateFiles.createFolder(root);
     String pin = "";
-    if (trusted != null) {
+    if (trusted != null && !authorityIsHere) {
       PrivateFiles.write(authority(), trusted);
-    } else if (config.tls()) {
+    } else if (trusted == null && config.tls()) {
       pin = "." + createAuthority(config).pin();
     }
     settings.put(TokenTable.SETTING, createTokens(pin));
@@ -165,6 +168,26 @@ public record ClusterFolder(Path root) {
       }
       throw e;
     }
+  }
+
+  private boolean isAuthority(@Nullable Path file) throws IOException {
+    return file != null && Files.exists(authority()) && Files.isSameFile(file, authority());
+  }
+
+  /** Even a file that would not be written now would later be taken for the cluster's own. */
+  private void checkReplacesNothing(boolean authorityIsHere) {
+    List<String> taken =
+        OWN_FILES.stream()
+            .filter(name -> Files.exists(root.resolve(name), LinkOption.NOFOLLOW_LINKS))
+            .filter(name -> !(authorityIsHere && name.equals(CA)))
+            .sorted()
+            .toList();
+    checkArgument(
+        taken.isEmpty(),
+        "%s holds %s, and a cluster needs such names for its own files. Move them away, or choose"
+            + " another folder.",
+        root,
+        String.join(", ", taken));
   }
 
   private void checkFree(String name) {
