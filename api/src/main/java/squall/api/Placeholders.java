@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Where a sweep's "{index}" and "{column}" may stand: wherever else, they are refused. */
@@ -17,12 +18,19 @@ public final class Placeholders {
 
   private static final Pattern IN_TEXT = Pattern.compile("\\{([^{}]+)}");
 
+  private static final Pattern AFTER_DOLLAR = Pattern.compile("\\$\\{([^{}]+)}");
+
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{?(\\w+)");
 
   private Placeholders() {}
 
-  /** Throws IllegalArgumentException, with a message for the user, if one would not be replaced. */
+  /**
+   * Throws IllegalArgumentException, with a message for the user, if one would not be replaced, or
+   * if a shell's variable would be taken for one.
+   */
   public static void check(JobSpec job, List<String> columns) {
+    job.getCommandList().forEach(text -> refuseShellVariable(text, columns));
+    job.getEnvMap().values().forEach(text -> refuseShellVariable(text, columns));
     refuse("the job's name", job.getName(), columns);
     refuse("the queue's name", job.getQueue(), columns);
     refuse("the working folder", job.getCwd(), columns);
@@ -64,6 +72,20 @@ public final class Placeholders {
         .filter(name -> !fill.apply(job.getEnvOrThrow(name)).equals(job.getEnvOrThrow(name)))
         .sorted()
         .toList();
+  }
+
+  /** Filling in stays as it is for the sweeps that are stored, and for their reruns. */
+  private static void refuseShellVariable(String text, List<String> columns) {
+    for (Matcher braces = AFTER_DOLLAR.matcher(text); braces.find(); ) {
+      String name = braces.group(1);
+      if (name.equals(Columns.INDEX) || columns.contains(name)) {
+        throw new IllegalArgumentException(
+            ("${%s} looks like a shell's variable, but its {%s} would be replaced by the job's"
+                    + " value. For that value write \"$%s\", and give a variable of your own"
+                    + " another name.")
+                .formatted(name, name, variable(name)));
+      }
+    }
   }
 
   private static void checkSetupVariables(JobSpec job, List<String> columns) {

@@ -291,6 +291,14 @@ class GateTest {
   }
 
   @Test
+  void aShellsVariableThatIsNamedLikeAColumnIsRefused() {
+    assertRefused(400, () -> desk.submit(product(1, 1).setJob(job("sh", "-c", "run ${seed}"))))
+        .contains("${seed}", "SQUALL_PARAM_SEED");
+    assertRefused(400, () -> desk.submit(array("1").setJob(job("x").putEnv("A", "${index}"))))
+        .contains("SQUALL_INDEX");
+  }
+
+  @Test
   void eachJobGetsItsOwnValuesInItsVariables() {
     JobSpec.Builder job =
         job("test").putEnv("A", "{b}").putEnv("FW", "{Firmware}/{index} {other} ${SEED}");
