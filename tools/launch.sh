@@ -2,6 +2,18 @@
 # Finds a JDK and starts Squall on it. Sourced by ./squall. It runs before every command, so the
 # usual path starts no other process.
 
+# Bash would hand on the launcher's value of any variable that the user exported under the same
+# name. So theirs are kept here, before any is set, for `exec_with_users_variables`.
+squall_users_variables=()
+for squall_name in arguments build classpath extra flags jdk launcher like root state; do
+  [[ -z ${!squall_name+set} ]] || squall_users_variables+=("$squall_name=${!squall_name}")
+done
+
+exec_with_users_variables() {
+  ((${#squall_users_variables[@]} == 0)) || local -x "${squall_users_variables[@]}"
+  exec "$@"
+}
+
 is_jdk_25() {
   local line
   [[ -x $1/bin/javac && -r $1/release ]] || return 1
@@ -163,9 +175,10 @@ launch() {
   [[ -t 1 ]] && flags+=(-Dsquall.stdout.terminal=true)
   [[ -t 2 ]] && flags+=(-Dsquall.stderr.terminal=true)
   # Under any other locale Java would garble accents in arguments, variables and file names.
+  export SQUALL_USERS_LC_ALL=${LC_ALL+=$LC_ALL}
   [[ $OSTYPE == darwin* ]] || export LC_ALL=C.UTF-8
   hide_token "$@"
   read -ra extra <<<"${SQUALL_JAVA_OPTS:-}"
-  exec "$jdk/bin/java" "${flags[@]}" ${extra[@]+"${extra[@]}"} "-Dsquall.launcher=$launcher" \
-    -cp "$classpath" squall.cli.Main ${arguments[@]+"${arguments[@]}"}
+  exec_with_users_variables "$jdk/bin/java" "${flags[@]}" ${extra[@]+"${extra[@]}"} \
+    "-Dsquall.launcher=$launcher" -cp "$classpath" squall.cli.Main ${arguments[@]+"${arguments[@]}"}
 }

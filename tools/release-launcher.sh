@@ -2,9 +2,9 @@
 # bin/squall in a release archive: runs Squall on the Java runtime that came with it.
 set -euo pipefail
 
-launcher=$(readlink -f "${BASH_SOURCE[0]}")
-root=${launcher%/bin/*}
+squall_script=$(readlink -f "${BASH_SOURCE[0]}")
 # shellcheck source=tools/launch.sh
-source "$root/lib/launch.sh"
+source "${squall_script%/bin/*}/lib/launch.sh"
+root=${squall_script%/bin/*}
 jdk=$root/runtime
-launch "$launcher" "$root" "$@"
+launch "$squall_script" "$root" "$@"

@@ -20,22 +20,15 @@ public final class Main {
       case "worker" -> Libraries.prepareForWorker();
       default -> Libraries.prepare();
     }
-    restoreToken(args);
+    Invocation.restoreToken(args);
+    Invocation.restoreTimeZone();
     System.exit(run(Terminal.system(), args));
-  }
-
-  private static void restoreToken(String[] args) {
-    String[] moved = System.getenv().getOrDefault(TOKEN_ARGUMENT, "").split(":", 2);
-    for (int i = 0; i < args.length && moved.length == 2; i++) {
-      if (args[i].equals("***") && moved[0].equals(Integer.toString(i))) {
-        args[i] = moved[1];
-      }
-    }
   }
 
   /** Runs one command line, and returns its exit code. */
   public static int run(Terminal terminal, String... args) {
     try {
+      Invocation.checkEncoding(args);
       int exitCode = dispatch(terminal, Arrays.asList(args));
       terminal.out().flush();
       return exitCode;

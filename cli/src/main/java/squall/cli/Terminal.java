@@ -36,7 +36,7 @@ public record Terminal(
     boolean colorful) {
 
   static Terminal system() {
-    Map<String, String> environment = System.getenv();
+    Map<String, String> environment = Invocation.environment();
     boolean capable = !"dumb".equals(environment.get("TERM"));
     return new Terminal(
         System.in,

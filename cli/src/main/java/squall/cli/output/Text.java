@@ -16,6 +16,9 @@ import squall.api.Durations;
  * Values as people read them. What users and jobs wrote stays text, and never steers a terminal.
  */
 public final class Text {
+  /** What a decoder leaves for bytes that are not text in its encoding. */
+  public static final char UNDECODABLE = '\ufffd';
+
   /** Colours and cursor movements, which say nothing once they are disarmed. */
   private static final Pattern SEQUENCE = Pattern.compile("\\x1b\\[[0-?]*[ -/]*[@-~]");
 

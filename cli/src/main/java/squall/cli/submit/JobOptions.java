@@ -2,6 +2,8 @@ package squall.cli.submit;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,7 @@ import squall.api.SweepOptions;
 import squall.cli.CliException;
 import squall.cli.Converters;
 import squall.cli.Terminal;
+import squall.cli.output.Text;
 import squall.cli.select.Pairs;
 
 /** The options of submit that describe each job. */
@@ -219,7 +222,7 @@ final class JobOptions {
       description = "Keep a failed job's last checkpoint, for 'squall reproduce'.")
   private boolean keepCheckpoint;
 
-  JobSpec toSpec(List<String> command, Terminal terminal) {
+  JobSpec toSpec(List<String> command, Terminal terminal) throws IOException {
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .addAllCommand(command)
@@ -232,7 +235,7 @@ final class JobOptions {
             .putAllRequire(sorted("--require", require))
             .putAllEnv(sorted("--env", env.stream().map(v -> withValue(v, terminal)).toList()))
             .addAllSecrets(secrets)
-            .setCwd(cwd == null ? "" : cwd.toAbsolutePath().normalize().toString())
+            .setCwd(cwd == null ? "" : absolute(cwd).toString())
             .setSetupScript(setup)
             .setFinallyScript(finallyScript)
             .setRetries(retries)
@@ -250,6 +253,14 @@ final class JobOptions {
     addSlice(spec.setPreempt(preempt));
     addAfter(spec);
     return spec.build();
+  }
+
+  /** Links are kept, as workers may have other ones, unless ".." leads out of one. */
+  private static Path absolute(Path folder) throws IOException {
+    Path plain = folder.toAbsolutePath().normalize();
+    boolean same =
+        !Files.exists(folder) || (Files.exists(plain) && Files.isSameFile(folder, plain));
+    return same ? plain : folder.toRealPath();
   }
 
   /** Only the columns that give settings by row. */
@@ -302,6 +313,9 @@ final class JobOptions {
 
   private static String withValue(String variable, Terminal terminal) {
     String value = terminal.environment().get(variable);
+    if (value != null && value.indexOf(Text.UNDECODABLE) >= 0) {
+      throw CliException.usage("The value of %s is not UTF-8. Convert it with iconv.", variable);
+    }
     return value == null ? variable : variable + "=" + value;
   }
 
