@@ -1,5 +1,7 @@
 package squall.cli.inspect;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +37,11 @@ final class DeskScript {
     StringJoiner script = new StringJoiner("\n", "", "\n");
     script.add("#!/bin/sh");
     script.add("# Runs " + Text.line(job.getId()) + " from the same start each time.");
-    script.add("set -e").add("cd \"$(dirname \"$0\")\"").add("desk=$PWD");
-    script.add("unset SQUALL_TOKEN");
-    for (String secret : spec.getSecretsList()) {
-      script.add(require(secret, "Set the secret " + secret + " first."));
-    }
-    for (String resource : new TreeMap<>(spec.getUseMap()).keySet()) {
-      String variable = CountedThings.variable(resource);
-      script.add(require(variable, "Set " + variable + " to the devices that it may use."));
-    }
+    // A worker gives none of these, and the last two would override the job's LANG.
+    script.add("set -e").add("unset SQUALL_TOKEN CDPATH LC_ALL LC_CTYPE");
+    script.add("export LANG=\"${LANG:-C.UTF-8}\"");
+    script.add("cd \"$(dirname \"$0\")\"").add("desk=$PWD");
+    needs(spec).forEach((variable, advice) -> script.add(require(variable, advice)));
     script.add("export SQUALL_CHECKPOINT=\"$desk/checkpoint\" SQUALL_RESULT=\"$desk/result.json\"");
     script.add("export SQUALL_JOB_DIR=\"$desk/work\" SQUALL_WORKER=\"$(uname -n)\"");
     script.add(REFUSE_MOUNTS);
@@ -53,7 +51,25 @@ final class DeskScript {
       script.add(setup(spec));
     }
     script.add("cd ./work" + (spec.getCwd().isEmpty() ? "" : "; cd " + Text.shell(spec.getCwd())));
-    return script.add("exec " + withVariables(variables(job), spec.getCommandList())).toString();
+    return script
+        .add("exec " + withVariables(variables(job), spec.getCommandList()) + " </dev/null")
+        .toString();
+  }
+
+  /** The variables that a worker would provide, each with what to say if it is unset. */
+  static Map<String, String> needs(JobSpec spec) {
+    Map<String, String> needs = new TreeMap<>();
+    spec.getSecretsList().forEach(name -> needs.put(name, "Set the secret " + name + " first."));
+    for (String resource : spec.getUseMap().keySet()) {
+      String variable = CountedThings.variable(resource);
+      needs.put(variable, "Set " + variable + " to the devices that it may use.");
+    }
+    return needs;
+  }
+
+  /** Whether a run in this folder got as far as the job's command. */
+  static boolean isSetUp(JobSpec spec, Path desk) {
+    return spec.getSetupScript().isEmpty() || Files.exists(desk.resolve("setup.done"));
   }
 
   private static String require(String variable, String otherwise) {
@@ -62,16 +78,18 @@ final class DeskScript {
   }
 
   private static String setup(JobSpec spec) {
+    Map<String, String> shared = new TreeMap<>(spec.getEnvMap());
+    spec.getPerJobEnvList().forEach(shared::remove);
     return """
     export SQUALL_SETUP_DIR="$desk/setup"
     if [ ! -f setup.done ]; then
       rm -rf setup
       cp -Rp files setup
-      (cd setup && %s)
+      (cd ./setup && %s </dev/null)
       touch setup.done
     fi\
     """
-        .formatted(withVariables(spec.getEnvMap(), List.of("sh", "-c", spec.getSetupScript())));
+        .formatted(withVariables(shared, List.of("sh", "-c", spec.getSetupScript())));
   }
 
   private static Map<String, String> variables(Job job) {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import squall.api.Checkpoint;
 import squall.api.File;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.cli.CliException;
 import squall.cli.ClientCommand;
@@ -52,6 +53,10 @@ final class ReproduceCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) throws IOException, InterruptedException {
     Job job = client.call(JobsGrpc.getGetJobMethod(), Selectors.job(id));
+    JobSpec spec = job.getSpec();
+    if (!prepareOnly) {
+      checkNeeds(spec);
+    }
     Path desk = emptyFolder();
     layFiles(client, job, Files.createDirectory(desk.resolve("files")));
     if (job.hasCheckpoint() && !fresh) {
@@ -63,11 +68,27 @@ final class ReproduceCommand extends ClientCommand {
       terminal.println(script.toString());
       return ExitCode.OK;
     }
-    terminal.note("Running " + script + ": " + Text.shell(job.getSpec().getCommandList()));
-    int exitCode = new ProcessBuilder("sh", script.toString()).inheritIO().start().waitFor();
+    terminal.note("Running " + script + ": " + Text.shell(spec.getCommandList()));
+    ProcessBuilder shell = new ProcessBuilder("sh", script.toString()).inheritIO();
+    // The launcher's own variables, such as the value of --token, are not the job's.
+    shell.environment().keySet().retainAll(terminal.environment().keySet());
+    int exitCode = shell.start().waitFor();
+    boolean skipped = spec.getSkipOnList().contains(exitCode) && DeskScript.isSetUp(spec, desk);
     terminal.note(
-        "Here: exit code %d. On the cluster: %s.".formatted(exitCode, JobText.state(job)));
-    return exitCode == 0 ? ExitCode.OK : ExitCode.FAILED;
+        "Here: exit code %d%s. On the cluster: %s."
+            .formatted(exitCode, skipped ? " (skipped)" : "", JobText.state(job)));
+    return exitCode == 0 || skipped ? ExitCode.OK : ExitCode.FAILED;
+  }
+
+  /** The script checks them too, but its exit code could be the job's. */
+  private void checkNeeds(JobSpec spec) {
+    DeskScript.needs(spec)
+        .forEach(
+            (variable, advice) -> {
+              if (!terminal.environment().containsKey(variable)) {
+                throw CliException.usage("%s", advice);
+              }
+            });
   }
 
   private Path emptyFolder() throws IOException {
