@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
 import java.lang.reflect.Constructor;
+import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Help;
@@ -25,6 +26,7 @@ final class Parsers {
     addHelp(parser);
     return parser
         .registerConverter(Duration.class, Parsers::duration)
+        .registerConverter(Path.class, Parsers::path)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(HELP_WIDTH)
@@ -97,6 +99,14 @@ final class Parsers {
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }
+  }
+
+  /** Java takes an empty path for the current folder. */
+  private static Path path(String text) {
+    if (text.isEmpty()) {
+      throw new TypeConversionException("The path is empty. Is a shell variable unset?");
+    }
+    return Path.of(text);
   }
 
   private static int reportUsage(Terminal terminal, ParameterException e) {

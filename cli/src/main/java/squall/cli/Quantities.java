@@ -6,6 +6,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.stream.Stream;
 import squall.api.Durations;
 
 /** Times as users type them. */
@@ -24,8 +25,7 @@ public final class Quantities {
     }
     try {
       if (text.matches("\\d?\\d:\\d\\d")) {
-        ZonedDateTime today = now.with(LocalTime.parse(text.length() == 4 ? "0" + text : text));
-        return (today.isAfter(now) ? today : today.plusDays(1)).toInstant();
+        return next(LocalTime.parse(text.length() == 4 ? "0" + text : text), now);
       }
       String iso = text.replace(' ', 'T');
       return iso.matches(".*T.*[-+Z].*")
@@ -35,5 +35,18 @@ public final class Quantities {
       throw CliException.usage(
           "'%s' is not a deadline. Write it like 8h, 17:30 or 2027-03-01T17:30.", text);
     }
+  }
+
+  /**
+   * When summer time ends, the clock shows an hour twice. A time that it skips is an hour later.
+   */
+  private static Instant next(LocalTime time, ZonedDateTime now) {
+    return Stream.iterate(now.toLocalDate(), day -> day.plusDays(1))
+        .map(day -> ZonedDateTime.of(day, time, now.getZone()))
+        .flatMap(first -> Stream.of(first, first.withLaterOffsetAtOverlap()))
+        .filter(now::isBefore)
+        .findFirst()
+        .orElseThrow()
+        .toInstant();
   }
 }

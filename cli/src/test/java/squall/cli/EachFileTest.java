@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.RowSet;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
@@ -46,6 +47,7 @@ class EachFileTest {
         file("Excel's sep line", "sep=;\r\ntest;seed\r\nréveil;007\r\na,b;1.50\r\n"),
         file("empty rows", "\n,\ntest,seed\n\nréveil,007\n , \n\"a,b\",1.50\n,\n\n"),
         file("empty columns", ",test,seed,,\n,réveil,007,,\n,\"a,b\",1.50\n"),
+        file("a delimiter after each job", "test,seed\nréveil,007,\n\"a,b\",1.50,\n"),
         file("typed with spaces", "test, seed\nréveil , 007\n\"a,b\", 1.50\n"),
         file("a title", "Plan\n" + PLAIN, "--skip-lines", "1"),
         encoded("Excel's Unicode text", "\ufefftest\tseed\nréveil\t007\na,b\t1.50\n", "UTF-16LE"),
@@ -128,6 +130,11 @@ class EachFileTest {
           test,a/#boot,1/usb,2                      | sim {test}             | 2 | a comment
           test/boot/Test/usb                        | sim {test}             | 3 | repeats the header
           test,t/,ms/boot,1/usb,2                   | sim {test}             | 2 | units
+          test,n/usb,"/uart,new/wifi,"/can,old      | sim {test}             | 2 | look like rows
+          test,a,b/usb,",1/wifi,",2                 | sim {test}             | 2 | look like rows
+          test,n/usb,"5/uart,6/wifi,7"              | sim {test}             | 2 | look like rows
+          test/boot/"/usb/"                         | sim {test}             | 3 | look like rows
+          boot/usb                                  | sh -c {test}>'log'   | 1 | --columns
           test,t/boot,1/Total,1                     | sim {test}             | 3 | totals
           """)
   void lineThatIsProbablyNoJobOrNoHeaderIsNamed(
@@ -153,6 +160,41 @@ class EachFileTest {
     Desk.Run run = dryRun(file, options + " -- sim {test}");
     assertThat(run.err()).isEmpty();
     assertThat(run.out()).contains("2 jobs", "sim boot", "sim a,b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"open/true/close\"", "\"text\"/text", "{\"a\": 1}/{\"a\": 2}"})
+  void withOneColumnEachLineIsOneValue(String lines) {
+    submit(lines.replace('/', '\n').getBytes(UTF_8), List.of("--columns", "input", "--as-is"));
+
+    assertThat(staged()).map(List::getFirst).containsExactly(lines.split("/"));
+  }
+
+  @Test
+  void withColumnsALineThatCanBeReadInTwoWaysIsRefused() {
+    assertThat(dryRun("a/\"b,c\"", "--columns x -- sim").err()).contains("line 2:", "in quotes");
+    assertThat(dryRun("{\"x\":1}", "--columns x -- sim").err()).contains("looks like JSON");
+    assertThat(dryRun("a, b/c,d", "--columns x,y -- sim").err()).contains("line 1:", "a space");
+  }
+
+  @Test
+  void withColumnsTheFirstRowDecidesNoTrimming() {
+    submit("a, x\nb,x \n".getBytes(UTF_8), List.of("--columns", "test,input", "--as-is"));
+
+    assertThat(staged()).containsExactly(List.of("a", " x"), List.of("b", "x "));
+  }
+
+  @Test
+  void aTitleIsSkippedAboveALargeFileFromWindows() {
+    String file = "Plan\r/test,seed\r/" + "boot,1\r/".repeat(40_000);
+
+    assertThat(dryRun(file, "--skip-lines 1 -- sim {test}").out()).contains("40,000 jobs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-- sh -c run|awk\t'{print}'", "-- awk {print}", "--env K={x} -- sim"})
+  void bracesOfAnotherLanguageCastNoDoubtOnAHeader(String job) {
+    assertThat(dryRun("test,firmware/boot,4.1/usb,4.2", job).out()).contains("2 jobs");
   }
 
   @Test
@@ -188,6 +230,8 @@ class EachFileTest {
     return Stream.of(
         bad("a,t\n\"x\ny\",1s\n\n3\n", 5, "has 1 value, but the header has 2"),
         bad("a,t\n1,1s\n1,1s,3\n", 3, "has 3 values"),
+        bad("a,t\n1,1s\n1,2s,\n", 3, "has 3 values, but the header"),
+        bad("a,t\n1,2s,\n1,1s\n", 2, "Put quotes around"),
         bad("a,t\n1,1s\n\"open,1s\n3,1s\n", 3, "quote is left open"),
         bad("a,t\n\"open" + ",1s\n".repeat(400_000), 2, "runs on"),
         bad("a,t\n1,1s\nréveil,1s\n", 3, "--encoding"),

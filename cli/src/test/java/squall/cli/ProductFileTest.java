@@ -36,6 +36,18 @@ class ProductFileTest {
     assertThat(dryRun(saved.getBytes(UTF_16LE), "")).isEqualTo(clean);
   }
 
+  @Test
+  void theLinesSkippedForOneFileDropNoValueOfAnother() throws IOException {
+    Path firmware = Files.writeString(file.resolveSibling("fw.txt"), "4.1\n4.2\n");
+    byte[] tests = "test\nboot\n".getBytes(UTF_8);
+    String options = " --product fw=@" + firmware + " --skip-lines 1";
+
+    assertThat(dryRun(tests, options).err()).contains("fw.txt, line 1:", "would drop '4.1'");
+    assertThat(dryRun(tests, " --product fw=4.1,4.2 --skip-lines 1").out()).contains("2 jobs");
+    Files.writeString(firmware, "fw\n4.1\n4.2\n");
+    assertThat(dryRun(tests, options).out()).contains("2 jobs");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

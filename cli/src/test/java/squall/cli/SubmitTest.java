@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.File;
 import squall.api.JobSpec;
 import squall.api.JobState;
@@ -57,6 +58,14 @@ class SubmitTest {
           --secret KEY=hunter2 -- true        | only a name
           --file no-such-file -- true         | does not exist
           --array 1-2 --deadline 25:00 -- true | not a deadline
+          --array 1-3,000,000 -- true         | does not mark thousands
+          --array 1-500,250 -- true           | does not mark thousands
+          --array 1-1,500 -- true             | does not mark thousands
+          --product n=1..2,000 -- true        | does not mark thousands
+          --array 1-2 -- sim {INDEX}          | Write {index}
+          --product test=a -- sim ${test}     | SQUALL_PARAM_TEST
+          --file= -- true                     | variable unset
+          --cwd= -- true                      | variable unset
           --array 1-2                         | No command
           --product fw=1 --tag fw={fw} -- true | not replaced in a tag
           --array 1-2 --name n{index} -- true | not replaced in the job's name
@@ -126,6 +135,42 @@ class SubmitTest {
     Files.write(tools.resolve("image"), new byte[Limits.FILES_BYTES]);
     assertThat(desk.run("submit", "--file", tools.toString(), "--", "true").err())
         .contains("limit of 1.0 MiB");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-3,100,250", "098,099,100,101", "1-500, 250", "1-10,1000"})
+  void aListOfIndexesIsNotTakenForThousands(String list) {
+    assertThat(desk.run("submit", "--array", list, "--", "true").exitCode()).isZero();
+  }
+
+  @Test
+  void anArrayWarnsOfANameThatItLeaves() {
+    assertThat(desk.run("submit --array 1-2 -- sim {seed}".split(" ")).err())
+        .contains("{seed} is left as it is");
+  }
+
+  @Test
+  void aPathThatLeadsOutOfALinkNamesWhatItDoesToTheSystem(@TempDir Path dir) throws IOException {
+    Path bin = Files.createDirectories(dir.resolve("build/bin"));
+    Files.writeString(bin.resolveSibling("config"), "the build's");
+    Files.writeString(dir.resolve("config"), "another");
+    Path latest = Files.createSymbolicLink(dir.resolve("latest"), bin);
+
+    desk.run("submit", "--file", latest + "/../config", "--", "true");
+    assertThat(sent().getFiles().getFiles(0).getPath()).isEqualTo("config");
+    assertThat(sent().getFiles().getFiles(0).getData().toStringUtf8()).isEqualTo("the build's");
+    desk.run("submit", "--cwd", latest + "/..", "--", "true");
+    assertThat(sent().getJobs(0).getCwd()).endsWith("/build");
+  }
+
+  @Test
+  void aFolderWithABrokenLinkIsRefused(@TempDir Path dir) throws IOException {
+    Files.writeString(dir.resolve("boot.t"), "");
+    Files.createSymbolicLink(dir.resolve("usb.t"), Path.of("moved"));
+
+    assertThat(desk.run("submit", "--file", dir.toString(), "--", "true").err())
+        .contains("usb.t is a broken link");
+    assertThat(cluster.received(Object.class)).isEmpty();
   }
 
   @Test

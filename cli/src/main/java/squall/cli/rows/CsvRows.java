@@ -1,6 +1,7 @@
 package squall.cli.rows;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,10 +21,15 @@ final class CsvRows implements RowSource {
       "The first line must name every column; --skip-lines passes over a title, and --columns names"
           + " those of a file with no header.";
 
+  private static final String QUOTE_IT = "Put quotes around a value that holds the delimiter.";
+
+  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
+
   private static final CharMatcher INVISIBLE =
       CharMatcher.whitespace().or(CharMatcher.is('\ufeff'));
 
   private final BoundedReader text;
+  private final Dialect dialect;
   private final boolean asIs;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
@@ -34,17 +40,22 @@ final class CsvRows implements RowSource {
   /** Cells up to the last that has a name. */
   private final int width;
 
+  /** The first job's row, with all its cells. */
+  private @Nullable Line first;
+
   private long line;
   private boolean followsEmptyRow;
 
   CsvRows(BoundedReader text, Dialect dialect, RowFileOptions options) throws IOException {
     this.text = text;
+    this.dialect = dialect;
     this.asIs = options.asIs();
     this.skipped = options.skipLines();
     this.parser =
         CSVFormat.RFC4180
             .builder()
             .setDelimiter(dialect.delimiter())
+            .setQuote(dialect.isPlainList() ? null : Character.valueOf('"'))
             .setIgnoreSurroundingSpaces(dialect.padded())
             .get()
             .parse(text);
@@ -98,7 +109,7 @@ final class CsvRows implements RowSource {
           line, "This looks like a comment, and every line of a table is a job. Remove it.");
     }
     if (cells.length < width) {
-      throw wrongWidth(cells, "Give every column a value, even an empty one.");
+      throw wrongWidth(line, cells.length, "Give every column a value, even an empty one.");
     }
     List<String> values = new ArrayList<>(columns.size());
     for (int i = 0; i < cells.length; i++) {
@@ -108,6 +119,10 @@ final class CsvRows implements RowSource {
         throw unnamed(cells, i);
       }
     }
+    checkSpareCells(cells);
+    if (!asIs) {
+      checkQuotes(cells);
+    }
     if (!asIs && repeatsHeader(values)) {
       throw new BadRow(
           line,
@@ -115,6 +130,57 @@ final class CsvRows implements RowSource {
               + " make it a job.");
     }
     return values;
+  }
+
+  /**
+   * Empty cells past the header's are a habit of the file only if every row has as many. Otherwise
+   * a delimiter in a value has pushed an empty last one out.
+   */
+  private void checkSpareCells(String[] cells) {
+    if (first == null) {
+      first = new Line(line, List.of(cells));
+    }
+    int usual = first.cells().size();
+    if (cells.length != usual && Math.max(cells.length, usual) > header.size()) {
+      throw wrongWidth(
+          cells.length > usual ? line : first.number(), Math.max(cells.length, usual), QUOTE_IT);
+    }
+  }
+
+  private void checkQuotes(String[] cells) {
+    if (dialect.isPlainList() && cells[0].matches("\".*\"")) {
+      throw new BadRow(
+          line,
+          "This value is in quotes. Add --as-is to keep them, or --delimiter , to read it as CSV.");
+    }
+    for (int column = 0; column < cells.length; column++) {
+      if (LINE_END.matchesAnyOf(cells[column]) && holdsRows(cells, column)) {
+        throw new BadRow(
+            line,
+            "A quote in column %d makes the next lines part of one value, though they look like"
+                + " rows. Write a quote that stands for itself as \"\"\"\", or add --as-is if that"
+                + " is one value.",
+            column + 1);
+      }
+    }
+  }
+
+  /** Whether a value's lines would be rows of this table, if its quotes were only text. */
+  private boolean holdsRows(String[] cells, int column) {
+    String value = cells[column];
+    CharMatcher delimiter = CharMatcher.is(dialect.delimiter());
+    List<String> lines = Splitter.on(LINE_END).splitToList(value);
+    if (column + delimiter.countIn(lines.getFirst()) < width - 1
+        || delimiter.countIn(lines.getLast()) != column) {
+      return false;
+    }
+    CharMatcher endsCell = delimiter.or(LINE_END);
+    boolean loneQuotes =
+        endsCell.matches(value.charAt(0)) && endsCell.matches(value.charAt(value.length() - 1));
+    return loneQuotes
+        || (width > 1
+            && lines.subList(1, lines.size() - 1).stream()
+                .allMatch(row -> isBlank(row) || delimiter.countIn(row) >= width - 1));
   }
 
   /** A file that was joined on may have brought its byte-order mark. */
@@ -139,7 +205,7 @@ final class CsvRows implements RowSource {
 
   private BadRow unnamed(String[] cells, int column) {
     if (column >= header.size()) {
-      return wrongWidth(cells, "Put quotes around a value that holds the delimiter.");
+      return wrongWidth(line, cells.length, QUOTE_IT);
     }
     return new BadRow(
         line,
@@ -149,11 +215,11 @@ final class CsvRows implements RowSource {
         ABOVE_HEADER);
   }
 
-  private BadRow wrongWidth(String[] cells, String advice) {
+  private BadRow wrongWidth(long number, int cells, String advice) {
     return new BadRow(
-        line,
+        number,
         "The row has %s, but the header has %s (%s). %s",
-        Text.count(cells.length, "value"),
+        Text.count(cells, "value"),
         Text.count(width, "column"),
         Text.clip(String.join(", ", columns), 80),
         advice);

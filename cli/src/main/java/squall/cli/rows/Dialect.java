@@ -37,7 +37,18 @@ record Dialect(char delimiter, boolean declared, boolean padded) {
             .or(() -> inHeader(header, line))
             .orElseGet(() -> ofOneColumn(lines, line, path));
     boolean padded = header.contains(delimiter + " ") || header.contains(" " + delimiter);
-    return new Dialect(delimiter, declared, padded);
+    if (padded && !options.columns().isEmpty() && !options.asIs()) {
+      throw new BadRow(
+          line + (declared ? 1 : 0),
+          "There is a space beside a delimiter, and no header shows whether it belongs to the"
+              + " value. Remove such spaces, or add --as-is to keep them.");
+    }
+    return new Dialect(delimiter, declared, padded && options.columns().isEmpty());
+  }
+
+  /** Whether each line is one value, quotes and all. */
+  boolean isPlainList() {
+    return delimiter == NONE;
   }
 
   private static Optional<Character> inHeader(String header, long line) {

@@ -22,6 +22,11 @@ public final class Mentions {
 
   private static final Pattern VARIABLE = Pattern.compile("SQUALL_PARAM_[\\p{L}\\p{N}_]+");
 
+  private static final Pattern QUOTED = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
+
+  /** Their arguments are scripts, with braces of their own. */
+  private static final Pattern INTERPRETER = Pattern.compile("(.*/)?([gmn]?awk|[jy]q)");
+
   /** As the variables that would hold them. */
   private final Set<String> mentioned = new TreeSet<>();
 
@@ -40,7 +45,9 @@ public final class Mentions {
     inBraces(PLACEHOLDER, job).map(Columns::variable).forEach(mentioned::add);
     mentioned.add(Columns.variable(job.getTimeoutColumn()));
     Stream<String> braces =
-        likelyColumns(job).filter(name -> !name.equals("index")).map(name -> "{" + name + "}");
+        bareNames(job)
+            .filter(name -> !name.equalsIgnoreCase("index"))
+            .map(name -> "{" + name + "}");
     likely = Stream.concat(braces, variables.stream()).distinct().toList();
   }
 
@@ -60,9 +67,18 @@ public final class Mentions {
         .anyMatch(name -> !name.isBlank() && mentioned.contains(Columns.variable(name.strip())));
   }
 
-  /** As the job spells them. */
+  /** Those that can hardly be anything but columns, as the job spells them. */
   List<String> likely() {
     return likely;
+  }
+
+  /** Leaves out the braces that may be another language's, as in awk '{print}'. */
+  private static Stream<String> bareNames(JobSpec job) {
+    return INTERPRETER.matcher(job.getCommand(0)).matches()
+        ? Stream.empty()
+        : job.getCommandList().stream()
+            .flatMap(text -> LIKELY_COLUMN.matcher(QUOTED.matcher(text).replaceAll(" ")).results())
+            .map(braces -> braces.group(1));
   }
 
   private static Stream<String> inBraces(Pattern pattern, JobSpec job) {

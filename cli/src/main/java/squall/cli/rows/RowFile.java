@@ -21,9 +21,6 @@ public final class RowFile {
   /** Enough of the start to tell the format, and to see the header with the row below it. */
   private static final int PEEK_CHARS = 256 << 10;
 
-  /** What a decoder leaves for bytes that are not text in its encoding. */
-  private static final char UNDECODABLE = '\ufffd';
-
   private final Terminal terminal;
   private final Path path;
   private final RowFileOptions options;
@@ -71,7 +68,8 @@ public final class RowFile {
     for (int i = 0; i < options.skipLines() && text.readLine() != null; ) {
       i++;
     }
-    text.mark(PEEK_CHARS);
+    // The LF of a skipped line's CRLF is still to be read, and counts against the mark.
+    text.mark(PEEK_CHARS + 1);
     char[] start = new char[PEEK_CHARS];
     String head = new String(start, 0, IOUtils.read(text, start));
     text.reset();
@@ -83,7 +81,14 @@ public final class RowFile {
           1, "This is not plain text. Unpack it, or if it is UTF-16 add --encoding UTF-16LE.");
     }
     BoundedReader bounded = new BoundedReader(text);
-    return head.matches("(?s)\\s*(\\[\\s*)?\\{.*")
+    boolean named = !options.columns().isEmpty();
+    if (named && !options.asIs() && head.matches("(?s)\\s*(\\[\\s*)?\\{\\s*\".*")) {
+      throw new BadRow(
+          options.skipLines() + 1,
+          "This looks like JSON, which names its own columns. Leave out --columns, or add --as-is"
+              + " to take the lines as text.");
+    }
+    return !named && head.matches("(?s)\\s*(\\[\\s*)?\\{.*")
         ? new JsonRows(bounded, options.skipLines())
         : new CsvRows(bounded, Dialect.of(head, options, path), options);
   }
@@ -134,7 +139,7 @@ public final class RowFile {
 
   static void checkText(Line line) {
     for (String value : line.cells()) {
-      if (value.indexOf(UNDECODABLE) >= 0) {
+      if (value.indexOf(Text.UNDECODABLE) >= 0) {
         throw new BadRow(
             line.number(),
             "'%s' is not in the file's encoding. Save the file as UTF-8 (\"CSV UTF-8\" in Excel),"

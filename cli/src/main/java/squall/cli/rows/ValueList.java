@@ -11,8 +11,12 @@ import java.util.function.Consumer;
 import squall.cli.CliException;
 import squall.cli.output.Text;
 
-/** The file of --product NAME=@FILE: a value to a line, among empty lines and comments. */
-public record ValueList(String name, Path path, RowFileOptions options) {
+/**
+ * The file of --product NAME=@FILE: a value to a line, among empty lines and comments.
+ *
+ * @param amongOthers the options apply to other files too
+ */
+public record ValueList(String name, Path path, RowFileOptions options, boolean amongOthers) {
   /** Refuses more than {@code limit} values. */
   public List<String> read(int limit, Consumer<String> warnings) throws IOException {
     if (Files.isDirectory(path)) {
@@ -36,7 +40,12 @@ public record ValueList(String name, Path path, RowFileOptions options) {
     for (String line = text.readLine(); line != null; line = text.readLine()) {
       String value = CharMatcher.whitespace().or(CharMatcher.is('\ufeff')).trimFrom(line);
       boolean comment = !options.asIs() && OddRows.isComment(value);
-      if (++number <= options.skipLines() || value.isEmpty() || comment) {
+      number++;
+      if (value.isEmpty() || comment) {
+        continue;
+      }
+      if (number <= options.skipLines()) {
+        checkSkipped(number, value);
         continue;
       }
       lines.add(new Line(number, List.of(value)));
@@ -51,15 +60,24 @@ public record ValueList(String name, Path path, RowFileOptions options) {
     return lines;
   }
 
+  private void checkSkipped(long number, String line) {
+    if (amongOthers && !line.equalsIgnoreCase(name)) {
+      throw new BadRow(
+          number,
+          "--skip-lines applies to every file, and would drop '%s', which may be a value. Leave it"
+              + " out, and start each header or title with '# '.",
+          Text.clip(line, 60));
+    }
+  }
+
   private List<String> check(List<Line> lines) {
     Line first = lines.getFirst();
     if (value(first).equalsIgnoreCase(name) || isTitle(lines)) {
       throw new BadRow(
           first.number(),
-          "'%s' looks like a header or a title. Pass over it with --skip-lines %d, or add --as-is"
-              + " to make it a value.",
+          "'%s' looks like a header or a title. %s, or add --as-is to make it a value.",
           Text.clip(value(first), 60),
-          first.number());
+          amongOthers ? "Start it with '# '" : "Pass over it with --skip-lines " + first.number());
     }
     if (lines.stream().allMatch(line -> value(line).matches("[^\\[({]*[,;\\t].*"))) {
       throw OddRows.refusal(first, "several values, where a line holds one (a table needs --each)");

@@ -79,7 +79,7 @@ final class Advice {
     }
   }
 
-  /** Braces are common in scripts, so only a table's likely slips are named. */
+  /** Braces are common in scripts, so only a sweep's likely slips are named. */
   private static Stream<String> braces(Plan plan) {
     List<String> names = Mentions.likelyColumns(plan.job()).toList();
     if (plan instanceof Plan.Single) {
@@ -88,11 +88,13 @@ final class Advice {
           .map(_ -> "{index} is left as it is without --array, --each or --product.");
     }
     return names.stream()
-        .filter(name -> !plan.columns().isEmpty() && !name.equalsIgnoreCase("index"))
+        .filter(name -> !name.equals("index"))
         .filter(name -> plan.columns().stream().noneMatch(name::equalsIgnoreCase))
         .map(
             name ->
-                "{%s} is left as it is: the columns are %s."
-                    .formatted(name, String.join(", ", plan.columns())));
+                plan.columns().isEmpty()
+                    ? "{%s} is left as it is: an array has only {index}.".formatted(name)
+                    : "{%s} is left as it is: the columns are %s."
+                        .formatted(name, String.join(", ", plan.columns())));
   }
 }

@@ -17,6 +17,7 @@ import squall.cli.Terminal;
 import squall.cli.rows.RowFileOptions;
 import squall.cli.rows.ValueList;
 import squall.cli.select.Pairs;
+import squall.cli.select.Ranges;
 
 /** The values of --product: a list with commas, whole numbers such as 1..100, or @FILE. */
 final class Axes {
@@ -31,12 +32,13 @@ final class Axes {
       throws IOException {
     List<Axis> axes = new ArrayList<>();
     Map<String, String> pairs = Pairs.parse("--product", options);
+    boolean severalFiles = pairs.values().stream().filter(text -> text.startsWith("@")).count() > 1;
     for (var pair : pairs.entrySet()) {
       String text = pair.getValue();
       Placeholders.refuse("the values of --product", text, List.copyOf(pairs.keySet()));
       List<String> values =
           text.startsWith("@")
-              ? new ValueList(pair.getKey(), Path.of(text.substring(1)), fileOptions)
+              ? new ValueList(pair.getKey(), Path.of(text.substring(1)), fileOptions, severalFiles)
                   .read(VALUES, terminal::warn)
               : values(pair.getKey(), text);
       if (values.isEmpty() || values.contains("")) {
@@ -48,6 +50,9 @@ final class Axes {
   }
 
   private static List<String> values(String name, String text) {
+    if (NUMBERS.matcher(text).find()) {
+      Ranges.checkCommas(text);
+    }
     List<String> values = new ArrayList<>();
     for (String item : Splitter.on(',').trimResults().split(text)) {
       Matcher numbers = NUMBERS.matcher(item);

@@ -27,24 +27,39 @@ final class ShippedFiles {
   static List<File> read(List<Path> paths) throws IOException {
     ShippedFiles shipped = new ShippedFiles();
     for (Path path : paths) {
-      shipped.addTree(path.normalize());
+      shipped.addTree(path);
     }
     return List.copyOf(shipped.byPath.values());
   }
 
+  /** It reads by the path as given, in which ".." after a link leads elsewhere than it seems to. */
   private void addTree(Path root) throws IOException {
-    boolean below = !root.isAbsolute() && !root.startsWith("..");
-    Path name = below ? root : root.toAbsolutePath().normalize().getFileName();
+    Path plain = root.normalize();
+    boolean below = !plain.isAbsolute() && !plain.startsWith("..");
+    Path name = below ? plain : plain.toAbsolutePath().normalize().getFileName();
     boolean found = false;
     try (Stream<Path> tree = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      for (var files = tree.filter(Files::isRegularFile).iterator(); files.hasNext(); ) {
+      for (var files = tree.filter(path -> !Files.isDirectory(path)).iterator();
+          files.hasNext(); ) {
         Path file = files.next();
+        check(file);
         add(file, (name == null ? Path.of("") : name).resolve(root.relativize(file)).toString());
         found = true;
       }
     }
     if (!found) {
       throw CliException.usage("--file %s holds no ordinary file.", root);
+    }
+  }
+
+  private static void check(Path file) {
+    if (!Files.isRegularFile(file)) {
+      throw CliException.usage(
+          "%s is %s, so the job would lack it. Remove it, or name the other files with --file.",
+          file, Files.exists(file) ? "not an ordinary file" : "a broken link");
+    }
+    if (!Path.of(file.toString()).equals(file)) {
+      throw CliException.usage("The name of %s is not UTF-8. Rename it.", file);
     }
   }
 

@@ -23,6 +23,7 @@ import squall.cli.Terminal;
 import squall.cli.rows.Mentions;
 import squall.cli.rows.RowFile;
 import squall.cli.rows.RowFileOptions;
+import squall.cli.select.Ranges;
 import squall.client.Rows;
 
 /** The options of submit that make a sweep. */
@@ -127,6 +128,7 @@ final class SweepChoice {
           request.setJob(withExactColumn(job, rows.columns())).build(), rows, estimates);
     }
     if (array != null) {
+      Ranges.checkCommas(array);
       Plan.Array all = new Plan.Array(request.clone().setIndexes(array).build());
       return estimates.areGiven()
           ? new Plan.Table(request.build(), rowsFor(all.indexes()), estimates)

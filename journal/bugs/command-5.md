@@ -1,0 +1,12 @@
+# Rows were shifted, merged or trimmed in silence
+
+| Input | Was | Is |
+|---|---|---|
+| An unquoted comma in a row whose last cell is empty | Values moved one column on | Refused, unless every row has as many cells |
+| Two lone quotes, such as ditto marks | The rows between became one value | Refused if the value's lines would be rows of the table; `--as-is` overrides |
+| `--columns NAME` with quotes or JSON | Quotes stripped, lines merged, the name ignored | Each line is one value. One in quotes, or JSON, needs `--as-is` |
+| `--columns` with a space beside a delimiter in the first row | Every value trimmed | Refused; `--as-is` keeps the spaces |
+
+The last two refuse rather than change quietly, because such files were read the other way before.
+
+Tests: `EachFileTest`. Cost: a value of several lines that happens to have the table's shape needs `--as-is`.
