@@ -27,16 +27,17 @@ public final class PrivateFiles {
     new FileDisk(folder).syncNames();
   }
 
-  /** Leaves a folder that exists as it is. */
+  /** Makes the new names last. It leaves a folder that exists as it is. */
   public static Path createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       if (Files.exists(folder)) {
         throw new IOException(folder + " is a file. A folder is needed.");
       }
-      Files.createDirectories(folder.toAbsolutePath().resolveSibling(""));
+      FileDisk parent = new FileDisk(folder.toAbsolutePath().resolveSibling(""));
       Files.createDirectories(
           folder,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      parent.syncNames();
     }
     return folder;
   }

@@ -1,0 +1,1 @@
+The same bug as [replicas-2](replicas-2.md), seen on rented machines. It is fixed there.

@@ -1,0 +1,10 @@
+One call of a server's store hung while its log still synced. Its replicas stopped applying once their buffers were full, and it went on
+leading them.
+
+Fitness watched only the log. A server is now also unfit once a replica has been unable to apply for 2 s for want of a save, or one write or
+flush of the store has not ended in 15 s. The first keeps partitions serving; the second catches an idle server, whose log could not be
+trimmed. One short limit on any step would have made every server unfit during long flushes under load. The status names the server.
+
+Tests: `HungStoreTest` and `DiskTest.anIdleServerWhoseStoreHangsHandsOverAndIsNamed`, with `SimDisk.setHungLoop`.
+
+Cost: such a server is handed nothing for 10 s after it recovers.

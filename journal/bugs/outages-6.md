@@ -1,0 +1,10 @@
+Under the audit's load, a server that restarted beside a dead one served after up to 30 s, not 10. It was replaying its log in a cold JVM.
+
+Saves were due only by bytes, which renewals hardly change, and a save lasts only once the store is flushed, which only trimming did. So up
+to two minutes of work were replayed. `ReplayBudget` now brings on a save when a group has used its share of 1.5 s of applying, and a flush
+when saves hold 1.5 s of it, at most every 5 s. A save waits until the work is ten times what the last one took, so large images cost at
+most a tenth more.
+
+Test: `DiskTest.aRestartReplaysLittleHoweverManyEntriesTheLogKeeps`.
+
+Cost: more saves and small flushes under load. Capacity was not measured again.
