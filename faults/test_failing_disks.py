@@ -21,7 +21,7 @@ ssize_t pread64(int file, void *into, size_t count, off_t at) {
   if (!fstat(file, &about) && about.st_mode & S_ISVTX) { errno = EIO; return -1; }
   return syscall(SYS_pread64, file, into, count, at);
 }
-ssize_t pread(int file, void *into, size_t count, off_t at) { return pread64(file, into, count, at); }
+ssize_t pread(int file, void *to, size_t count, off_t at) { return pread64(file, to, count, at); }
 """
 
 

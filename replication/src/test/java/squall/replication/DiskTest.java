@@ -228,6 +228,38 @@ class DiskTest {
   }
 
   @Test
+  void aFollowerThatCannotWriteTakesNoMoreHoweverOftenItIsSentAnew() {
+    var lossy = SimCluster.of(3, 1, 3, Tuning.DEFAULT);
+    Box leader = lossy.leader(0);
+    Box full = lossy.others(leader).getFirst();
+    Wires wires = new Wires(lossy.world);
+    wires.block(
+        sent ->
+            sent.to(full)
+                && sent.message().hasAppend()
+                && (sent.message().getAppend().getPreviousIndex()
+                            + sent.message().getAppend().getAttempt())
+                        % 7
+                    == 0);
+    full.host.disk().setCapacity(0);
+
+    long taken = 0;
+    for (int i = 0; i < 100; i++) {
+      lossy.<Answer>await(done -> lossy.propose(leader, 0, 1 << 20, done));
+      lossy.world.runFor(200);
+      for (Wires.Sent sent : wires.seen) {
+        taken = Math.max(taken, sent.message().getReject().getLastIndex());
+      }
+      wires.seen.clear();
+    }
+
+    assertThat(taken).isBetween(50L, 75L);
+    wires.open();
+    full.host.disk().setCapacity(ROOMY);
+    lossy.settle();
+  }
+
+  @Test
   void aRestartReplaysLittleHoweverManyEntriesTheLogKeeps() throws IOException {
     var alone = SimCluster.of(1, 1, 3, Tuning.DEFAULT);
     Box only = alone.box("a");
