@@ -104,18 +104,18 @@ def scale(options: argparse.Namespace, client: Client) -> None:
     cloud.names()
     settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
     scaler = Scaler(cloud, cluster, settings, open_budget(options, client), time)
-    if options.tear_down:
-        scaler.empty()
-        cloud.destroy()
-        logging.info("The group %s is deleted.", options.group)
-        return
     try:
         cluster.view(())
     except (DeniedError, InvalidError, NotFoundError):
         raise
     except SquallError as error:
         logging.warning("%s", error)
-    scaler.run()
+    if options.tear_down:
+        scaler.empty()
+        cloud.destroy()
+        logging.info("The group %s is deleted.", options.group)
+    else:
+        scaler.run()
 
 
 def main() -> int:

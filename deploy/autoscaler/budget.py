@@ -31,12 +31,14 @@ class Budget:
         self.file = file
         self.hours = 0.0
         self._machines = 0
+        self._ordered = 0
         self._counted_s: float | None = None
         # The machines at the last save, and the time for which nobody has counted them since.
         self._left_running, self._unwatched_s = 0, 0.0
         if file and file.exists():
             hours, _, machines = file.read_text().strip().partition(" ")
             self.hours, self._left_running = float(hours), int(machines or 0)
+            self._ordered = self._left_running
             self._unwatched_s = max(0.0, time.time() - file.stat().st_mtime)
         elif file:
             self._save()
@@ -55,16 +57,28 @@ class Budget:
         if self._counted_s is not None:
             self.hours += max(before, self._machines) * (now_s - self._counted_s) / 3600
         self._counted_s = now_s
+        self._try_to_save()
+
+    def order(self, size: int) -> None:
+        """So many machines may run on if the autoscaler stops now."""
+        self._ordered = size
+        self._try_to_save()
+
+    def machines_for(self, seconds: float) -> float:
+        """How many the rest of it pays for, for so long."""
+        return (self.limit_hours - self.hours) * 3600 / seconds
+
+    def ends_within(self, seconds: float) -> bool:
+        return self.machines_for(seconds) <= max(1, self._machines)
+
+    def _try_to_save(self) -> None:
         try:
             self._save()
         except OSError as error:
             logging.warning("The machine-hours could not be saved: %s", error)
 
-    def ends_within(self, seconds: float) -> bool:
-        return self.hours + self._machines * seconds / 3600 >= self.limit_hours
-
     def _save(self) -> None:
         if self.file:
             fresh = self.file.with_name(self.file.name + ".new")
-            fresh.write_text(f"{self.hours:.6f} {self._machines}\n")
+            fresh.write_text(f"{self.hours:.6f} {max(self._machines, self._ordered)}\n")
             fresh.replace(self.file)

@@ -55,6 +55,8 @@ class View:
             bool(reply.get("unreachableServers"))
             and running_slots - busy_slots > UNSEEN_SHARE * running_slots
         )
+        # A busy worker under a wrong name could be on any machine that shows none.
+        self.may_hide_a_worker = self.may_miss_workers or self.strangers.busy_slots > 0
 
 
 @dataclass(frozen=True)

@@ -50,7 +50,7 @@ class Machines:
                 machine.absent_s = None
                 machine.was_busy = load.busy_slots > 0
                 machine.looks_without_work += 1
-            elif not view.may_miss_workers:
+            elif not view.may_hide_a_worker:
                 machine.absent_s = 0 if machine.absent_s is None else machine.absent_s + elapsed_s
             if name in working:
                 began += machine.is_new
@@ -66,7 +66,7 @@ class Machines:
 
     def without_worker(self, view: View) -> set[str]:
         """Those that have had none for the boot time, as far as that is certain."""
-        if view.may_miss_workers or (view.strangers.busy_slots and not self.names_match):
+        if view.may_hide_a_worker:
             return set()
         return {
             name

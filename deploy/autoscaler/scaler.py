@@ -1,6 +1,7 @@
 """Looks at the cloud and the cluster in turn, and grows or shrinks the group."""
 
 import logging
+import math
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -19,6 +20,8 @@ IDLE_LOOKS_BESIDE_JOBS = 9
 RETIRE_POLLS = 10
 POLL_S = 1
 HAND_BACK_S = 120
+# A machine that the cloud was already launching may show so long after its order was withdrawn.
+LAUNCH_S = 120
 
 
 class Clock(Protocol):
@@ -51,6 +54,7 @@ class Scaler:
         self._retiring: dict[str, list[str]] = {}
         self._may_retire = True
         self._looked_s: float | None = None
+        self._launches_end_s = -math.inf
         self._warnings: set[str] = set()
 
     def run(self) -> None:
@@ -75,24 +79,45 @@ class Scaler:
     def empty(self) -> None:
         """Removes every machine. Workers first get time to save their jobs and hand them back."""
         give_up_s = self._clock.monotonic() + HAND_BACK_S
+        round_s: float = POLL_S
         while True:
             try:
+                began_s = self._clock.monotonic()
                 names = self._list()
-                if not names and not self._cloud.size():
+                size = self._size(names)
+                now_s = self._clock.monotonic()
+                if not names and not size and now_s >= self._launches_end_s:
                     logging.info("Empty, after %.3f machine-hours.", self._budget.hours)
                     return
-                busy = self._hand_back(names) if self._clock.monotonic() < give_up_s else set()
+                # To wait on, the budget must cover this round, the next, and the removal.
+                may_wait = not self._budget.ends_within(3 * max(round_s, now_s - began_s))
+                busy = self._hand_back(names) if may_wait and now_s < give_up_s else set()
                 self._remove(names - busy, "to empty the group")
-                if not names:
+                if size and not names:
                     self._cloud.resize(0)
+                round_s = self._clock.monotonic() - began_s + POLL_S
                 self._clock.sleep(POLL_S)
             except CloudError as error:
                 logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
                 self._clock.sleep(self._settings.every_s)
 
     def _is_budget_ending(self) -> bool:
-        """It must last until the next look, and then while the machines are given back."""
-        return self._budget.ends_within(3 * self._settings.every_s)
+        return self._budget.ends_within(self._reserve_s())
+
+    def _reserve_s(self) -> float:
+        """The budget must last until the next look, and then while the machines are given back."""
+        return 3 * self._settings.every_s
+
+    def _size(self, names: set[str]) -> int:
+        size = self._cloud.size()
+        self._note_order(size, len(names))
+        return size
+
+    def _note_order(self, size: int, delivered: int) -> None:
+        self._budget.order(size)
+        if size > delivered:
+            launch_s = min(LAUNCH_S, self._settings.boot_time_s)
+            self._launches_end_s = self._clock.monotonic() + launch_s
 
     def _list(self) -> set[str]:
         listed = None
@@ -115,7 +140,7 @@ class Scaler:
         self._warn(view, need)
         wasted = self._shrink(names, view, need)
         self._steps.record(now_s, began, wasted, len(working))
-        size = self._cloud.size()
+        size = self._size(names)
         if need.machines:
             self._grow(size, len(working), need.machines)
         elif size and not names and not view.strangers.workers and not view.may_miss_workers:
@@ -139,8 +164,10 @@ class Scaler:
 
     def _grow(self, size: int, working: int, needed: int) -> None:
         wanted = self._steps.next_size(self._clock.monotonic(), size, working, needed)
-        wanted = min(wanted, self._settings.max_machines)
+        affordable = self._budget.machines_for(self._reserve_s())
+        wanted = int(min(wanted, self._settings.max_machines, affordable))
         if wanted > size:
+            self._note_order(wanted, size)
             logging.info("Growing from %d machines to %d. %d are working.", size, wanted, working)
             try:
                 self._cloud.resize(wanted)
@@ -185,16 +212,21 @@ class Scaler:
         return left
 
     def _hand_back(self, names: set[str]) -> set[str]:
-        """Returns the machines whose workers were told to leave, and have yet to."""
+        """Returns the machines that may have a worker which has yet to hand its jobs back."""
+        if not names:
+            return set()
         try:
-            loads = self._cluster.view(names).loads if names else {}
-            told = {name for name, load in loads.items() if not load.unlabelled}
-            workers = [worker for name in told for worker in loads[name].workers]
-            self._cluster.retire(workers, hand_back=True)
-        except SquallError as error:
+            view = self._cluster.view(names)
+            told = {name for name, load in view.loads.items() if not load.unlabelled}
+            workers = [worker for name in told for worker in view.loads[name].workers]
+            self._cluster.retire(workers + view.strangers.workers, hand_back=True)
+        except DeniedError as error:
             logging.warning("Jobs are handed back only as their machines shut down: %s", error)
             return set()
-        return told
+        except SquallError as error:
+            logging.warning("Workers could not be told to hand their jobs back: %s", error)
+            return names
+        return told | (names - view.loads.keys() if view.may_hide_a_worker else set())
 
     def _remove(self, names: set[str], why: str) -> None:
         if names:
@@ -208,6 +240,11 @@ class Scaler:
         warnings = {f"{note} The group does not grow for them." for note in need.notes}
         if view.strangers.workers and not self._machines.names_match:
             warnings.add(f"No worker of {group} has a name that the cloud lists. Mend its --name.")
+        elif view.strangers.busy_slots:
+            warnings.add(
+                f"Busy workers of {group} have names that the cloud does not list,"
+                " so machines that show no worker are kept."
+            )
         if any(load.unlabelled for load in view.loads.values()):
             warnings.add(f"Some of the group's workers lack --label group={group}.")
         if view.may_miss_workers:

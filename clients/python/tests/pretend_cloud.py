@@ -52,6 +52,7 @@ class Machine:
     retry_s: float = 0
     exits_s: float = math.inf
     hidden: bool = False
+    saved_s: float = math.inf
 
     def let_go(self) -> None:
         if self.sweep:
@@ -71,10 +72,17 @@ class World:
     quota: float = math.inf
     stock: float = math.inf
     call_s: float = 2
+    # How long a job takes to be handed back.
+    save_s: float = 0
     name_prefix: str = ""
+    well_named: set[str] = field(default_factory=set)
     extras: Json = field(default_factory=dict)
     is_down: bool = False
     is_read_only: bool = False
+    # From then on the cluster is up, and shows every worker.
+    heals_s: float = math.inf
+    # When so many machines show, whatever the size is by then.
+    late_launch: tuple[float, int] = (math.inf, 0)
     # A sweep that arrives just as machines are asked to retire.
     sudden: Sweep | None = None
     # What happened.
@@ -115,6 +123,14 @@ class World:
     def sleep(self, seconds: float) -> None:
         self.now_s += seconds
         self.hours += len(self.machines) * seconds / 3600
+        if self.now_s >= self.heals_s:
+            self.is_down, self.extras = False, {}
+            for machine in self.machines.values():
+                machine.hidden = False
+        if self.now_s >= self.late_launch[0]:
+            count, self.late_launch = self.late_launch[1], (math.inf, 0)
+            self.add(count)
+            self.size -= count
         for machine in self.machines.values():
             if machine.sweep and machine.sweep.setup_fails and machine.set_up_s <= self.now_s:
                 machine.failed, machine.retry_s = machine.sweep, self.now_s + SETUP_RETRY_S
@@ -153,10 +169,13 @@ class World:
             self.sleep(0)
         left = []
         for name in request["machines"]:
-            machine = self.machines.get(name)
+            machine = self.machines.get(name.removeprefix(self.name_prefix))
             if machine and machine.exits_s <= self.now_s:
                 left.append(name)
             elif machine and (request["now"] or not machine.jobs):
+                machine.saved_s = min(machine.saved_s, self.now_s + self.save_s)
+                if machine.jobs and self.now_s < machine.saved_s:
+                    continue
                 machine.let_go()
                 machine.exits_s = min(machine.exits_s, self.now_s + EXIT_S)
         return {"left": left}
@@ -169,7 +188,7 @@ class World:
         }
         machines = [
             {
-                "name": self.name_prefix + name,
+                "name": ("" if name in self.well_named else self.name_prefix) + name,
                 "busySlots": machine.jobs,
                 "setupSlots": machine.jobs if self.now_s < machine.set_up_s else 0,
             }
@@ -214,6 +233,6 @@ class PretendCloud(Cloud):
             for name in arguments:
                 machine = world.machines.pop(name)
                 world.jobs_killed += machine.jobs
-                world.size -= 1
+                world.size = max(0, world.size - 1)
                 machine.let_go()
         return "\n".join(world.machines) if verb == "list" else str(world.size)

@@ -135,6 +135,11 @@ class AutoscaleTest(unittest.TestCase):
         second.wait()
         self.assertEqual((self.size(), self.running(sweep)), (1, 4))
 
+        token, self.variables["SQUALL_TOKEN"] = self.variables["SQUALL_TOKEN"], "sq_revoked"
+        self.assertEqual(self.autoscale("--tear-down").wait(), 3)
+        self.assertEqual((self.size(), self.running(sweep)), (1, 4))
+
+        self.variables["SQUALL_TOKEN"] = token
         self.assertEqual(self.autoscale("--tear-down").wait(), 0)
         self.assertFalse(self.group.exists())
         attempts = self.client.call(f"/v1/jobs/{sweep}:1")["attempts"]

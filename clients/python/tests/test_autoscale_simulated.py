@@ -10,7 +10,9 @@ from pathlib import Path
 from unittest import mock
 
 from autoscaler.budget import Budget, default_file
-from pretend_cloud import SLOTS, Sweep, World
+from autoscaler.cluster import Cluster
+from autoscaler.scaler import Scaler, Settings
+from pretend_cloud import SLOTS, PretendCloud, Sweep, World
 
 HOUR = 3600
 
@@ -180,6 +182,63 @@ class SimulatedTest(unittest.TestCase):
         world.scaler(max_hours=50).run()
         self.assertEqual(world.size, 0)
         self.assertTrue(48 < world.hours <= 50, world.hours)
+
+    def test_busy_machines_of_other_names_are_kept_though_one_name_matches(self) -> None:
+        world = self.busy_world(30)
+        world.name_prefix, world.well_named = "host-", {next(iter(world.machines))}
+        world.run(world.scaler(), HOUR)
+        self.assertEqual((world.size, world.jobs_killed), (30, 0))
+
+    def test_emptying_waits_for_workers_that_it_cannot_see_at_first(self) -> None:
+        for cause in ("slow server", "outage", "wrong names"):
+            with self.subTest(cause):
+                world = self.busy_world(10)
+                world.is_down = cause == "outage"
+                world.name_prefix = "host-" if cause == "wrong names" else ""
+                if cause == "slow server":
+                    world.extras = {"incomplete": True}
+                    next(iter(world.machines.values())).hidden = True
+                world.heals_s = 30
+                world.scaler().empty()
+                self.assertEqual((world.size, world.jobs_killed), (0, 0))
+
+    def test_emptying_ends_though_the_cluster_is_gone(self) -> None:
+        world = self.busy_world(10)
+        world.is_down = True
+        world.scaler().empty()
+        self.assertEqual(world.size, 0)
+        self.assertLess(world.now_s, 150)
+
+    def test_slow_hand_backs_do_not_pass_the_machine_hours(self) -> None:
+        world = self.busy_world(100)
+        world.save_s = 100
+        world.scaler(max_hours=50).run()
+        self.assertEqual(world.size, 0)
+        self.assertLessEqual(world.hours, 50)
+
+    def test_no_step_of_growth_passes_the_machine_hours(self) -> None:
+        for hours in range(1, 30):
+            world = World(sweeps=[Sweep(3_000_000)], boot_s=5)
+            world.scaler(max_hours=hours).run()
+            self.assertLessEqual(world.hours, hours)
+
+    def test_emptying_removes_machines_that_were_already_being_launched(self) -> None:
+        world = World(size=5, late_launch=(60, 5))
+        world.scaler().empty()
+        world.sleep(600)
+        self.assertEqual((world.rented, world.machines), (5, {}))
+
+    def test_machines_that_were_ordered_just_before_a_stop_count(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "hours")
+            world = World(sweeps=[Sweep(10 * SLOTS)])
+            settings = Settings(SLOTS, 10)
+            cloud, cluster = PretendCloud(world), Cluster(world, "spot")
+            Scaler(cloud, cluster, settings, Budget(100, file), world).look()
+            os.utime(file, (time.time() - 2 * HOUR,) * 2)
+            restarted = Budget(100, file)
+            restarted.count(0, len(world.machines))
+            self.assertAlmostEqual(restarted.hours, 20, places=1)
 
     def test_the_hours_file_outlasts_a_restart(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

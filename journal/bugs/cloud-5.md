@@ -1,0 +1,11 @@
+# The budget's end could leave machines running
+
+**How it showed.** On a stand-in for AWS, five machines that were being launched showed after the autoscaler had exited.
+
+**Cause.** It exited at the first empty list.
+
+**Fix.** After it has last seen an order that was not filled, it watches for two minutes, or the boot time if that is less. That time is an assumption: no real cloud was tried.
+
+**Test.** `test_emptying_removes_machines_that_were_already_being_launched`.
+
+**Cost.** It may exit two minutes later.
