@@ -43,6 +43,7 @@ final class Admission {
   private final FrontParts parts;
   private final QueueRates rates;
   private final Backlog backlog;
+  private final BatchQueue batches;
 
   /** By partition: since when every submission has found it under pressure. */
   private final long[] pressedSinceMs;
@@ -54,6 +55,7 @@ final class Admission {
     this.parts = parts;
     rates = new QueueRates(parts.loop());
     backlog = new Backlog(parts);
+    batches = new BatchQueue(parts.loop());
     pressedSinceMs = new long[parts.partitions().count()];
     Arrays.fill(pressedSinceMs, CALM);
   }
@@ -66,9 +68,12 @@ final class Admission {
     checkPressure(partition, rates.offer(load));
     checkMemory(load);
     CompletableFuture<OrderReply> reply =
-        parts.config().backlogLimit() == 0
-            ? parts.partitions().order(partition, order)
-            : backlog.submit(partition, order, load);
+        batches.pass(
+            order.getSubmit().getBatchesCount(),
+            () ->
+                parts.config().backlogLimit() == 0
+                    ? parts.partitions().order(partition, order)
+                    : backlog.submit(partition, order, load));
     comingBytes += load.laneBytes();
     return reply.whenComplete((_, _) -> comingBytes -= load.laneBytes());
   }

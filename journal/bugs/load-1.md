@@ -1,0 +1,13 @@
+# Large submissions of named jobs stopped the whole cluster
+
+**How it showed.** 240 submitters each kept one call of 10,000 jobs open, and the jobs differed in their names. No renewal was answered for a minute, submitters got 503 and not 429, and orphans were late.
+
+**Cause.** Such jobs are 10,000 batches of about 25 bytes, and every bound on the way to the log was in bytes. So the logs ran far ahead of the replicas, whose loops all partitions share.
+Entries then timed out and were sent again, and a partition that was behind counted as having no leader, which stopped the 429s.
+
+**Fix.** A server bounds the batches that it has in flight, over all partitions. Submissions of many batches wait before the log, smallest first, where a 429 is still true.
+They wait longer than those ahead of them can wait for a leader, so an election alone refuses none. Nothing is reordered in the log, so no renewal passes a tick.
+
+**Test.** `ManyBatchesTest`.
+
+**Cost.** One server saves at most about 20,000 such jobs for each round trip to the logs. A burst of more than 80,000 at one server has some refused.

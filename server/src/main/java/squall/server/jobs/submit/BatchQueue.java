@@ -1,0 +1,97 @@
+package squall.server.jobs.submit;
+
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.platform.Loop;
+import squall.server.call.Refusal;
+
+/**
+ * Bounds the batches that one server has on their way through all partitions' logs. A batch may be
+ * a few bytes, but costs every replica about as much as a whole submission, and renewals and ticks
+ * wait behind it on loops that the partitions share. So submissions of many batches wait here,
+ * smallest first, where they can still be refused. The front's loop owns it.
+ */
+final class BatchQueue {
+  /** A fraction of a second's work. One more submission may begin while fewer are in flight. */
+  static final int IN_FLIGHT = 20_000;
+
+  /** Submissions of up to this many pass the large ones, even those that wait for a leader. */
+  private static final int FEW = 100;
+
+  private static final int IN_FLIGHT_WITH_FEW = 2 * IN_FLIGHT;
+
+  /** Each takes about a kilobyte of memory. */
+  private static final int WAITING = 60_000;
+
+  /** Those ahead have ended by then, even if they waited for a leader in vain. */
+  private static final int PATIENCE_MS = 4_500;
+
+  private static final int HINT_MS = 2_000;
+
+  private record Waiter(int batches, long number, CompletableFuture<Boolean> turn) {}
+
+  private final Loop loop;
+  private final NavigableSet<Waiter> waiting =
+      new TreeSet<>(Comparator.comparingInt(Waiter::batches).thenComparingLong(Waiter::number));
+  private long arrivals;
+  private long waitingBatches;
+  private long inFlight;
+
+  BatchQueue(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Sends a submission when its turn comes, or fails with a refusal and never sends it. */
+  <T> CompletableFuture<T> pass(int batches, Supplier<CompletableFuture<T>> send) {
+    if (batches <= 1) {
+      // The bounds on open calls and on bytes cover these.
+      return send.get();
+    }
+    Waiter waiter = new Waiter(batches, arrivals++, new CompletableFuture<>());
+    waiting.add(waiter);
+    waitingBatches += batches;
+    advance();
+    while (waitingBatches > WAITING) {
+      refuse(waiting.getLast());
+    }
+    if (!waiter.turn.isDone()) {
+      loop.schedule(PATIENCE_MS, () -> refuse(waiter));
+    }
+    return waiter.turn.thenCompose(_ -> sent(batches, send));
+  }
+
+  private <T> CompletableFuture<T> sent(int batches, Supplier<CompletableFuture<T>> send) {
+    return CompletableFuture.completedFuture(true)
+        .thenCompose(_ -> send.get())
+        .whenComplete(
+            (_, _) -> {
+              inFlight -= batches;
+              advance();
+            });
+  }
+
+  private void advance() {
+    while (!waiting.isEmpty()
+        && inFlight < (waiting.getFirst().batches <= FEW ? IN_FLIGHT_WITH_FEW : IN_FLIGHT)) {
+      Waiter next = waiting.removeFirst();
+      waitingBatches -= next.batches;
+      inFlight += next.batches;
+      next.turn.complete(true);
+    }
+  }
+
+  private void refuse(Waiter waiter) {
+    if (waiting.remove(waiter)) {
+      waitingBatches -= waiter.batches;
+      waiter.turn.completeExceptionally(
+          Refusal.overloaded(
+              "Jobs that differ in more than their commands arrive faster than they can be saved."
+                  + " A sweep costs far less.",
+              HINT_MS,
+              loop.random()));
+    }
+  }
+}
