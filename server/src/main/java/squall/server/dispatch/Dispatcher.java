@@ -134,6 +134,8 @@ public final class Dispatcher {
   private void serve(Pull pull) {
     if (loop.nowMs() > pull.openUntilMs) {
       close(pull);
+    } else if (pull.taker.isBackedUp()) {
+      parking.remove(pull);
     } else {
       long roomAtFirst = pull.slots;
       Chooser.Choice choice;
@@ -185,8 +187,7 @@ public final class Dispatcher {
         Grant.newBuilder()
             .setLane(lane.id())
             .setCount(jobs)
-            .setEnoughBytes(
-                pull.oneOff ? Pull.bytesFor((long) jobs * shape.getSlots(), roomAtFirst) : 0)
+            .setEnoughBytes(pull.bytesFor((long) jobs * shape.getSlots(), roomAtFirst))
             .setMinLength(LanePicker.longest(line, lane))
             .setWorker(pull.machine.getWorker())
             .build();

@@ -22,6 +22,11 @@ public final class Pull {
   /** A single call asks for about this many bytes of leases at a time, as its reply is bounded. */
   public static final int ONE_OFF_BYTES = Limits.PAGE_BYTES / 3;
 
+  /** A stream asks for about this many at a time, so that its link sets the pace of grants. */
+  private static final int STANDING_BYTES = 4 << 20;
+
+  private static final int LEAST_STANDING_BYTES = 64 << 10;
+
   /** Who gets the leases. */
   public interface Taker {
     /**
@@ -32,6 +37,11 @@ public final class Pull {
 
     /** No grant is on its way any more, and nothing that waits fits. */
     void settled();
+
+    /** Whether it has leases that it cannot pass on yet. It opens its pull again once it can. */
+    default boolean isBackedUp() {
+      return false;
+    }
   }
 
   final Hello machine;
@@ -78,9 +88,14 @@ public final class Pull {
     return pull;
   }
 
-  /** One grant's share of {@link #ONE_OFF_BYTES}. */
-  static int bytesFor(long slots, long ofSlots) {
-    return Math.clamp(ONE_OFF_BYTES * slots / ofSlots, 1, ONE_OFF_BYTES);
+  /** One grant's share of the bytes that it asks for at a time. */
+  int bytesFor(long slots, long ofSlots) {
+    return oneOff
+        ? Math.clamp(ONE_OFF_BYTES * slots / ofSlots, 1, ONE_OFF_BYTES)
+        : Math.clamp(
+            STANDING_BYTES * slots / Math.max(1, machine.getSlots()),
+            LEAST_STANDING_BYTES,
+            STANDING_BYTES);
   }
 
   public void addRoom(long moreSlots, long moreMemoryMib, long moreSuspects) {

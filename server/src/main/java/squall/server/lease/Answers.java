@@ -1,6 +1,7 @@
 package squall.server.lease;
 
 import com.google.protobuf.ByteString;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,11 @@ final class Answers {
     if (leaseBytes > MAX_LEASE_BYTES) {
       flush();
     }
+  }
+
+  /** Whether much that was sent has yet to leave this server. */
+  boolean areBackedUp() {
+    return worker instanceof ServerCallStreamObserver<ServerMessage> call && !call.isReady();
   }
 
   /** Counts one more answer to come. */

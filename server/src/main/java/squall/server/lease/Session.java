@@ -175,7 +175,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   }
 
   /** The pull lapses when a renewal is missed, or a dead machine would go on being given jobs. */
-  private void updatePull() {
+  void updatePull() {
     if (!takesJobs()) {
       sessions.dispatcher.close(pull);
       settled();
@@ -195,6 +195,11 @@ public final class Session implements Pull.Taker, Credits.Asker {
       return;
     }
     answers.add(leases);
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return answers.areBackedUp();
   }
 
   @Override

@@ -38,6 +38,7 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     this.worker = worker;
     if (worker instanceof ServerCallStreamObserver<ServerMessage> call) {
       call.setOnCancelHandler(this::onCompleted);
+      call.setOnReadyHandler(this::onReady);
       call.disableAutoRequest();
     }
     readOn();
@@ -74,6 +75,13 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     } else if (!refused) {
       refused = true;
       worker.onCompleted();
+    }
+  }
+
+  private void onReady() {
+    Session open = session;
+    if (open != null) {
+      sessions.mailbox.execute(open::updatePull);
     }
   }
 
