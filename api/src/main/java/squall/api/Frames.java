@@ -6,7 +6,7 @@ package squall.api;
  *
  * <p>A connection begins with its protocol's name: by ALPN under TLS, and otherwise as its first
  * bytes. Then each frame is a 32-bit length of its payload, a 32-bit number that the client gave
- * the call, a byte for its kind, and the payload.
+ * the call, a byte for its kind, and the payload. Opening a number in use ends the connection.
  */
 public final class Frames {
   /** A worker's connection, which a server keeps on threads that callers never use. */

@@ -71,6 +71,11 @@ public final class Refusal extends RuntimeException {
         Kind.UNAVAILABLE, cause + " This call may or may not be saved.", meanWaitMs, random);
   }
 
+  /** For a server that has no room for a caller, whom another may have room for. */
+  public static Refusal busy(String cause, int meanWaitMs, RandomGenerator random) {
+    return hinted(Kind.UNAVAILABLE, cause, meanWaitMs, random);
+  }
+
   private static Refusal hinted(Kind kind, String text, int meanWaitMs, RandomGenerator random) {
     int waitMs = meanWaitMs / 2 + random.nextInt(meanWaitMs) + 1;
     return new Refusal(kind, text + " Repeat it in " + waitMs + " ms.", waitMs);

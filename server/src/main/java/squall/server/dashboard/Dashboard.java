@@ -12,6 +12,9 @@ public final class Dashboard {
   private static final String OWN_FILES = "squall/dashboard";
   private static final String CHART_FILES = "META-INF/resources/webjars/uplot/1.6.30/dist";
 
+  /** All are served from memory: Armeria leaks a buffer if a caller leaves amid a streamed file. */
+  private static final int CACHED_BYTES = 1 << 20;
+
   /** Nothing is fetched from elsewhere, and no text can become a script. */
   private static final HttpHeaders HEADERS =
       HttpHeaders.of(
@@ -29,7 +32,7 @@ public final class Dashboard {
             .cacheControl(ServerCacheControl.DISABLED)
             .build();
     server
-        .service("/", page.asService())
+        .service("/", HttpFile.ofCached(page, CACHED_BYTES).asService())
         .serviceUnder("/ui/uplot", files(CHART_FILES))
         .serviceUnder("/ui", files(OWN_FILES));
   }
@@ -37,6 +40,7 @@ public final class Dashboard {
   /** Jars are built with fixed dates, which would make a browser keep an older version's files. */
   private static FileService files(String folder) {
     return FileService.builder(Dashboard.class.getClassLoader(), folder)
+        .maxCacheEntrySizeBytes(CACHED_BYTES)
         .addHeaders(HEADERS)
         .cacheControl(ServerCacheControl.DISABLED)
         .build();

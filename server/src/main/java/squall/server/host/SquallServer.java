@@ -40,6 +40,7 @@ public final class SquallServer {
   private final Loop loop;
   private final Node node;
   private final Front front;
+  private final Tokens tokens;
   private final ApiServer api;
 
   /** Nothing is short of room until the node has measured it. */
@@ -70,7 +71,7 @@ public final class SquallServer {
     node.setDiskReserve(config.diskReserveBytes());
     front = Front.start(platform.newLoop("front"), node, frontConfig).join();
     loop = platform.newLoop("host");
-    Tokens tokens = new Tokens(node, loop);
+    tokens = new Tokens(node, loop);
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     api = new ApiServer(apiOptions(config, tls, platform.cores()), threads(), tokens, registry);
 
@@ -125,6 +126,7 @@ public final class SquallServer {
   }
 
   private void watch() {
+    tokens.keepFresh();
     api.expelRevoked();
     watchDisk();
     if (!announced && node.caughtUp()) {

@@ -54,7 +54,7 @@ class AdminOnceTest {
         .isEqualTo(Status.Code.FAILED_PRECONDITION);
     assertThat(codeOf("CreateToken", ci.setSecret("hunter2")))
         .isEqualTo(Status.Code.INVALID_ARGUMENT);
-    assertThat(names()).containsExactly("admin", "ci");
+    assertThat(names()).containsExactly("tester", "admin", "ci");
   }
 
   @Test
@@ -64,6 +64,6 @@ class AdminOnceTest {
     server.call("RevokeToken", RevokeTokenRequest.newBuilder().setName("ci"), Done.class);
 
     assertThat(codeOf("CreateToken", ci)).isEqualTo(Status.Code.FAILED_PRECONDITION);
-    assertThat(names()).containsExactly("admin");
+    assertThat(names()).containsExactly("tester", "admin");
   }
 }

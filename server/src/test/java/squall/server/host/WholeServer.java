@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.api.Role;
 import squall.api.Token;
 import squall.platform.Loop;
 import squall.platform.Platform;
@@ -36,6 +37,7 @@ import squall.server.Front;
 import squall.server.TestCluster;
 import squall.server.call.Caller;
 import squall.server.host.http.AsJson;
+import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
 
 /**
@@ -47,11 +49,16 @@ final class WholeServer {
   private static final long PATIENCE_MS = 400_000;
   private static final Token CALLER = Token.newBuilder().setName("tester").build();
 
+  private static final String SECRET = TokenTable.newSecret();
+  private static final TokenTable FOUNDING =
+      TokenTable.EMPTY.with(CALLER.toBuilder().setRole(Role.ROLE_ADMIN).setSecret(SECRET).build());
+
   final Divergences divergences = new Divergences("a");
 
   private final World world;
   private final Host host;
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new TreeMap<>();
+  private Tokens.@Nullable Pass pass;
 
   WholeServer(long seed) throws IOException {
     world = new World(seed);
@@ -86,7 +93,9 @@ final class WholeServer {
   /** Sends messages as gRPC does, and hangs up if the call is still open after a while. */
   Call<?, ?> send(String method, List<Message> requests, long patienceMs) {
     Call<?, ?> call = new Call<>(method(method));
-    Context.current().withValue(Caller.TOKEN, CALLER).run(() -> call.run(requests, patienceMs));
+    Context.current()
+        .withValues(Caller.TOKEN, CALLER, Tokens.CALLER, pass)
+        .run(() -> call.run(requests, patienceMs));
     Status status = call.status;
     if (status != null
         && List.of(Status.Code.INTERNAL, Status.Code.UNKNOWN).contains(status.getCode())) {
@@ -101,7 +110,7 @@ final class WholeServer {
     Server self = new Server("a", "http://a:2", host.address(), "");
     NodeConfig config = new NodeConfig("test", "a", List.of(self), PARTITIONS, 1);
     if (platform.disk().list().isEmpty()) {
-      Node.found(platform.disk(), config, Map.of());
+      Node.found(platform.disk(), config, Map.of(TokenTable.SETTING, FOUNDING.stored()));
     }
     Node node =
         Node.start(
@@ -114,7 +123,9 @@ final class WholeServer {
     world.runFor(3_000);
     Loop loop = platform.newLoop("host");
     List<BindableService> services = new ArrayList<>(front.join().services());
-    services.add(new AdminService(node, new Tokens(node, loop), loop, false, () -> 0, divergences));
+    Tokens tokens = new Tokens(node, loop);
+    pass = tokens.recognise("Bearer " + SECRET, loop).getNow(pass);
+    services.add(new AdminService(node, tokens, loop, false, () -> 0, divergences));
     for (BindableService service : services) {
       for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
         methods.put(

@@ -44,6 +44,7 @@ import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
 import squall.server.host.transport.BatchedReads;
 import squall.server.host.transport.CallGuard;
+import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Connections;
 import squall.server.host.transport.Endpoint;
 
@@ -99,9 +100,7 @@ public final class ApiServer implements AutoCloseable {
             threads.services(),
             options.callBytes(),
             options.unsentBytes() / options.threads());
-    routes =
-        new HttpRoutes(
-            guard, tokens, new JsonExchange.SideThreads(sideThread, threads.background()));
+    routes = new HttpRoutes(guard, new JsonExchange.SideThreads(sideThread, threads.background()));
     workerLoops.forEach(loop -> loop.execute(new BatchedReads(loop, guard::openStreams)));
     gauge("squall.connections", "Clients' connections.", connections::open);
     gauge(
@@ -210,9 +209,9 @@ public final class ApiServer implements AutoCloseable {
             tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
         .workerGroup(callerLoops, false)
         .childChannelPipelineCustomizer(this::adapt)
-        // Calls bound their own bodies, and their own time.
-        .maxRequestLength(0)
-        .requestTimeoutMillis(0)
+        // For what is no call, and so is charged to no budget.
+        .maxRequestLength(OpenRequests.BYTES_EACH)
+        .requestTimeout(Duration.ofSeconds(60))
         // A vanished machine never closes its connection, but it fails to answer a ping.
         .pingInterval(Duration.ofSeconds(30))
         .idleTimeout(Duration.ofSeconds(90))
@@ -235,7 +234,9 @@ public final class ApiServer implements AutoCloseable {
     // A reply's headers, body and trailers then share one TLS record and one packet.
     pipeline.addAfter(
         aboveTls, null, new FlushConsolidationHandler(DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
-    pipeline.addAfter(aboveTls, null, guard.attachTo(pipeline.channel()).input());
+    ClientConnection connection = guard.attachTo(pipeline.channel());
+    pipeline.addAfter(aboveTls, null, new OpenRequests(pipeline.channel(), connection));
+    pipeline.addAfter(aboveTls, null, connection.input());
   }
 
   private static void await(BooleanSupplier condition, Duration limit) {

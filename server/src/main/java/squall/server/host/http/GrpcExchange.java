@@ -37,6 +37,12 @@ final class GrpcExchange extends HttpExchange {
   private static final HttpHeaders SUCCESS = HttpHeaders.of(GrpcHeaderNames.GRPC_STATUS, "0");
   private static final CompletableFuture<?> ENCODED = CompletableFuture.completedFuture(true);
 
+  /**
+   * The rest of a refused request is read away for this long. A reset that follows the status at
+   * once makes some clients report CANCELLED instead.
+   */
+  private static final int DRAIN_MS = 2_000;
+
   private final HttpResponseWriter response = HttpResponse.streaming();
   private boolean begun;
 
@@ -61,6 +67,7 @@ final class GrpcExchange extends HttpExchange {
 
   GrpcExchange(ServiceRequestContext context, Endpoint endpoint) {
     super(context, endpoint);
+    context.setRequestAutoAbortDelayMillis(DRAIN_MS);
   }
 
   @Override
@@ -71,6 +78,11 @@ final class GrpcExchange extends HttpExchange {
   @Override
   void read(ByteBuf bytes) {
     reader.read(bytes);
+  }
+
+  @Override
+  void discard() {
+    reader.skipRest();
   }
 
   @Override
@@ -94,7 +106,8 @@ final class GrpcExchange extends HttpExchange {
   /** A refusal is trailers alone, which tells a stock client that it may repeat the call. */
   @Override
   public void end(Status status, Metadata trailers, Runnable sent) {
-    reader.skipRest();
+    discard();
+    listen();
     HttpHeadersBuilder headers = begun ? HttpHeaders.builder() : HEADERS.toBuilder();
     headers.addInt(GrpcHeaderNames.GRPC_STATUS, status.getCode().value()).endOfStream(true);
     if (status.getDescription() != null) {

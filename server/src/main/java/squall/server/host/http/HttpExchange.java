@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import squall.server.call.Calls;
-import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Endpoint;
 import squall.server.host.transport.Exchange;
@@ -23,14 +22,12 @@ import squall.server.host.transport.IncomingCall;
 
 /** One call over HTTP. Its body is read only once the call is let in. Its event loop owns it. */
 abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
-  /** Armeria's state for an open request, as measured. */
-  private static final int OVERHEAD_BYTES = 10 << 10;
-
   final ServiceRequestContext context;
   final EventLoop loop;
   final Channel channel;
   final IncomingCall call;
   private @Nullable Runnable whenOver;
+  private boolean listening;
 
   HttpExchange(ServiceRequestContext context, Endpoint endpoint) {
     this.context = context;
@@ -43,11 +40,14 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
 
   abstract void read(ByteBuf bytes);
 
-  final HttpResponse serve(TokenCheck tokens) {
+  /** Lets go of a request that will not be needed. It may be called more than once. */
+  abstract void discard();
+
+  final HttpResponse serve() {
     var _ = context.log().whenComplete().thenRun(this::over);
     String header = context.request().headers().get(HttpHeaderNames.AUTHORIZATION);
     Calls.whenDone(
-        tokens.recognise(header, loop),
+        ClientConnection.of(channel).recognise(header),
         pass -> {
           if (call.open(pass)) {
             opened();
@@ -58,7 +58,15 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
   }
 
   void opened() {
-    context.request().subscribe(this, loop, SubscriptionOption.WITH_POOLED_OBJECTS);
+    listen();
+  }
+
+  /** Begins to read the request, unless it has. */
+  final void listen() {
+    if (!listening) {
+      listening = true;
+      context.request().subscribe(this, loop, SubscriptionOption.WITH_POOLED_OBJECTS);
+    }
   }
 
   /** Runs a task once the response has left, or never will. */
@@ -71,6 +79,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
   }
 
   private void over() {
+    discard();
     call.cancel();
     if (whenOver != null) {
       whenOver.run();
@@ -79,7 +88,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
 
   @Override
   public final int overheadBytes() {
-    return OVERHEAD_BYTES;
+    return OpenRequests.BYTES_EACH;
   }
 
   @Override
@@ -98,6 +107,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
 
   @Override
   public final void onError(Throwable failure) {
+    discard();
     call.cancel();
   }
 }

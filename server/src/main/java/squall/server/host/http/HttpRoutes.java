@@ -23,7 +23,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import squall.server.call.Calls;
 import squall.server.host.security.Access;
-import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Endpoint;
@@ -34,7 +33,6 @@ final class HttpRoutes {
       MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
   private final CallGuard guard;
-  private final TokenCheck tokens;
   private final JsonExchange.SideThreads side;
 
   /** Callers that come while it is being made share it. */
@@ -56,16 +54,16 @@ final class HttpRoutes {
     }
   }
 
-  HttpRoutes(CallGuard guard, TokenCheck tokens, JsonExchange.SideThreads side) {
+  HttpRoutes(CallGuard guard, JsonExchange.SideThreads side) {
     this.guard = guard;
-    this.tokens = tokens;
     this.side = side;
   }
 
   /** As gRPC and, unless it is a stream, as JSON at the path that the .proto gives. */
   void addCall(ServerBuilder builder, Endpoint endpoint) {
-    HttpService grpc = (context, _) -> new GrpcExchange(context, endpoint).serve(tokens);
-    builder.service(
+    HttpService grpc = (context, _) -> new GrpcExchange(context, endpoint).serve();
+    add(
+        builder,
         Route.builder().exact("/" + endpoint.method().getFullMethodName()).build(),
         endpoint.isStream() ? grpc : new WholeReplies(grpc));
     if (!endpoint.isStream()) {
@@ -75,13 +73,18 @@ final class HttpRoutes {
               .getMethodDescriptor()
               .getOptions()
               .getExtension(AnnotationsProto.http);
-      builder.service(
+      add(
+          builder,
           rule.hasGet()
               ? Route.builder().methods(HttpMethod.GET).path(rule.getGet()).build()
               : Route.builder().methods(HttpMethod.POST).path(rule.getPost()).build(),
-          new WholeReplies(
-              (context, _) -> new JsonExchange(context, endpoint, side).serve(tokens)));
+          new WholeReplies((context, _) -> new JsonExchange(context, endpoint, side).serve()));
     }
+  }
+
+  /** A call bounds its own body, and its own time. */
+  private static void add(ServerBuilder builder, Route route, HttpService call) {
+    builder.route().addRoute(route).maxRequestLength(0).requestTimeoutMillis(0).build(call);
   }
 
   void addHealth(ServerBuilder builder, BooleanSupplier healthy) {
@@ -103,16 +106,22 @@ final class HttpRoutes {
             HttpResponse.of(
                 (open ? CompletableFuture.completedFuture(true) : mayReadMetrics(context))
                     .thenCompose(_ -> scrape(metrics))
-                    .thenApply(text -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, text))
+                    .thenApplyAsync(text -> weighed(context, text), context.eventLoop())
                     .exceptionally(
                         failure -> JsonReplies.refusal(Calls.toStatus(Calls.cause(failure))))));
   }
 
+  private static HttpResponse weighed(ServiceRequestContext context, HttpData text) {
+    OpenRequests requests = OpenRequests.of(requireNonNull(context.log().partial().channel()));
+    requests.addBody(text.length());
+    var _ = context.log().whenComplete().thenRun(() -> requests.addBody(-text.length()));
+    return HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, text);
+  }
+
   private CompletableFuture<?> mayReadMetrics(ServiceRequestContext context) {
     var connection = ClientConnection.of(requireNonNull(context.log().partial().channel()));
-    return tokens
-        .recognise(
-            context.request().headers().get(HttpHeaderNames.AUTHORIZATION), context.eventLoop())
+    return connection
+        .recognise(context.request().headers().get(HttpHeaderNames.AUTHORIZATION))
         .thenAccept(pass -> guard.check(connection, Access.METRICS, pass));
   }
 

@@ -110,12 +110,17 @@ final class JsonExchange extends HttpExchange {
 
   @Override
   public void end(Status status, Metadata trailers, Runnable sent) {
-    body = EMPTY;
     respond(JsonReplies.refusal(status, trailers), sent);
   }
 
-  private void respond(HttpResponse encoded, Runnable sent) {
+  @Override
+  void discard() {
+    body = EMPTY;
     var _ = channel.closeFuture().removeListener(onClose);
+  }
+
+  private void respond(HttpResponse encoded, Runnable sent) {
+    discard();
     response.complete(encoded);
     whenOver(sent);
   }

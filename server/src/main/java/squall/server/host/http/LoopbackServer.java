@@ -75,6 +75,11 @@ public final class LoopbackServer implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> catchUp(Executor later) {
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
     public ByteString asStored() {
       return ByteString.EMPTY;
     }

@@ -12,6 +12,12 @@ public interface TokenCheck {
 
   boolean isRevoked(Tokens.Pass pass);
 
+  /**
+   * Completes once {@link #isRevoked} is up to date, or after a second: then with false if this
+   * server is cut off. An answer that is not ready at once comes on {@code later}.
+   */
+  CompletableFuture<Boolean> catchUp(Executor later);
+
   /** It changes whenever a token is made or revoked. */
   @Nullable ByteString asStored();
 }

@@ -1,6 +1,8 @@
 package squall.server.host.security;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,9 +26,17 @@ public final class Tokens implements TokenCheck {
   /** Strangers can cause refreshes, so there are at most twenty a second, shared by all. */
   private static final long REFRESH_GAP_MS = 50;
 
+  /** A copy that was confirmed this long ago may lack a revocation. */
+  private static final long FRESH_MS = 1_000;
+
+  private static final long CATCH_UP_MS = 1_000;
+
   private static final int MAX_WAITING = 4_096;
   private static final int CHANGE_ATTEMPTS = 5;
   private static final String SCHEME = "Bearer ";
+
+  /** The pass of the call that a service is being given. */
+  public static final Context.Key<Pass> CALLER = Context.key("pass");
 
   /** A recognised token. */
   public record Pass(String hash, Token token) {}
@@ -38,6 +48,9 @@ public final class Tokens implements TokenCheck {
   private final SharedRead<Parsed> refresh = new SharedRead<>(this::refreshOnce);
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
   private volatile Parsed parsed = new Parsed(null, TokenTable.EMPTY);
+
+  /** When the last refresh that succeeded was asked for. */
+  private volatile long confirmedMs = Long.MIN_VALUE / 2;
 
   public Tokens(Cluster cluster, Loop loop) {
     this.cluster = cluster;
@@ -73,6 +86,32 @@ public final class Tokens implements TokenCheck {
   }
 
   @Override
+  public CompletableFuture<Boolean> catchUp(Executor later) {
+    if (loop.nowMs() - confirmedMs < FRESH_MS) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return CompletableFuture.completedFuture(true)
+        .thenComposeAsync(
+            _ ->
+                latest()
+                    .handle((_, failure) -> failure == null)
+                    .applyToEither(Calls.after(loop, CATCH_UP_MS).thenApply(_ -> false), ok -> ok),
+            loop)
+        .thenApplyAsync(refreshed -> refreshed || hearsMostServers(), later);
+  }
+
+  /** Call it on the loop a few times a second, so that {@link #catchUp} seldom has to wait. */
+  public void keepFresh() {
+    var _ = refresh.get();
+  }
+
+  /** Servers pass newer settings to those that they hear, with or without a leader. */
+  private boolean hearsMostServers() {
+    List<Cluster.Member> servers = cluster.members();
+    return servers.stream().filter(Cluster.Member::reachable).count() > servers.size() / 2;
+  }
+
+  @Override
   public @Nullable ByteString asStored() {
     return current().stored();
   }
@@ -90,6 +129,20 @@ public final class Tokens implements TokenCheck {
   /** The same, but a repeat of a change that was made edits nothing. */
   public CompletableFuture<TokenTable> change(Stamp stamp, UnaryOperator<TokenTable> edit) {
     return change(stamp, edit, CHANGE_ATTEMPTS);
+  }
+
+  /** The same, only if the table that it replaces still holds the editor's token. */
+  public CompletableFuture<TokenTable> change(
+      Pass editor, Stamp stamp, UnaryOperator<TokenTable> edit) {
+    return change(
+        stamp,
+        table -> {
+          if (table.find(editor.hash()) == null) {
+            throw revoked();
+          }
+          return edit.apply(table);
+        },
+        CHANGE_ATTEMPTS);
   }
 
   private CompletableFuture<TokenTable> change(
@@ -137,8 +190,13 @@ public final class Tokens implements TokenCheck {
   private CompletableFuture<Parsed> refreshOnce() {
     return Calls.after(loop, REFRESH_GAP_MS)
         .thenCompose(
-            _ -> Calls.<Answer>ask(done -> cluster.refreshSettings(REFRESH_TIMEOUT_MS, loop, done)))
-        .thenApply(outcome -> ifDone(outcome, current()));
+            _ -> {
+              long askedMs = loop.nowMs();
+              return Calls.<Answer>ask(
+                      done -> cluster.refreshSettings(REFRESH_TIMEOUT_MS, loop, done))
+                  .thenApply(outcome -> confirmedMs = ifDone(outcome, askedMs));
+            })
+        .thenApply(_ -> current());
   }
 
   private Parsed current() {
@@ -161,6 +219,10 @@ public final class Tokens implements TokenCheck {
 
   private static Refusal outOfReach(String reason) {
     return Kind.UNAVAILABLE.because("The cluster's list of tokens is out of reach. " + reason);
+  }
+
+  public static Refusal revoked() {
+    return Kind.UNAUTHENTICATED.because("The token was revoked.");
   }
 
   private static Refusal unknown() {

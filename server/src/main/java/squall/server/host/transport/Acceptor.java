@@ -18,9 +18,12 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslContext;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
 
@@ -51,16 +54,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int LONGEST_WAIT_MS = 750;
 
   private static final ByteBuf HTTP_2 = name("PRI ");
-  private static final ByteBuf BUSY =
-      name(
-          """
-          HTTP/1.1 503 Service Unavailable\r
-          content-type: application/json\r
-          connection: close\r
-          \r
-          {"code": "UNAVAILABLE", "message": "This server has more new connections than it can \
-          take. This call was not saved. Use another server, or repeat it."}
-          """);
+
+  /** With different hints, so that those who are turned away do not return together. */
+  private static final List<ByteBuf> BUSY =
+      IntStream.range(0, 64).mapToObj(step -> busy(500 + 24 * step)).toList();
 
   /** One TLS record for each turn of a loop, or one connection's calls could fill seconds. */
   private static final RecvByteBufAllocator ONE_RECORD =
@@ -101,8 +98,26 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
     connections.opened(channel, listener.channel().eventLoop());
   }
 
+  private Runnable showedToken(Channel channel) {
+    return () -> connections.showedToken(channel);
+  }
+
   private static ByteBuf name(String protocol) {
     return Unpooled.unreleasableBuffer(Unpooled.copiedBuffer(protocol, US_ASCII));
+  }
+
+  private static ByteBuf busy(int hintMs) {
+    return name(
+        """
+        HTTP/1.1 503 Service Unavailable\r
+        content-type: application/json\r
+        retry-after: %d\r
+        connection: close\r
+        \r
+        {"code": "UNAVAILABLE", "message": "This server has more new connections than it can \
+        take. This call was not saved. Use another server, or repeat it.", "retryAfterMs": %d}
+        """
+            .formatted(Math.ceilDiv(hintMs, 1_000), hintMs));
   }
 
   /** The connections that wait for a handshake on one group of loops. */
@@ -181,7 +196,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         turnedAway = true;
         channel.config().setAutoRead(true);
         channel
-            .writeAndFlush(BUSY.duplicate())
+            .writeAndFlush(BUSY.get(ThreadLocalRandom.current().nextInt(BUSY.size())).duplicate())
             .addListener(
                 _ -> {
                   var _ = ((DuplexChannel) channel).shutdownOutput();
@@ -247,6 +262,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
         channel.config().setAutoRead(true);
         ClientConnection connection = guard.attachTo(channel);
         connection.noRoom = admitted ? null : CallGuard.full(connections.limit(), "connections");
+        connection.whenKnown = showedToken(channel);
         if (framed) {
           serveFrames(connection);
         }

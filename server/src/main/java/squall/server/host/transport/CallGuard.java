@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
 import squall.server.host.security.Access;
@@ -21,7 +22,7 @@ import squall.server.host.security.Tokens;
 /** What all event loops share in letting calls in: the tokens, the budgets and the counts. */
 public final class CallGuard {
   /** A worker's stream costs a fraction of this, so the heap's size bounds their number. */
-  private static final int STREAM_BYTES = 16 << 10;
+  static final int STREAM_BYTES = 16 << 10;
 
   private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / STREAM_BYTES;
 
@@ -49,7 +50,10 @@ public final class CallGuard {
     this.tokens = tokens;
     this.serviceLoops = serviceLoops;
     this.unsentBytesPerLoop = unsentBytesPerLoop;
-    budgets = Stream.generate(() -> new Budget(callBytes)).limit(CallClass.PAGE.rank + 1).toList();
+    budgets =
+        IntStream.range(0, CallClass.BUDGETS)
+            .mapToObj(each -> new Budget(each == CallClass.ADMINISTRATION.budget ? 0 : callBytes))
+            .toList();
   }
 
   /** The state of a connection that has reached its event loop. */
@@ -64,7 +68,7 @@ public final class CallGuard {
       throw stopping();
     }
     if (tokens.isRevoked(pass)) {
-      throw revoked();
+      throw Tokens.revoked();
     }
     access.check(pass.token());
     if (connection.noRoom != null) {
@@ -72,11 +76,12 @@ public final class CallGuard {
     }
   }
 
-  /** Ends the streams and waiting calls of tokens that were revoked after they came in. */
+  /** Ends the calls of tokens that were revoked after they came in, but for changes under way. */
   public void expelRevoked() {
     ByteString now = tokens.asStored();
     if (!Objects.equals(now, tokensChecked)) {
       tokensChecked = now;
+      budgets.forEach(budget -> budget.closeAccounts(tokens::isRevoked));
       loops.values().forEach(loop -> loop.forEachCall(IncomingCall::checkToken));
     }
   }
@@ -116,7 +121,7 @@ public final class CallGuard {
   }
 
   Budget budgetOf(CallClass callClass) {
-    return budgets.get(callClass.rank);
+    return budgets.get(callClass.budget);
   }
 
   private CallLoop loopOf(EventLoop thread) {
@@ -124,13 +129,19 @@ public final class CallGuard {
         thread, _ -> new CallLoop(thread, this, serviceLoops, unsentBytesPerLoop));
   }
 
-  static Refusal revoked() {
-    return Refusal.Kind.UNAUTHENTICATED.because("The token was revoked.");
+  static Refusal cutOff() {
+    return Refusal.Kind.UNAVAILABLE.because(
+        "This server does not hear a majority of the servers, so it cannot tell if the token still"
+            + " holds. This call was not saved. Use another server; `squall cluster status` may say"
+            + " more.");
   }
 
   static Refusal catchingUp() {
-    return Refusal.Kind.UNAVAILABLE.because(
-        "This server is busy catching up. This call was not saved. Use another server.");
+    return busy("This server is busy catching up. This call was not saved. Use another server.");
+  }
+
+  private static Refusal busy(String cause) {
+    return Refusal.busy(cause, ReadyRefusals.MEAN_HINT_MS, ThreadLocalRandom.current());
   }
 
   private static Refusal stopping() {
@@ -139,7 +150,7 @@ public final class CallGuard {
 
   /** "Unavailable" rather than "overloaded", since that makes a client try the next server. */
   static Refusal full(long limit, String what) {
-    return Refusal.Kind.UNAVAILABLE.because(
+    return busy(
         "This server holds %d %s, its limit. Use another server, or add one."
             .formatted(limit, what));
   }

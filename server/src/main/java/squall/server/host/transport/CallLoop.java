@@ -28,9 +28,17 @@ final class CallLoop {
   /** A call passes the loops several times, so with slower rounds it takes about a second. */
   private static final int SLOW_ROUND_MS = 200;
 
+  /** However small the heap, a browser's or a busy client's answers on their way must fit. */
+  private static final long LEAST_UNCHARGED_BYTES = 2 << 20;
+
   final EventLoop thread;
   final CallGuard guard;
   final UnsentReplies unsent;
+
+  /** Of connections that have shown no valid token, and of those that have. */
+  final UnchargedMemory ofStrangers;
+
+  final UnchargedMemory ofKnown;
   final Set<IncomingCall> open = new HashSet<>();
   private final List<? extends Executor> serviceLoops;
   private final Map<CallClass, CallQueue> queues = new EnumMap<>(CallClass.class);
@@ -46,6 +54,9 @@ final class CallLoop {
     this.guard = guard;
     this.serviceLoops = serviceLoops;
     unsent = new UnsentReplies(unsentBytes);
+    long strangersBytes = Math.max(LEAST_UNCHARGED_BYTES, unsentBytes / 8);
+    ofStrangers = new UnchargedMemory(strangersBytes);
+    ofKnown = new UnchargedMemory(4 * strangersBytes);
     for (CallClass callClass : CallClass.values()) {
       queues.put(callClass, new CallQueue(callClass));
     }
@@ -83,7 +94,7 @@ final class CallLoop {
     dispatchDue = false;
     for (CallQueue queue : queues.values()) {
       queue.dispatch();
-      if (!makesWay(queue) && queue.resumeOne()) {
+      if (queue.resumeOne(this)) {
         wake();
       }
       if (queue.needsCredit()) {
@@ -94,11 +105,6 @@ final class CallLoop {
         var _ = thread.schedule(this::expire, EXPIRE_MS, MILLISECONDS);
       }
     }
-  }
-
-  /** A heavy reader's next calls would take the processor that waiting changes need. */
-  private boolean makesWay(CallQueue queue) {
-    return queue.isForReads() && queueOf(CallClass.CHANGE).holdsUpLightCallers();
   }
 
   /** Whether the last round or the present one is slow. Asking keeps rounds going. */
@@ -140,7 +146,7 @@ final class CallLoop {
 
   private void expire() {
     expiryDue = false;
-    queues.values().forEach(queue -> queue.expire(nowMs(), makesWay(queue)));
+    queues.values().forEach(queue -> queue.expire(nowMs()));
     wake();
   }
 }

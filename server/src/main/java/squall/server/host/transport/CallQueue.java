@@ -15,7 +15,8 @@ import java.util.SequencedSet;
  * one that has been quiet goes first (start-time fair queueing).
  *
  * <p>Even a refusal costs something. So a connection that sends more than its share is left unread
- * until the queue is short again, unless it also carries calls that matter more.
+ * until the queue is short again, unless it also carries calls that matter more. The reads that it
+ * sent meanwhile are then refused, up to a ration, or they would pause it again and again.
  *
  * <p>Only a window of calls is in progress, so that a flood waits here, where others can pass it,
  * and not in a partition, where they cannot.
@@ -38,7 +39,12 @@ final class CallQueue {
   /** Below this length, paused connections are read again. */
   private static final int SHORT = 128;
 
-  /** Each pause that soon follows another may last twice as long. */
+  /** The refusals that each second of a pause earns, shared by all that are paused. */
+  private static final int RATION_FOR_ALL = 4_000;
+
+  private static final int LEAST_RATION = 100;
+
+  /** A pause may last twice as long as one just before, if the connection kept on flooding. */
   private static final int FIRST_PAUSE_MS = 125;
 
   private static final int LONGEST_PAUSE_MS = 8_000;
@@ -88,10 +94,16 @@ final class CallQueue {
 
   void add(IncomingCall call) {
     call.queuedMs = CallLoop.nowMs();
+    Flow flow = flowOf(call.connection);
+    if (flow.calls.size() >= CALLS_TO_PAUSE - 1
+        && !wouldResume(call.loop)
+        && flow.useRation(call.queuedMs)) {
+      call.fail(callClass.tooMany.pick());
+      return;
+    }
     if (waiting++ == 0 && paused.isEmpty()) {
       emptyMs = call.queuedMs;
     }
-    Flow flow = flowOf(call.connection);
     if (flow.calls.isEmpty()) {
       flow.turn = Math.max(flow.turn, turn);
       enlist(flow, call.queuedMs);
@@ -141,7 +153,7 @@ final class CallQueue {
   }
 
   /** Whether calls wait that are no part of a flood. */
-  boolean holdsUpLightCallers() {
+  private boolean holdsUpLightCallers() {
     return !flows.isEmpty();
   }
 
@@ -176,37 +188,44 @@ final class CallQueue {
   }
 
   /** Reads one more connection if there is room for its calls, and says whether it did. */
-  boolean resumeOne() {
-    if (paused.isEmpty() || waiting >= SHORT) {
+  boolean resumeOne(CallLoop loop) {
+    if (paused.isEmpty() || !wouldResume(loop)) {
       return false;
     }
     paused.getFirst().resume();
     return true;
   }
 
-  /**
-   * Refuses the calls that have waited too long, and ends the pauses that have. While it makes way
-   * for another class, every pause lasts as long as any may.
-   */
-  void expire(long nowMs, boolean makesWay) {
+  /** A heavy reader's next calls would take the processor that waiting changes need. */
+  private boolean wouldResume(CallLoop loop) {
+    return waiting < SHORT
+        && !(isForReads() && loop.queueOf(CallClass.CHANGE).holdsUpLightCallers());
+  }
+
+  /** Refuses the calls that have waited too long, and ends the pauses that have. */
+  void expire(long nowMs) {
     for (Flow flow : Iterables.concat(flows, heavyFlows)) {
       while (!flow.calls.isEmpty()
           && nowMs - flow.calls.getFirst().queuedMs > callClass.longestWaitMs) {
         waiting--;
         flow.calls.remove().fail(callClass.tooMany.pick());
-        flow.pause();
+        if (!isForReads()) {
+          flow.pause();
+        }
       }
     }
     flows.removeIf(flow -> flow.calls.isEmpty());
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());
+    int perSecond = Math.max(LEAST_RATION, RATION_FOR_ALL / Math.max(1, paused.size()));
     for (Flow flow : List.copyOf(paused)) {
-      if (nowMs - flow.pausedMs > (makesWay ? LONGEST_PAUSE_MS : flow.longestPauseMs)) {
-        flow.resume();
+      if (nowMs - flow.pausedMs > flow.longestPauseMs) {
+        flow.resumeWithRation(
+            isForReads() ? (nowMs - flow.pausedMs) * perSecond / 1_000 : 0, nowMs);
       }
     }
   }
 
-  boolean isForReads() {
+  private boolean isForReads() {
     return callClass.isRead();
   }
 
@@ -249,6 +268,11 @@ final class CallQueue {
     private int longestPauseMs;
     private boolean resting;
 
+    /** How many more of its calls may be refused in place of a pause, and since when. */
+    private long ration;
+
+    private long rationedMs = Long.MIN_VALUE / 2;
+
     private Flow(ClientConnection connection) {
       this.connection = connection;
       streams = new StreamLimit(connection.channel);
@@ -261,10 +285,12 @@ final class CallQueue {
     private void pause() {
       if (connection.mayPauseFor(callClass) && paused.add(this)) {
         long nowMs = CallLoop.nowMs();
-        longestPauseMs =
-            nowMs - pausedMs > 2L * LONGEST_PAUSE_MS
-                ? FIRST_PAUSE_MS
-                : Math.min(LONGEST_PAUSE_MS, 2 * longestPauseMs);
+        if (ration > 0 || nowMs - pausedMs > 2L * LONGEST_PAUSE_MS) {
+          longestPauseMs = FIRST_PAUSE_MS;
+        } else if (!isForReads() || rationedMs >= pausedMs) {
+          longestPauseMs = Math.min(LONGEST_PAUSE_MS, 2 * longestPauseMs);
+        }
+        ration = 0;
         pausedMs = nowMs;
         if (nowMs - emptyMs > LASTING_MS) {
           streams.lower();
@@ -272,6 +298,18 @@ final class CallQueue {
         connection.input.pause();
         connection.loop.wake();
       }
+    }
+
+    private void resumeWithRation(long refusals, long nowMs) {
+      ration = refusals;
+      rationedMs = nowMs;
+      resume();
+    }
+
+    private boolean useRation(long nowMs) {
+      boolean has = ration > 0 && nowMs - rationedMs < LASTING_MS;
+      ration -= has ? 1 : 0;
+      return has;
     }
 
     private void rest() {

@@ -3,12 +3,16 @@ package squall.server.host.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.util.AttributeKey;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
+import squall.server.host.security.Tokens;
 
 /** What one connection holds of the server's limits. Its event loop owns it. */
 public final class ClientConnection {
@@ -22,8 +26,8 @@ public final class ClientConnection {
   /** Set if it was accepted only to be told that the server has no room for it. */
   @Nullable Refusal noRoom;
 
-  /** Its bytes of each rank's budget. */
-  final long[] charged = new long[CallClass.PAGE.rank + 1];
+  /** Its bytes of each budget. */
+  final long[] charged = new long[CallClass.BUDGETS];
 
   final Map<CallClass, CallQueue.Flow> flows = new EnumMap<>(CallClass.class);
 
@@ -34,7 +38,14 @@ public final class ClientConnection {
   /** When it last took a reply, or began to owe one. */
   long tookReplyMs;
 
-  int unsentErrors;
+  /** Its workers' streams, which are bounded by their number. */
+  int streams;
+
+  /** Run when it first shows a valid token. */
+  Runnable whenKnown = () -> {};
+
+  private boolean known;
+  private LongSupplier protocolBytes = () -> 0;
 
   /** Of the most important call that it has carried. The accepting thread reads it too. */
   private volatile int bestRank = NO_RANK;
@@ -43,6 +54,7 @@ public final class ClientConnection {
     this.channel = channel;
     this.loop = loop;
     channel.attr(KEY).set(this);
+    channel.closeFuture().addListener(_ -> uncharged().forget(this));
   }
 
   public static ClientConnection of(Channel channel) {
@@ -57,6 +69,51 @@ public final class ClientConnection {
   /** For its pipeline, above TLS and below its protocol. */
   public ChannelHandler input() {
     return input;
+  }
+
+  /** Names what its protocol holds for requests and answers, charged or not. */
+  public void weighBy(LongSupplier bytes) {
+    protocolBytes = bytes;
+  }
+
+  /** Closes it, or others, if too much is held that no budget covers. */
+  public void weigh() {
+    uncharged().weigh(this);
+  }
+
+  /** Checks an Authorization header. A stranger is left unread while its token is looked up. */
+  public CompletableFuture<Tokens.Pass> recognise(@Nullable String header) {
+    CompletableFuture<Tokens.Pass> lookUp = loop.guard.tokens.recognise(header, loop.thread);
+    if (!known) {
+      var _ = lookUp.thenRun(this::becomeKnown);
+      if (!lookUp.isDone()) {
+        input.pause();
+        var _ = lookUp.whenCompleteAsync((_, _) -> input.resume(), loop.thread);
+      }
+    }
+    return lookUp;
+  }
+
+  private void becomeKnown() {
+    loop.ofStrangers.forget(this);
+    known = true;
+    whenKnown.run();
+  }
+
+  private UnchargedMemory uncharged() {
+    return known ? loop.ofKnown : loop.ofStrangers;
+  }
+
+  long unchargedBytes() {
+    ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
+    if (unwritten == null) {
+      return 0;
+    }
+    long covered = unsentBytes + (long) streams * CallGuard.STREAM_BYTES;
+    for (long bytes : charged) {
+      covered += bytes;
+    }
+    return Math.max(0, unwritten.totalPendingWriteBytes() + protocolBytes.getAsLong() - covered);
   }
 
   boolean isWorkers() {

@@ -6,7 +6,10 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import squall.platform.real.RocksStore;
@@ -14,7 +17,8 @@ import squall.platform.real.RocksStore;
 /**
  * Keeps clients' connections clear of the open-file limit. A few more are accepted for a moment, so
  * that they can be told to go elsewhere, or, if they are a worker's, take the place of a caller's.
- * Any thread may call.
+ * Those that have shown no valid token are bounded by the heap too, and make way for new ones. Any
+ * thread may call.
  */
 public final class Connections {
   private static final int MAX_OVER_LIMIT = 128;
@@ -24,6 +28,14 @@ public final class Connections {
 
   private static final long OVER_LIMIT_FOR_S = 3;
 
+  /** A connection's buffers and half-read headers take up to about a quarter of this. */
+  private static final long MAX_STRANGERS = Runtime.getRuntime().maxMemory() / (128 << 10);
+
+  /**
+   * A client that has a token has shown it by then. At the limit, one that has not loses its place.
+   */
+  private static final long STRANGERS_GRACE_MS = 3_000;
+
   private final int limit;
   private final AtomicInteger admitted = new AtomicInteger();
 
@@ -31,6 +43,9 @@ public final class Connections {
   private final SequencedSet<Channel> overLimit = new LinkedHashSet<>();
 
   private final SequencedSet<Channel> maybeCallers = new LinkedHashSet<>();
+
+  /** Admitted, with no valid token so far, and since when. Oldest first. */
+  private final SequencedMap<Channel, Long> strangers = new LinkedHashMap<>();
 
   public Connections(int limit) {
     this.limit = limit;
@@ -56,8 +71,17 @@ public final class Connections {
   }
 
   synchronized void opened(Channel channel, EventLoop timers) {
+    long nowMs = CallLoop.nowMs();
+    Map.Entry<Channel, Long> oldest = strangers.firstEntry();
+    boolean lingers = oldest != null && nowMs - oldest.getValue() > STRANGERS_GRACE_MS;
+    if (oldest != null
+        && (strangers.size() >= MAX_STRANGERS || (lingers && admitted.get() >= limit))) {
+      admitted.decrementAndGet();
+      evict(oldest.getKey());
+    }
     if (admitted.get() < limit) {
       admitted.incrementAndGet();
+      strangers.put(channel, nowMs);
       maybeCallers.add(channel);
     } else {
       if (overLimit.size() >= MAX_OVER_LIMIT) {
@@ -78,11 +102,23 @@ public final class Connections {
       Channel oldest = maybeCallers.removeFirst();
       if (!ClientConnection.carriesWorkersCalls(oldest)) {
         overLimit.remove(channel);
-        overLimit.add(oldest);
-        ClientConnection.drop(oldest);
+        strangers.put(channel, CallLoop.nowMs());
+        evict(oldest);
       }
     }
     return !overLimit.contains(channel);
+  }
+
+  synchronized void showedToken(Channel channel) {
+    strangers.remove(channel);
+  }
+
+  /** Closes one whose place has gone to another. */
+  private void evict(Channel channel) {
+    strangers.remove(channel);
+    maybeCallers.remove(channel);
+    overLimit.add(channel);
+    ClientConnection.drop(channel);
   }
 
   private synchronized void dropIfOverLimit(Channel channel) {
@@ -92,6 +128,7 @@ public final class Connections {
   }
 
   private synchronized void closed(Channel channel) {
+    strangers.remove(channel);
     maybeCallers.remove(channel);
     if (!overLimit.remove(channel)) {
       admitted.decrementAndGet();

@@ -31,9 +31,6 @@ public final class Endpoint {
   private static final Set<String> PAGED =
       Set.of("ListJobs", "GetJobs", "Failures", "ListActions", "GetGroup");
 
-  /** An operator needs it most during a storm of reads. */
-  private static final String OPERATORS_READ = "GetCluster";
-
   /** It reads what no user may, and must hold up no submission. */
   private static final String ADMINS_PAGES = "Backup";
 
@@ -46,6 +43,7 @@ public final class Endpoint {
   private final ServerMethodDefinition<Message, Message> definition;
   private final Message prototype;
   private final CallClass callClass;
+  private final boolean isUsersRead;
   private final MeterRegistry registry;
   private final Map<Status.Code, Counter> counters = new ConcurrentHashMap<>();
   private volatile @Nullable Timer timer;
@@ -57,9 +55,10 @@ public final class Endpoint {
     access = Access.of(method());
     var requests = (MethodDescriptor.PrototypeMarshaller<Message>) method().getRequestMarshaller();
     prototype = requireNonNull(requests.getMessagePrototype());
+    isUsersRead = Methods.isRead(method());
     if (LeasesGrpc.SERVICE_NAME.equals(method().getServiceName())) {
       callClass = CallClass.WORKER;
-    } else if (Methods.isRead(method()) && !access.action().equals(OPERATORS_READ)) {
+    } else if (isUsersRead) {
       callClass = PAGED.contains(access.action()) ? CallClass.PAGE : CallClass.READ;
     } else {
       callClass = access.action().equals(ADMINS_PAGES) ? CallClass.PAGE : CallClass.CHANGE;
@@ -81,12 +80,28 @@ public final class Endpoint {
 
   /** Whether it keeps leases, or lets an operator see why a server has not caught up. */
   boolean isVital() {
-    return method().equals(LeasesGrpc.getRenewMethod())
-        || AdminGrpc.SERVICE_NAME.equals(method().getServiceName());
+    return method().equals(LeasesGrpc.getRenewMethod()) || isAdministration();
   }
 
-  /** Whatever a worker asks, its jobs may be waiting for. */
+  private boolean isAdministration() {
+    return AdminGrpc.SERVICE_NAME.equals(method().getServiceName());
+  }
+
+  /** Whether a call that its service has begun may save something, even if it is then ended. */
+  boolean saves() {
+    return !isRead() && !isStream() && !method().equals(LeasesGrpc.getAcquireMethod());
+  }
+
+  /** Whether its token is held against the latest revocations. A lease never waits for that. */
+  boolean needsFreshToken() {
+    return callClass != CallClass.WORKER && !isUsersRead;
+  }
+
+  /** Whatever a worker asks, its jobs may be waiting for. An admin is needed most in a storm. */
   CallClass classFor(Role role) {
+    if (role == Role.ROLE_ADMIN && isAdministration() && callClass != CallClass.PAGE) {
+      return CallClass.ADMINISTRATION;
+    }
     return role == Role.ROLE_WORKER ? CallClass.WORKER : callClass;
   }
 

@@ -34,6 +34,10 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
   private static final int MAX_TEXT_BYTES = 1 << 10;
   private static final int CALL_OVERHEAD_BYTES = 2 << 10;
+
+  /** The memory for a frame that waits to be written, besides its bytes. */
+  private static final int FRAME_OVERHEAD_BYTES = 512;
+
   private static final int CALL_OFFSET = 4;
   private static final int KIND_OFFSET = 8;
 
@@ -52,11 +56,14 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
   private boolean usedSinceCheck;
   private boolean flushDue;
+  private boolean dropDue;
+  private long unwrittenFrames;
 
   FrameConnection(ClientConnection connection, Map<String, Endpoint> endpoints) {
     this.channel = connection.channel;
     this.connection = connection;
     this.endpoints = endpoints;
+    connection.weighBy(() -> unwrittenFrames * FRAME_OVERHEAD_BYTES);
     idleChecks = channel.eventLoop().scheduleWithFixedDelay(this::check, IDLE_S, IDLE_S, SECONDS);
   }
 
@@ -95,12 +102,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void recognise(String token) {
-    var lookUp = connection.loop.guard.tokens.recognise("Bearer " + token, channel.eventLoop());
-    pass = lookUp;
-    if (!lookUp.isDone()) {
-      connection.input.pause();
-      var _ = lookUp.whenCompleteAsync((_, _) -> connection.input.resume(), channel.eventLoop());
-    }
+    pass = connection.recognise("Bearer " + token);
     pong();
   }
 
@@ -111,7 +113,17 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void open(int id, String method, CompletableFuture<Tokens.Pass> token) {
+    if (calls.containsKey(id)) {
+      // Its answers could not be told from those of the call that has the number.
+      ClientConnection.drop(channel);
+      return;
+    }
     usedSinceCheck = true;
+    if (token.isCompletedExceptionally() && !dropDue) {
+      // The client's next connection has its token looked up afresh.
+      dropDue = true;
+      var _ = channel.eventLoop().schedule(() -> ClientConnection.drop(channel), 1, SECONDS);
+    }
     Endpoint endpoint = endpoints.get(method);
     FrameExchange exchange = new FrameExchange(id);
     if (endpoint == null) {
@@ -120,14 +132,9 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     IncomingCall call = IncomingCall.of(endpoint, connection, exchange);
-    IncomingCall replaced = calls.put(id, call);
-    if (replaced != null) {
-      replaced.cancel();
-    }
+    calls.put(id, call);
     if (token.isCompletedExceptionally()) {
       call.fail(Calls.cause(token.exceptionNow()));
-      // The client's next connection has its token looked up afresh.
-      var _ = channel.eventLoop().schedule(() -> ClientConnection.drop(channel), 1, SECONDS);
     } else {
       call.open(token.resultNow());
     }
@@ -158,7 +165,14 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
   /** Frames that are written in one turn of the loop share a TLS record and a packet. */
   private void write(ByteBuf frame, Runnable sent) {
-    channel.write(frame).addListener(_ -> sent.run());
+    unwrittenFrames++;
+    channel
+        .write(frame)
+        .addListener(
+            _ -> {
+              unwrittenFrames--;
+              sent.run();
+            });
     if (!flushDue) {
       flushDue = true;
       channel.eventLoop().execute(this::flush);

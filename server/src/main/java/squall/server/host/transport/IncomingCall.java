@@ -23,9 +23,6 @@ import squall.server.host.security.Tokens;
  */
 public abstract sealed class IncomingCall extends ServerCall<Message, Message>
     permits SingleCall, StreamCall {
-  /** A client with this many errors unread is reading nothing. */
-  private static final int MAX_UNSENT_ERRORS = 16_384;
-
   final Endpoint endpoint;
   final ClientConnection connection;
   final Exchange exchange;
@@ -43,6 +40,7 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
 
   private final long startNanos = System.nanoTime();
   private Tokens.@Nullable Pass pass;
+  private Budget.@Nullable Account account;
   private @Nullable Listener<Message> service;
   private volatile boolean cancelled;
 
@@ -66,6 +64,7 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
           loop.guard.check(connection, endpoint.access, recognised);
           pass = recognised;
           callClass = endpoint.classFor(recognised.token().getRole());
+          account = loop.guard.budgetOf(callClass).accountOf(recognised);
           connection.carries(callClass);
           loop.open.add(this);
           loop.guard.openCalls.increment();
@@ -130,26 +129,30 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
     return !ended;
   }
 
+  /** A change that has begun is left to end, since this refusal says that nothing was saved. */
   final void checkToken() {
-    if (loop.guard.tokens.isRevoked(requireNonNull(pass))) {
-      fail(CallGuard.revoked());
+    boolean maySave = service != null && endpoint.saves();
+    if (!maySave && loop.guard.tokens.isRevoked(requireNonNull(pass))) {
+      fail(Tokens.revoked());
     }
   }
 
   final boolean tryCharge(long more, long messageBytes) {
-    long held = connection.charged[callClass.rank] - charged;
-    if (!loop.guard.budgetOf(callClass).tryCharge(more, messageBytes, held)) {
+    long held = connection.charged[callClass.budget] - charged;
+    if (!requireNonNull(account).tryCharge(more, messageBytes, held)) {
       return false;
     }
     charged += more;
-    connection.charged[callClass.rank] += more;
+    connection.charged[callClass.budget] += more;
     return true;
   }
 
   final void refund(long bytes) {
     charged -= bytes;
-    connection.charged[callClass.rank] -= bytes;
-    loop.guard.budgetOf(callClass).refund(bytes);
+    connection.charged[callClass.budget] -= bytes;
+    if (account != null) {
+      account.refund(bytes);
+    }
   }
 
   /** Frees what the call holds, once nothing of it is left in memory. */
@@ -164,7 +167,12 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   final Listener<Message> startService(@Nullable Message onlyRequest) {
     Context caller =
         Context.ROOT.withValues(
-            Caller.TOKEN, requireNonNull(pass).token(), Caller.PAGE_BYTES, pageBytes);
+            Caller.TOKEN,
+            requireNonNull(pass).token(),
+            Caller.PAGE_BYTES,
+            pageBytes,
+            Tokens.CALLER,
+            pass);
     Context before = caller.attach();
     try {
       Listener<Message> started = endpoint.start(this);
@@ -192,16 +200,7 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   /** Ends the call with a status alone. */
   final void finish(Status status, Metadata trailers) {
     if (end(status.getCode())) {
-      if (++connection.unsentErrors > MAX_UNSENT_ERRORS) {
-        ClientConnection.drop(connection.channel);
-      }
-      exchange.end(
-          status,
-          trailers,
-          () -> {
-            connection.unsentErrors--;
-            release();
-          });
+      exchange.end(status, trailers, this::release);
     }
   }
 

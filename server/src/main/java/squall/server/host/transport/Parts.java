@@ -15,7 +15,7 @@ public final class Parts {
   /** Several for each of the most items that a call may hold, unless the heap is under 512 MiB. */
   public static final long MAX_VALUES = Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
 
-  /** A message within a message counts as this many values. */
+  /** A message within a message counts as this many values, and so does an unknown field. */
   public static final int MESSAGE_WEIGHT = 4;
 
   private static final int MAX_DEPTH = 100;
@@ -52,9 +52,11 @@ public final class Parts {
         int outer = in.pushLimit(in.readRawVarint32());
         values += MESSAGE_WEIGHT + count(field.getMessageType(), in, depth + 1);
         in.popLimit(outer);
+      } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP) {
+        throw new IOException("The API has no groups, and one could hold any number of values.");
       } else {
         in.skipField(tag);
-        values++;
+        values += field == null ? MESSAGE_WEIGHT : 1;
       }
     }
     return values;

@@ -1,8 +1,8 @@
 package squall.server.host.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Hands a connection's bytes to its protocol a few at a time, and holds the rest while it is
  * paused. One TLS record can carry hundreds of calls, so leaving the socket unread is not enough.
  */
-final class PausableInput extends ChannelInboundHandlerAdapter {
+final class PausableInput extends ChannelDuplexHandler {
   private static final int SLICE_BYTES = 1 << 10;
 
   private final ClientConnection connection;
@@ -57,6 +57,16 @@ final class PausableInput extends ChannelInboundHandlerAdapter {
     deliver(from);
   }
 
+  /** A protocol that is given nothing asks for more, which would all be held here. */
+  @Override
+  public void read(ChannelHandlerContext from) {
+    if (pauses == 0) {
+      from.read();
+    } else {
+      connection.channel.config().setAutoRead(false);
+    }
+  }
+
   private void catchUp(ChannelHandlerContext from) {
     deliver(from);
     from.fireChannelReadComplete();
@@ -67,6 +77,7 @@ final class PausableInput extends ChannelInboundHandlerAdapter {
     while (pauses == 0 && !held.isEmpty()) {
       boolean whole = held.getFirst().readableBytes() <= SLICE_BYTES || connection.isWorkers();
       from.fireChannelRead(whole ? held.remove() : held.getFirst().readRetainedSlice(SLICE_BYTES));
+      connection.weigh();
     }
   }
 }

@@ -10,7 +10,7 @@ import squall.server.call.Refusal;
 /** Refusals for one cause, with different hints, made once so that each costs next to nothing. */
 @Immutable
 final class ReadyRefusals {
-  private static final int MEAN_HINT_MS = 1_000;
+  static final int MEAN_HINT_MS = 1_000;
   private static final int HINTS = 64;
 
   @SuppressWarnings("Immutable") // They are never thrown or changed.

@@ -83,9 +83,23 @@ final class SingleCall extends IncomingCall {
     }
     parsing = true;
     Calls.whenDone(
-        CompletableFuture.completedFuture(bytes).thenCompose(_ -> exchange.parse(endpoint, bytes)),
+        tokensAreKnown().thenCompose(known -> parse(bytes, known)),
         parsed -> afterParsing(() -> startService(parsed)),
         failure -> afterParsing(() -> fail(failure)));
+  }
+
+  private CompletableFuture<Boolean> tokensAreKnown() {
+    return endpoint.needsFreshToken()
+        ? loop.guard.tokens.catchUp(loop.thread)
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** An operator must be able to mend a cluster that has no majority. */
+  private CompletableFuture<Message> parse(byte[] bytes, boolean tokensAreKnown) {
+    if (!tokensAreKnown && !endpoint.isVital()) {
+      throw CallGuard.cutOff();
+    }
+    return exchange.parse(endpoint, bytes);
   }
 
   /** The more callers wait for pages or have yet to take theirs, the smaller each is. */
@@ -100,6 +114,7 @@ final class SingleCall extends IncomingCall {
     if (ended) {
       release();
     }
+    guarded(this::checkToken);
     guarded(step);
     if (ended) {
       answered();
@@ -154,7 +169,10 @@ final class SingleCall extends IncomingCall {
     long replyBytes = (long) answer.getSerializedSize() * exchange.expansion();
     boolean large = replyBytes > SMALL_REPLY_BYTES;
     long bytes = replyBytes + exchange.overheadBytes();
-    if (large && endpoint.isRead() && !loop.unsent.hasRoomForRead(connection, bytes)) {
+    if (large
+        && endpoint.isRead()
+        && callClass != CallClass.ADMINISTRATION
+        && !loop.unsent.hasRoomForRead(connection, bytes)) {
       queue().refuse(this, UnsentReplies.FULL);
       answered();
       return;

@@ -7,6 +7,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import squall.server.call.Refusal;
 
@@ -22,12 +23,17 @@ final class StreamCall extends IncomingCall {
   /** Lets what came before a refused message be answered. It may be a renewal. */
   private static final long LAST_ANSWERS_MS = 250;
 
+  /** With this much unsent, the service is asked to make no more that can wait. */
+  private static final long BACKED_UP_BYTES = 1 << 20;
+
   private final ArrayDeque<byte[]> unread = new ArrayDeque<>(1);
   private @Nullable Listener<Message> service;
   private long demand;
 
   /** The charge for messages that the service has been given. */
   private long deliveredBytes;
+
+  private final AtomicLong unsentBytes = new AtomicLong();
 
   private boolean refusing;
   private boolean halfClosed;
@@ -48,6 +54,7 @@ final class StreamCall extends IncomingCall {
   void begin() {
     service = startService(null);
     loop.guard.openStreams.incrementAndGet();
+    connection.streams++;
   }
 
   @Override
@@ -112,6 +119,7 @@ final class StreamCall extends IncomingCall {
     if (service != null) {
       service = null;
       loop.guard.openStreams.decrementAndGet();
+      connection.streams--;
     }
     unread.clear();
     super.release();
@@ -138,7 +146,22 @@ final class StreamCall extends IncomingCall {
   private void send(Message message) {
     long bytes = OVERHEAD_BYTES + message.getSerializedSize();
     loop.unsent.add(connection, bytes);
-    exchange.send(message, () -> loop.unsent.sent(connection, bytes));
+    unsentBytes.addAndGet(bytes);
+    exchange.send(message, () -> sent(bytes));
+  }
+
+  private void sent(long bytes) {
+    loop.unsent.sent(connection, bytes);
+    boolean wasReady = isReady();
+    unsentBytes.addAndGet(-bytes);
+    if (!wasReady && isReady() && !ended && service != null) {
+      service.onReady();
+    }
+  }
+
+  @Override
+  public boolean isReady() {
+    return unsentBytes.get() < BACKED_UP_BYTES;
   }
 
   @Override

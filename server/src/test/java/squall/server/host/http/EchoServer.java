@@ -18,6 +18,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
+import squall.api.AdminGrpc;
+import squall.api.ClusterStatus;
+import squall.api.ClusterStatusRequest;
 import squall.api.CompleteRequest;
 import squall.api.Counts;
 import squall.api.Done;
@@ -38,6 +41,7 @@ import squall.api.ServerMessage;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.Token;
+import squall.api.TrustServerRequest;
 import squall.api.WorkerMessage;
 import squall.platform.real.ThreadLoop;
 import squall.server.call.Caller;
@@ -45,6 +49,7 @@ import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.host.security.TokenTable;
 import squall.server.host.security.Tokens;
+import squall.server.jobs.input.Stamp;
 
 /** The real port in front of services that only show what reached them. */
 final class EchoServer implements AutoCloseable {
@@ -67,13 +72,17 @@ final class EchoServer implements AutoCloseable {
   final SettingsOnlyCluster cluster =
       new SettingsOnlyCluster(Map.of(TokenTable.SETTING, FOUNDING.stored()));
   final ThreadLoop loop = new ThreadLoop("host", Throwable::printStackTrace);
-  final Tokens tokens = new Tokens(cluster, loop);
+  private final ThreadLoop tokensLoop = new ThreadLoop("tokens", Throwable::printStackTrace);
+  final Tokens tokens = new Tokens(cluster, tokensLoop);
   final List<String> events = new CopyOnWriteArrayList<>();
+  final List<ServerCallStreamObserver<?>> streams = new CopyOnWriteArrayList<>();
   final List<CompleteRequest> results = new CopyOnWriteArrayList<>();
   final CompletableFuture<Boolean> release = new CompletableFuture<>();
   final ApiServer api;
   final int port;
   volatile boolean healthy = true;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -93,8 +102,10 @@ final class EchoServer implements AutoCloseable {
             options,
             new ApiServer.Threads(List.of(loop), ForkJoinPool.commonPool()),
             tokens,
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
-    api.start(List.of(new Jobs().bindService(), new Leases().bindService()), () -> healthy);
+            metrics);
+    api.start(
+        List.of(new Jobs().bindService(), new Leases().bindService(), new Admin().bindService()),
+        () -> healthy);
     if (caughtUp) {
       api.caughtUp();
     }
@@ -102,6 +113,20 @@ final class EchoServer implements AutoCloseable {
 
   static Token token(String name, Role role, String secret) {
     return Token.newBuilder().setName(name).setRole(role).setSecret(secret).build();
+  }
+
+  double connections() {
+    return metrics.get("squall.connections").gauge().value();
+  }
+
+  /** Revokes a token with the admin's, and ends its calls. */
+  void revoke(String name) {
+    tokens
+        .recognise("Bearer " + ADMIN, tokensLoop)
+        .thenComposeAsync(
+            admin -> tokens.change(admin, Stamp.NONE, table -> table.without(name)), tokensLoop)
+        .join();
+    api.expelRevoked();
   }
 
   HttpResponse<String> get(String token, String path) {
@@ -131,6 +156,7 @@ final class EchoServer implements AutoCloseable {
     http.shutdownNow();
     api.close();
     loop.close();
+    tokensLoop.close();
   }
 
   private final class Jobs extends JobsGrpc.JobsImplBase {
@@ -219,6 +245,8 @@ final class EchoServer implements AutoCloseable {
     @Override
     public StreamObserver<WorkerMessage> work(StreamObserver<ServerMessage> worker) {
       var call = (ServerCallStreamObserver<ServerMessage>) worker;
+      call.setOnReadyHandler(() -> events.add("ready"));
+      streams.add(call);
       call.disableAutoRequest();
       call.request(1);
       return new StreamObserver<>() {
@@ -243,6 +271,18 @@ final class EchoServer implements AutoCloseable {
           worker.onCompleted();
         }
       };
+    }
+  }
+
+  private static final class Admin extends AdminGrpc.AdminImplBase {
+    @Override
+    public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> caller) {
+      answer(caller, ClusterStatus.getDefaultInstance());
+    }
+
+    @Override
+    public void trustServer(TrustServerRequest request, StreamObserver<Done> caller) {
+      answer(caller, Done.getDefaultInstance());
     }
   }
 

@@ -9,8 +9,8 @@ import static squall.server.host.http.EchoServer.WORKER;
 
 import io.grpc.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import squall.api.Frames;
@@ -20,6 +20,7 @@ import squall.api.JobsGrpc;
 import squall.api.LeaseRequest;
 import squall.api.LeasesGrpc;
 import squall.api.Limits;
+import squall.api.Offer;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
 import squall.server.host.security.TokenTable;
@@ -82,14 +83,28 @@ class FramesTest {
     try (FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
       var _ = worker.call(LeasesGrpc.getWorkMethod(), WorkerMessage.getDefaultInstance());
 
-      CompletableFuture.completedFuture("worker")
-          .thenComposeAsync(name -> server.tokens.change(table -> table.without(name)), server.loop)
-          .join();
-      server.api.expelRevoked();
+      server.revoke("worker");
 
       assertThat(worker.read().status().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
       assertThat(worker.call(JobsGrpc.getGetJobMethod(), READ).status().getCode())
           .isEqualTo(Status.Code.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
+  void theServiceLearnsWhenAStreamBacksUpAndWhenItHasDrained() throws IOException {
+    int leases = 24;
+    var offer = WorkerMessage.newBuilder().setOffer(Offer.newBuilder().setSlots(leases)).build();
+    var patiently = await().atMost(Duration.ofMinutes(1));
+    try (FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
+      var _ = worker.call(LeasesGrpc.getWorkMethod(), offer);
+      patiently.until(() -> !server.streams.getFirst().isReady());
+
+      for (int message = 0; message < leases; message++) {
+        var _ = worker.read();
+      }
+
+      patiently.until(() -> server.streams.getFirst().isReady() && server.events.contains("ready"));
     }
   }
 

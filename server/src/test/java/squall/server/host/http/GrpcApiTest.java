@@ -172,10 +172,7 @@ class GrpcApiTest {
     work.exchange(WorkerMessage.newBuilder());
     assertThat(server.api.workers()).isEqualTo(1);
 
-    CompletableFuture.completedFuture("worker")
-        .thenComposeAsync(name -> server.tokens.change(table -> table.without(name)), server.loop)
-        .join();
-    server.api.expelRevoked();
+    server.revoke("worker");
 
     assertThat(work.ending().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
     await().until(() -> server.events.contains("broken") && server.api.workers() == 0);

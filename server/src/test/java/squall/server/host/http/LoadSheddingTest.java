@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import squall.api.JobRequest;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
@@ -53,6 +55,28 @@ class LoadSheddingTest {
 
       server.release.complete(true);
       assertThat(poll(poller, 50)).allMatch(answer -> answer.status().isOk());
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReaderThatWasPausedIsAnsweredOrRefusedThoughSubmissionsKeepWaiting() throws Exception {
+    server.loop.execute(server.release::join);
+    try (FrameClient submitter = caller();
+        FrameClient reader = caller();
+        var threads = Executors.newSingleThreadExecutor()) {
+      // One at a time, they use up their credit. From then on one is always waiting.
+      while (submitter.call(JobsGrpc.getSubmitMethod(), SUBMISSION).status().isOk()) {}
+      var reads = threads.submit(() -> poll(reader, 1_000));
+      while (!reads.isDone()) {
+        var _ = submitter.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
+        submitter.flush();
+        Thread.sleep(500);
+      }
+
+      assertThat(reads.get()).allMatch(answer -> answer.status().isOk() || answer.hintMs() > 0);
+    } finally {
+      server.release.complete(true);
     }
   }
 
@@ -163,7 +187,8 @@ class LoadSheddingTest {
               .join();
 
       assertThat(refusal.statusCode()).isEqualTo(503);
-      assertThat(refusal.body()).contains("UNAVAILABLE", "was not saved");
+      assertThat(refusal.body()).contains("UNAVAILABLE", "was not saved", "retryAfterMs");
+      assertThat(refusal.headers().firstValue("Retry-After")).isPresent();
       server.release.complete(true);
       assertThat(blocking.join().statusCode()).isEqualTo(200);
     } finally {
@@ -181,8 +206,9 @@ class LoadSheddingTest {
           FrameClient late = new FrameClient(small, CLIENT_PROTOCOL, USER)) {
         assertThat(worker.call(LeasesGrpc.getWorkMethod(), RENEWAL).status().isOk()).isTrue();
         assertThatIOException().isThrownBy(first::read);
-        assertThat(late.call(JobsGrpc.getGetJobMethod(), READ).status().getDescription())
-            .contains("its limit");
+        FrameClient.Answer refusal = late.call(JobsGrpc.getGetJobMethod(), READ);
+        assertThat(refusal.status().getDescription()).contains("its limit");
+        assertThat(refusal.hintMs()).isPositive();
       }
     }
   }

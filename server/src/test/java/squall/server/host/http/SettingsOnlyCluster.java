@@ -21,6 +21,7 @@ final class SettingsOnlyCluster implements Cluster {
   final AtomicInteger refreshes = new AtomicInteger();
   volatile Map<String, ByteString> latest;
   volatile boolean hasLeader = true;
+  volatile boolean hearsOthers = true;
   private volatile Map<String, ByteString> heard;
 
   SettingsOnlyCluster(Map<String, ByteString> settings) {
@@ -83,7 +84,11 @@ final class SettingsOnlyCluster implements Cluster {
 
   @Override
   public List<Member> members() {
-    return List.of();
+    return List.of(member("a", true), member("b", hearsOthers), member("c", hearsOthers));
+  }
+
+  private static Member member(String name, boolean reachable) {
+    return new Member(name, "", "", "", reachable, false);
   }
 
   @Override
