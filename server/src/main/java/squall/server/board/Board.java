@@ -292,6 +292,11 @@ public final class Board implements HintListener {
       lane = add(view, hint);
     }
     if (lane != null && hint.hasKey()) {
+      if (hint.getWaiting() < lane.waiting
+          || (lane.waiting > 0 && hint.getOldestMs() > lane.oldestMs)) {
+        lane.noteServed(view.heardMs);
+      }
+      lane.waiting = hint.getWaiting();
       lane.length = hint.getLength();
       lane.sliceTakers = hint.getSliceTakers();
       lane.sweepRoom = hint.hasSweepRoom() ? hint.getSweepRoom() : Long.MAX_VALUE;
@@ -364,9 +369,10 @@ public final class Board implements HintListener {
 
   private void remove(LaneView lane) {
     Line line = lane.line;
-    lane.update(0, 0);
+    lane.noteServed(lane.partition.heardMs);
+    lane.update(0, lane.oldestMs);
     lane.partition.lanes.remove(lane.id());
-    lane.forEachPart(part -> part.lanes--);
+    lane.forEachPart(part -> part.forget(lane));
     line.lanes.remove(lane);
     rerank(line);
     if (line.lanes.isEmpty()) {

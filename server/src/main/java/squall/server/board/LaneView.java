@@ -21,6 +21,7 @@ public final class LaneView {
 
   final Line line;
   private final long id;
+  long waiting;
   long startable;
   long oldestMs;
   int length;
@@ -97,6 +98,10 @@ public final class LaneView {
     if (poolPart != null) {
       visitor.accept(poolPart);
     }
+  }
+
+  void noteServed(long nowMs) {
+    forEachPart(each -> each.noteServed(this, nowMs));
   }
 
   void update(long nowStartable, long nowOldestMs) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.QueueHint;
 
@@ -22,7 +23,7 @@ public final class QueuePart {
   final QueueView owner;
   final PartitionView partition;
   QueueHint hint = QueueHint.getDefaultInstance();
-  long changedMs;
+
   int lanes;
 
   /** It had no {@link #room} when its queue last looked. */
@@ -33,6 +34,9 @@ public final class QueuePart {
 
   /** Its lanes with startable jobs, by their queue. Only what has permits needs them in order. */
   @Nullable Map<QueueView, TreeSet<LaneView>> inOrder;
+
+  /** Only while it has permits. */
+  private @Nullable PermitUse use;
 
   QueuePart(QueueView owner, PartitionView partition) {
     this.owner = owner;
@@ -48,9 +52,40 @@ public final class QueuePart {
     return hint;
   }
 
-  /** When, on this server's monotonic clock, its running jobs or permits last changed. */
-  public long changedMs() {
-    return changedMs;
+  /** Whether a lane has started no job for a while, though it could have had permits. */
+  public boolean isResting(LaneView lane, long nowMs) {
+    return use != null && use.isResting(lane, nowMs);
+  }
+
+  /** Revises its lanes' claims, by what has become of its permits since the last call. */
+  public void judgeClaims(long nowMs, BiPredicate<LaneView, LaneView> isAhead) {
+    if (use != null) {
+      use.judge(nowMs, isAhead);
+    }
+  }
+
+  void setHint(QueueHint now, long nowMs) {
+    hint = now;
+    if (!isCapped()) {
+      use = null;
+      return;
+    }
+    use = use == null ? new PermitUse(this) : use;
+    use.noteSpare(now.getSparePermits(), nowMs);
+  }
+
+  /** Jobs have left a lane, which may be gone with them. */
+  void noteServed(LaneView lane, long nowMs) {
+    if (use != null) {
+      use.noteServed(lane, nowMs);
+    }
+  }
+
+  void forget(LaneView lane) {
+    lanes--;
+    if (use != null) {
+      use.forget(lane);
+    }
   }
 
   /**
@@ -76,12 +111,12 @@ public final class QueuePart {
    * permits in one partition. So the pool's go first, and the queue's follow them.
    */
   public long claim(LaneView lane) {
+    long wanted = use == null ? lane.startable : Math.min(lane.startable, use.limit(lane));
     if (lane.poolPart == null) {
-      return lane.startable;
+      return wanted;
     }
     return Math.min(
-        lane.startable,
-        owner.isPool() ? lane.queue().room() : lane.poolPart.hint.getSparePermits());
+        wanted, owner.isPool() ? lane.queue().room() : lane.poolPart.hint.getSparePermits());
   }
 
   void list(LaneView lane) {

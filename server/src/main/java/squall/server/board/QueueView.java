@@ -64,12 +64,9 @@ public final class QueueView {
     unfinished += now.getUnfinished() - before.getUnfinished();
     running += now.getRunning() - before.getRunning();
     runningSlots += now.getRunningSlots() - before.getRunningSlots();
-    if (now.getSparePermits() != before.getSparePermits()
-        || now.getRunning() != before.getRunning()) {
-      part.changedMs = nowMs;
-    }
+
     ranMs = before.getRunning() > 0 ? nowMs : ranMs;
-    part.hint = now;
+    part.setHint(now, nowMs);
     if (part.partition() == Board.POLICY_HOME) {
       policy = now.getPolicy();
     }

@@ -1,5 +1,8 @@
 package squall.server.chores;
 
+import static java.util.Comparator.comparing;
+
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -29,9 +32,6 @@ public final class PermitBroker {
    * share, or older by this.
    */
   private static final int MUCH_OLDER_MS = 1_000;
-
-  /** Spare permits that no job has taken for this long move on. */
-  private static final int UNUSED_MS = 500;
 
   private static final int REVIEW_DELAY_MS = 5;
   private static final int QUEUES_IN_REVIEW = 500;
@@ -79,7 +79,7 @@ public final class PermitBroker {
   private void reviewChanged() {
     reviewPlanned = false;
     for (int i = 0; i < QUEUES_IN_REVIEW && !changed.isEmpty(); i++) {
-      review(changed.removeFirst(), false);
+      review(changed.removeFirst());
     }
     planReview();
   }
@@ -95,17 +95,21 @@ public final class PermitBroker {
     int limit = inFlight.size() + loans;
     int turns = Math.min(queues.size(), QUEUES_IN_REVIEW);
     for (int i = 0; i < turns && inFlight.size() < limit; i++) {
-      review(queues.removeFirst(), true);
+      QueueView queue = queues.removeFirst();
+      queue
+          .parts()
+          .forEach(part -> part.judgeClaims(parts.loop().nowMs(), PermitBroker::isMoreDeserving));
+      review(queue);
     }
   }
 
-  private void review(QueueView queue, boolean moveUnused) {
+  private void review(QueueView queue) {
     List<LaneView> lacking = new ArrayList<>();
     for (QueuePart part : queue.parts()) {
       LaneView lane =
           parts.board().isStalled(part.partition())
               ? null
-              : firstBeyond(part, part.hint().getSparePermits());
+              : firstBeyond(queue, part, part.hint().getSparePermits());
       if (lane != null) {
         lacking.add(lane);
       }
@@ -120,7 +124,7 @@ public final class PermitBroker {
         if (!others.isEmpty()
             && own.getPromisedPermits() == 0
             && parts.cluster().leadsHere(from.partition())) {
-          review(queue, from, others, moveUnused);
+          review(queue, from, others);
         }
       }
     }
@@ -129,24 +133,45 @@ public final class PermitBroker {
     keepIf(unsettled && !isActive, idle, queue);
   }
 
-  private void review(QueueView queue, QueuePart from, List<LaneView> lacking, boolean moveUnused) {
+  private void review(QueueView queue, QueuePart from, List<LaneView> lacking) {
     QueueHint own = from.hint();
-    LaneView next = firstBeyond(from, 0);
-    LaneView best = Collections.min(lacking, QueuePart.FIRST_SERVED);
-    boolean unused = parts.loop().nowMs() - from.changedMs() > UNUSED_MS;
-    if (own.getSparePermits() > 0 && unused && moveUnused) {
-      // The jobs here may fit no machine, and so may the next in line: any partition gets a try.
-      LaneView any = lacking.get(parts.loop().random().nextInt(lacking.size()));
-      lend(queue, from, queue.part(any), own.getSparePermits(), null);
-    } else if (isAhead(best, next)) {
+    LaneView next = firstBeyond(queue, from, 0);
+    LaneView best =
+        Collections.min(
+            lacking,
+            comparing((LaneView lane) -> isResting(queue, lane))
+                .thenComparing(QueuePart.FIRST_SERVED));
+    if (isAhead(queue, best, next)) {
       lend(queue, from, queue.part(best), own.getSparePermits() + own.getRunning(), next);
+      return;
+    }
+    long surplus = own.getSparePermits();
+    for (LaneView lane : claimants(queue, from)) {
+      if (surplus <= 0 || isAhead(queue, best, lane)) {
+        break;
+      }
+      surplus -= from.claim(lane);
+    }
+    if (surplus > 0) {
+      lend(queue, from, queue.part(best), (int) surplus, null);
     }
   }
 
+  /** In the order in which they should get its permits. */
+  private Iterable<LaneView> claimants(QueueView queue, QueuePart part) {
+    return Iterables.concat(
+        Iterables.filter(part.claimants(), lane -> !isResting(queue, lane)),
+        Iterables.filter(part.claimants(), lane -> isResting(queue, lane)));
+  }
+
+  private boolean isResting(QueueView queue, LaneView lane) {
+    return queue.part(lane).isResting(lane, parts.loop().nowMs());
+  }
+
   /** The first lane whose claim so many permits do not meet. */
-  private static @Nullable LaneView firstBeyond(QueuePart part, long permits) {
+  private @Nullable LaneView firstBeyond(QueueView queue, QueuePart part, long permits) {
     long spare = permits;
-    for (LaneView lane : part.claimants()) {
+    for (LaneView lane : claimants(queue, part)) {
       spare -= part.claim(lane);
       if (spare < 0) {
         return lane;
@@ -156,10 +181,10 @@ public final class PermitBroker {
   }
 
   /** How many permits it lacks, up to a limit, for its jobs that are ahead of a rival. */
-  private static int lack(QueuePart part, int limit, @Nullable LaneView rival) {
+  private int lack(QueueView queue, QueuePart part, int limit, @Nullable LaneView rival) {
     long lack = -part.hint().getSparePermits();
-    for (LaneView lane : part.claimants()) {
-      if (lack >= limit || !isAhead(lane, rival)) {
+    for (LaneView lane : claimants(queue, part)) {
+      if (lack >= limit || !isAhead(queue, lane, rival)) {
         break;
       }
       lack += part.claim(lane);
@@ -167,10 +192,15 @@ public final class PermitBroker {
     return Math.clamp(lack, 1, limit);
   }
 
-  private static boolean isAhead(LaneView first, @Nullable LaneView second) {
+  private boolean isAhead(QueueView queue, LaneView first, @Nullable LaneView second) {
     if (second == null) {
       return true;
     }
+    boolean secondRests = isResting(queue, second);
+    return isResting(queue, first) == secondRests ? isMoreDeserving(first, second) : secondRests;
+  }
+
+  private static boolean isMoreDeserving(LaneView first, LaneView second) {
     int urgency = Integer.compare(first.priority(), second.priority());
     if (urgency != 0) {
       return urgency > 0;
@@ -196,7 +226,7 @@ public final class PermitBroker {
           LendPermits.newBuilder()
               .setQueue(loan.queue)
               .setTo(to.partition())
-              .setCount(lack(to, permits, rival));
+              .setCount(lack(queue, to, permits, rival));
       Calls.whenDone(
           parts
               .partitions()

@@ -1,0 +1,89 @@
+package squall.server.board;
+
+import static squall.server.board.Claim.UNUSED_MS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the lanes in one partition make of a queue's or a pool's permits, and so their claims. */
+final class PermitUse {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** What it counts for if permits came or went between two looks. */
+  private static final int GLIMPSE_MS = 100;
+
+  /** A lane has this many times as long if it lacks the permit of the other kind. */
+  private static final int PATIENCE_FOR_SECOND = 4;
+
+  private final QueuePart part;
+  private final Map<LaneView, Claim> claims = new HashMap<>(2);
+  private long spareSinceMs = NEVER;
+  private long judgedMs = Long.MIN_VALUE;
+
+  // Since it was last judged.
+  private boolean hadSpare;
+  private @Nullable LaneView served;
+
+  PermitUse(QueuePart part) {
+    this.part = part;
+  }
+
+  long limit(LaneView lane) {
+    Claim claim = claims.get(lane);
+    return claim == null ? Long.MAX_VALUE : claim.limit();
+  }
+
+  boolean isResting(LaneView lane, long nowMs) {
+    Claim claim = claims.get(lane);
+    return claim != null && claim.isResting(nowMs);
+  }
+
+  void noteSpare(int permits, long nowMs) {
+    hadSpare |= permits > 0;
+    spareSinceMs = permits == 0 ? NEVER : Math.min(spareSinceMs, nowMs);
+  }
+
+  void noteServed(LaneView lane, long nowMs) {
+    served = lane;
+    Claim claim = claims.get(lane);
+    if (claim != null) {
+      claim.served(nowMs, spareSinceMs);
+    }
+  }
+
+  void forget(LaneView lane) {
+    claims.remove(lane);
+  }
+
+  void judge(long nowMs, BiPredicate<LaneView, LaneView> isAhead) {
+    if (hadSpare || served != null) {
+      for (LaneView lane : part.claimants()) {
+        Claim claim = claims.computeIfAbsent(lane, _ -> new Claim(nowMs));
+        if (claim.sinceMs() < nowMs && part.claim(lane) > 0) {
+          judge(lane, claim, nowMs, served != null && !isAhead.test(lane, served));
+        }
+      }
+    }
+    judgedMs = nowMs;
+    hadSpare = spareSinceMs != NEVER;
+    served = null;
+  }
+
+  private void judge(LaneView lane, Claim claim, long nowMs, boolean isBehindServed) {
+    int patience = lane.part.room() > 0 || lane.part.equals(part) ? 1 : PATIENCE_FOR_SECOND;
+    long fromMs = Math.max(judgedMs, Math.max(claim.sinceMs(), claim.servedMs()));
+    if (Math.max(spareSinceMs, claim.sinceMs()) < nowMs - (long) patience * UNUSED_MS) {
+      claim.leftUnused(nowMs);
+    }
+    int partitions = part.owner.parts.size();
+    if (spareSinceMs <= fromMs) {
+      claim.offered((nowMs - fromMs) / patience, nowMs, partitions);
+    } else if (isBehindServed) {
+      claim.waited();
+    } else {
+      claim.offered(GLIMPSE_MS / patience, nowMs, partitions);
+    }
+  }
+}
