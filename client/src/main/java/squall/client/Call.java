@@ -9,11 +9,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 
@@ -21,10 +23,16 @@ import squall.api.Durations;
  * One call, from its first attempt to its answer. Runs on the client's thread.
  *
  * <p>A slow server cannot be told from a frozen one, so a silent attempt is not abandoned: another
- * starts beside it at the next server, and the first answer wins. Keys make that harmless.
+ * starts beside it at the next server, and the first answer wins. Keys make that harmless. No
+ * server has two at once, since the second would only wait behind the first.
+ *
+ * <p>A refusal says "not saved" only of its own attempt. It is the call's answer only if no other
+ * attempt can take effect.
  */
 final class Call<Q, R> {
-  private static final int ATTEMPTS_AT_ONCE = 3;
+  /** After a refusal, the time that the other attempts have left. Servers answer within it. */
+  private static final Duration LAST_WAIT = Duration.ofSeconds(5);
+
   private static final long FIRST_BACKOFF_MS = 50;
   private static final long LAST_BACKOFF_MS = 800;
 
@@ -41,6 +49,13 @@ final class Call<Q, R> {
   private int silences;
   private @Nullable Future<?> timer;
   private @Nullable SquallException refusal;
+
+  /** A refusal that no repeat would change. */
+  private @Nullable SquallException verdict;
+
+  /** An attempt that was sent has ended with no word of what became of it. */
+  private boolean lostAnOutcome;
+
   private boolean waitingToRetry;
   private boolean awaitsBudget;
   private boolean ended;
@@ -61,22 +76,19 @@ final class Call<Q, R> {
       end();
       return;
     }
-    if (open.size() == ATTEMPTS_AT_ONCE) {
-      open.remove(0).cancel();
-    }
-    Attempt attempt = new Attempt(caller.servers().best(this::isOpenAt));
+    Attempt attempt = new Attempt(freeServer().orElseThrow());
     open.add(attempt);
     after(Pace.QUICK.patience(), () -> checkOn(attempt));
     attempt.start();
   }
 
-  private boolean isOpenAt(Server server) {
-    return open.stream().anyMatch(attempt -> attempt.server.equals(server));
+  private Optional<Server> freeServer() {
+    return caller.servers().best(server -> open.stream().anyMatch(at -> at.server.equals(server)));
   }
 
   /** Runs every second while the newest attempt is silent. */
   private void checkOn(Attempt attempt) {
-    // A call that outlasts several attempts may just be long, and must not be restarted for ever.
+    // A call that outlasts several attempts may just be long, and must not go to every server.
     Duration patience = pace.patience().multipliedBy(1L << Math.min(silences / 4, 3));
     if (attempt.server.isConnected() && since(attempt.startNanos).compareTo(patience) < 0) {
       after(Pace.QUICK.patience(), () -> checkOn(attempt));
@@ -95,7 +107,11 @@ final class Call<Q, R> {
     caller.listener().onFailure(server.url(), request, failure);
     failures++;
     if (!failure.isTemporary()) {
-      fail(failure);
+      onVerdict(failure);
+      return;
+    }
+    if (verdict != null) {
+      settleIfLast(verdict);
       return;
     }
     if (failure.code() == Status.Code.RESOURCE_EXHAUSTED) {
@@ -108,10 +124,34 @@ final class Call<Q, R> {
     caller.servers().demote(server);
     if (lastFailures.size() == caller.servers().count()
         && lastFailures.values().stream().allMatch(Failures::isUntrusted)) {
-      fail(new SquallException(Status.Code.UNAUTHENTICATED, describeFailures(), null, failure));
+      onVerdict(
+          new SquallException(Status.Code.UNAUTHENTICATED, describeFailures(), null, failure));
     } else if (!waitingToRetry) {
       boolean othersUntried = failures < caller.servers().count();
       retryAfter(othersUntried ? Duration.ZERO : failure.retryAfter().orElse(backoff()));
+    }
+  }
+
+  /** Starts no more attempts, and gives those that were sent a while to succeed or be refused. */
+  private void onVerdict(SquallException failure) {
+    if (Failures.holdsForEveryAttempt(method, failure)) {
+      fail(failure);
+      return;
+    }
+    if (verdict == null) {
+      verdict = failure;
+      awaitsBudget = false;
+      List<Attempt> unsent = open.stream().filter(attempt -> !attempt.wasSent()).toList();
+      open.removeAll(unsent);
+      unsent.forEach(Attempt::cancel);
+      after(LAST_WAIT, () -> fail(Failures.inDoubt(failure)));
+    }
+    settleIfLast(failure);
+  }
+
+  private void settleIfLast(SquallException failure) {
+    if (open.isEmpty()) {
+      fail(lostAnOutcome ? Failures.inDoubt(failure) : failure);
     }
   }
 
@@ -131,6 +171,15 @@ final class Call<Q, R> {
   }
 
   private void askToRepeat() {
+    if (answer.isCancelled()) {
+      end();
+      return;
+    }
+    if (freeServer().isEmpty()) {
+      waitingToRetry = false;
+      after(Pace.QUICK.patience(), () -> retryAfter(Duration.ZERO));
+      return;
+    }
     after(caller.giveUpAfter().minus(since(startNanos)), this::giveUp);
     awaitsBudget = true;
     retries.repeat(this);
@@ -145,7 +194,7 @@ final class Call<Q, R> {
     awaitsBudget = false;
     if (pace.isLong() && open.stream().anyMatch(attempt -> attempt.server.isConnected())) {
       after(Pace.QUICK.patience(), this::giveUp);
-    } else if (refusal != null && open.isEmpty() && !anyOutcomeUnknown()) {
+    } else if (refusal != null && !lostAnOutcome && open.stream().noneMatch(Attempt::wasSent)) {
       fail(refusal);
     } else {
       String message =
@@ -153,11 +202,6 @@ final class Call<Q, R> {
               .formatted(Durations.format(caller.giveUpAfter()), describeFailures());
       fail(new SquallException(Status.Code.UNAVAILABLE, message));
     }
-  }
-
-  /** A refusal says "not saved" only of its own attempt. */
-  private boolean anyOutcomeUnknown() {
-    return lastFailures.values().stream().anyMatch(failure -> !Failures.isUnsent(failure));
   }
 
   private String describeFailures() {
@@ -202,25 +246,69 @@ final class Call<Q, R> {
     final Server server;
     final long startNanos = System.nanoTime();
     final long answersAtStart;
-    private final ClientCall<Q, R> call;
+
+    /** Null for a call that may rightly take long, and so would keep others out. */
+    private final @Nullable Window window;
+
+    private final BooleanSupplier taker = this::takeTurn;
+
+    /** Null while it waits for a place in the window. */
+    private FrameChannel.@Nullable FrameCall<Q, R> call;
+
     private @Nullable R reply;
 
     Attempt(Server server) {
       this.server = server;
       this.answersAtStart = server.answers();
-      CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(pace.limit());
-      this.call = server.channel().newCall(method, options);
+      this.window = pace.equals(Pace.QUICK) ? server.windowFor(method) : null;
     }
 
     void start() {
+      if (window == null || window.tryEnter()) {
+        send();
+      } else {
+        window.hold(taker);
+      }
+    }
+
+    /** Sent at the last moment, it would be carried out and its answer missed. */
+    private boolean takeTurn() {
+      Duration latest = caller.giveUpAfter().dividedBy(10).multipliedBy(9);
+      if (since(Call.this.startNanos).compareTo(latest) > 0) {
+        open.remove(this);
+        refusal = Failures.neverSent(server.url());
+        return false;
+      }
+      send();
+      return true;
+    }
+
+    private void send() {
+      call =
+          server
+              .channel()
+              .newFrameCall(method, CallOptions.DEFAULT.withDeadlineAfter(pace.limit()));
       call.start(this, new Metadata());
       call.request(1);
       call.sendMessage(request);
       call.halfClose();
     }
 
+    boolean wasSent() {
+      return call != null && call.wasSent();
+    }
+
+    /** Only the server's answer shows that it has read this, and has room for another. */
+    boolean fillsWindow() {
+      return window != null && wasSent();
+    }
+
     void cancel() {
-      call.cancel("Another attempt took its place.", null);
+      if (call != null) {
+        call.cancel("Its call has ended.", null);
+      } else if (window != null) {
+        window.withdraw(taker);
+      }
     }
 
     @Override
@@ -230,17 +318,23 @@ final class Call<Q, R> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      if (window != null) {
+        window.leave();
+      }
       if (ended || !open.remove(this)) {
         return;
       }
       R received = reply;
       if (status.isOk() && received != null) {
         server.countAnswer();
+        open.removeIf(Attempt::fillsWindow);
         end();
         retries.succeeded(failures + silences > 0);
         caller.deliver(() -> answer.complete(received));
       } else {
-        onFailure(server, Failures.of(server.url(), status, trailers));
+        SquallException failure = Failures.of(server.url(), status, trailers);
+        lostAnOutcome |= failure.code() == Status.Code.UNAVAILABLE && wasSent();
+        onFailure(server, failure);
       }
     }
   }

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,6 +29,7 @@ public final class Channels implements AutoCloseable {
   private final ConnectionSettings settings;
   private final SslProvider provider;
   private final Map<String, SslContext> tlsByProtocol = new ConcurrentHashMap<>();
+  private final HostNames hostNames;
   private final EventLoopGroup loops;
 
   /** Starts {@code threads} daemon threads, each when it is first needed. */
@@ -36,9 +38,15 @@ public final class Channels implements AutoCloseable {
   }
 
   /** Native TLS is slow to load, but repays that over thousands of connections. */
+  public Channels(ConnectionSettings settings, int threads, SslProvider provider) {
+    this(settings, threads, provider, InetAddress::getByName);
+  }
+
   // A program may bring Netty 4.1, which lacks the successor of NioEventLoopGroup.
   @SuppressWarnings("deprecation")
-  public Channels(ConnectionSettings settings, int threads, SslProvider provider) {
+  Channels(
+      ConnectionSettings settings, int threads, SslProvider provider, HostNames.LookUp lookUp) {
+    this.hostNames = new HostNames(lookUp);
     this.settings = settings;
     this.provider = provider;
     if (settings.caFile() != null && settings.servers().stream().anyMatch(ServerUrl::tls)) {
@@ -87,7 +95,8 @@ public final class Channels implements AutoCloseable {
     var greeting =
         new FrameChannel.Greeting(
             protocol, settings.token().secret(), server.tls() ? tls(protocol) : null);
-    return new FrameChannel(new Bootstrap().channelFactory(sockets), loop, server, greeting);
+    return new FrameChannel(
+        new Bootstrap().channelFactory(sockets).resolver(hostNames), loop, server, greeting);
   }
 
   private SslContext tls(String protocol) {

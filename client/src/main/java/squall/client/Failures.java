@@ -2,13 +2,20 @@ package squall.client;
 
 import com.google.common.base.Throwables;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.net.ConnectException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
+import java.util.Set;
+import squall.api.Methods;
 
 /** Puts gRPC's failures into words for the user. */
 final class Failures {
+  private static final Set<String> ADMINS_READS = Set.of("ListTokens", "Backup");
+  private static final Set<String> ON_JOBS = Set.of("Act", "CancelJob", "Rerun");
+  private static final Set<String> CONFLICT_ONLY_BY_KEY =
+      Set.of("Submit", "SubmitSweep", "Rerun", "SetFleet", "SetQueue", "SetPool");
+
   private Failures() {}
 
   static SquallException of(ServerUrl server, Status status, Metadata trailers) {
@@ -32,6 +39,22 @@ final class Failures {
     return new SquallException(Status.Code.DEADLINE_EXCEEDED, server + ": no answer");
   }
 
+  static SquallException neverSent(ServerUrl server) {
+    return new SquallException(
+        Status.Code.RESOURCE_EXHAUSTED,
+        server + " has yet to answer this client's earlier calls. Make fewer at once.");
+  }
+
+  static SquallException inDoubt(SquallException refusal) {
+    return new SquallException(
+        Status.Code.UNAVAILABLE,
+        "This call may have taken effect, or may yet: one attempt at it got no answer. Check before"
+            + " you go on. Another attempt was told:\n  "
+            + refusal.getMessage(),
+        null,
+        refusal);
+  }
+
   static SquallException closed() {
     return new SquallException(Status.Code.CANCELLED, "The client is closed.");
   }
@@ -41,9 +64,20 @@ final class Failures {
         .anyMatch(CertificateException.class::isInstance);
   }
 
-  /** Whether the attempt certainly never reached its server. */
-  static boolean isUnsent(Throwable failure) {
-    return Throwables.getRootCause(failure) instanceof ConnectException;
+  /**
+   * Whether a refusal shows that no other attempt at the call changes anything either. Bad input
+   * and missing rights are refused at any time, and a job that is gone does not return.
+   */
+  static boolean holdsForEveryAttempt(MethodDescriptor<?, ?> method, SquallException refusal) {
+    String name = String.valueOf(method.getBareMethodName());
+    return Methods.isRead(method)
+        || ADMINS_READS.contains(name)
+        || switch (refusal.code()) {
+          case INVALID_ARGUMENT, PERMISSION_DENIED -> true;
+          case NOT_FOUND -> ON_JOBS.contains(name);
+          case FAILED_PRECONDITION -> CONFLICT_ONLY_BY_KEY.contains(name);
+          default -> false;
+        };
   }
 
   private static boolean isVerdict(Status.Code code) {

@@ -31,6 +31,8 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -68,6 +70,10 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
 
   @Override
   public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    return newFrameCall(method, options);
+  }
+
+  <Q, R> FrameCall<Q, R> newFrameCall(MethodDescriptor<Q, R> method, CallOptions options) {
     return new FrameCall<>(method, options);
   }
 
@@ -135,6 +141,10 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private final @Nullable Future<?> silenceChecks;
     private int silentChecks;
     private int lastId;
+
+    /** It is connected, and any handshake is done. Until then calls keep their frames. */
+    private boolean ready;
+
     private boolean greeted;
     private boolean flushDue;
 
@@ -166,11 +176,30 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     }
 
     private void onConnected() {
-      if (connected.isSuccess()) {
-        flush();
-      } else {
+      if (!connected.isSuccess()) {
         fail(Status.UNAVAILABLE.withCause(connected.cause()));
+        return;
       }
+      SslHandler tls = socket.pipeline().get(SslHandler.class);
+      if (tls == null) {
+        onReady();
+      } else {
+        tls.handshakeFuture()
+            .addListener(
+                handshake -> {
+                  if (handshake.isSuccess()) {
+                    onReady();
+                  }
+                });
+      }
+      flush();
+    }
+
+    private void onReady() {
+      ready = true;
+      calls.values().stream()
+          .sorted(Comparator.comparingInt(call -> call.id))
+          .forEach(FrameCall::sendKept);
     }
 
     /** Frames that are written in one turn of the loop share a TLS record and a packet. */
@@ -249,7 +278,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     }
   }
 
-  private final class FrameCall<Q, R> extends ClientCall<Q, R> {
+  final class FrameCall<Q, R> extends ClientCall<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final CallOptions options;
     private @Nullable Listener<R> listener;
@@ -258,9 +287,11 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private @Nullable Connection on;
 
     private @Nullable Future<?> timeout;
+    private final List<ByteBuf> kept = new ArrayList<>(0);
+    private boolean sent;
     private int id;
 
-    FrameCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    private FrameCall(MethodDescriptor<Q, R> method, CallOptions options) {
       this.method = method;
       this.options = options;
     }
@@ -283,7 +314,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       on = open;
       id = ++open.lastId;
       open.calls.put(id, this);
-      open.write(frame(id, Frames.OPEN, method.getFullMethodName()));
+      send(frame(id, Frames.OPEN, method.getFullMethodName()));
       Deadline deadline = options.getDeadline();
       if (deadline != null) {
         Runnable expire = () -> abandon(Status.DEADLINE_EXCEEDED.withDescription("no answer"));
@@ -316,9 +347,22 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private void send(ByteBuf frame) {
       if (on == null) {
         frame.release();
-      } else {
+      } else if (on.ready) {
+        sent = true;
         on.write(frame);
+      } else {
+        kept.add(frame);
       }
+    }
+
+    private void sendKept() {
+      kept.forEach(this::send);
+      kept.clear();
+    }
+
+    /** If not, and it has ended, no server will ever see it. Only its loop may ask. */
+    boolean wasSent() {
+      return sent;
     }
 
     private void abandon(Status status) {
@@ -326,7 +370,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       end(status, new Metadata());
     }
 
-    void receive(byte kind, ByteBuf payload) {
+    private void receive(byte kind, ByteBuf payload) {
       if (kind == Frames.CLOSE) {
         Status status = Status.fromCodeValue(payload.readByte());
         Metadata trailers = RetryHints.trailers(payload.readInt());
@@ -351,10 +395,12 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       return (R) prototype.getParserForType().parseFrom(payload.nioBuffer());
     }
 
-    void end(Status status, Metadata trailers) {
+    private void end(Status status, Metadata trailers) {
       if (on != null) {
         on.calls.remove(id);
         on = null;
+        kept.forEach(ByteBuf::release);
+        kept.clear();
         if (timeout != null) {
           timeout.cancel(false);
         }

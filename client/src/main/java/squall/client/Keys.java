@@ -4,8 +4,13 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import squall.api.ActRequest;
 import squall.api.RerunRequest;
+import squall.api.Secrets;
+import squall.api.SetFleetRequest;
+import squall.api.SetPoolRequest;
+import squall.api.SetQueueRequest;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
+import squall.api.Token;
 
 /** The keys that make it harmless to send a request twice. */
 public final class Keys {
@@ -23,7 +28,7 @@ public final class Keys {
     return "k" + Base64.getUrlEncoder().encodeToString(bits);
   }
 
-  /** The request, with a random key if it takes one and has none. */
+  /** The request, with a random key if it takes one and has none. A new token's is its secret. */
   @SuppressWarnings("unchecked") // Each branch returns the type that it was given.
   static <Q> Q ensure(Q request) {
     if (request instanceof SubmitRequest submit && submit.getKey().isEmpty()) {
@@ -37,6 +42,18 @@ public final class Keys {
     }
     if (request instanceof ActRequest act && act.getKey().isEmpty()) {
       return (Q) act.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SetFleetRequest fleet && fleet.getKey().isEmpty()) {
+      return (Q) fleet.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SetQueueRequest queue && queue.getKey().isEmpty()) {
+      return (Q) queue.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof SetPoolRequest pool && pool.getKey().isEmpty()) {
+      return (Q) pool.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof Token token && token.getSecret().isEmpty()) {
+      return (Q) token.toBuilder().setSecret(Secrets.draw()).build();
     }
     return request;
   }

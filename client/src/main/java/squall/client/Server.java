@@ -1,13 +1,17 @@
 package squall.client;
 
+import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
+import squall.api.Methods;
 
 /** One server as a client knows it. Used only on the client's thread. */
 final class Server {
   private final ServerUrl url;
   private final Channels channels;
   private final EventLoop thread;
+  private final Window reads = new Window();
+  private final Window changes = new Window();
   private @Nullable FrameChannel channel;
   private long answers;
 
@@ -26,6 +30,11 @@ final class Server {
       channel = channels.open(url, thread);
     }
     return channel;
+  }
+
+  /** Reads have their own, so that a storm of them never holds up a submission. */
+  Window windowFor(MethodDescriptor<?, ?> method) {
+    return Methods.isRead(method) ? reads : changes;
   }
 
   boolean isConnected() {

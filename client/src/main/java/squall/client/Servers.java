@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -25,9 +26,9 @@ final class Servers {
     return order.size();
   }
 
-  /** The best server that is not {@code busy}, or the best of all if each is. */
-  Server best(Predicate<Server> busy) {
-    return order.stream().filter(busy.negate()).findFirst().orElse(order.get(0));
+  /** The best server that is not {@code busy}. */
+  Optional<Server> best(Predicate<Server> busy) {
+    return order.stream().filter(busy.negate()).findFirst();
   }
 
   void demote(Server server) {

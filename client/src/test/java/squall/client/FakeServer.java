@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.AdminGrpc;
+import squall.api.FleetsGrpc;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.server.host.http.LoopbackServer;
@@ -38,6 +39,7 @@ final class FakeServer implements AutoCloseable {
     var services =
         Stream.of(
             JobsGrpc.getServiceDescriptor(),
+            FleetsGrpc.getServiceDescriptor(),
             LeasesGrpc.getServiceDescriptor(),
             AdminGrpc.getServiceDescriptor());
     server =

@@ -1,0 +1,200 @@
+package squall.client;
+
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.base.Throwables;
+import io.grpc.Status;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import squall.api.ActReply;
+import squall.api.ActRequest;
+import squall.api.Done;
+import squall.api.FleetsGrpc;
+import squall.api.JobSpec;
+import squall.api.JobsGrpc;
+import squall.api.Pool;
+import squall.api.Queue;
+import squall.api.SetFleetRequest;
+import squall.api.SetPoolRequest;
+import squall.api.SetQueueRequest;
+import squall.api.SubmitRequest;
+
+/** A call is reported as refused only if none of its attempts can take effect. */
+@Timeout(60)
+class OutcomesTest {
+  private static final JobSpec JOB = JobSpec.newBuilder().addCommand("true").build();
+  private static final ClientOptions IN_ORDER = ClientOptions.defaults().withFirstServer(0);
+
+  @AutoClose private final FakeServer first = new FakeServer();
+  @AutoClose private final FakeServer second = new FakeServer();
+
+  OutcomesTest() throws IOException {}
+
+  private static SquallClient client(ClientOptions options, ServerUrl... servers) {
+    var settings = new ConnectionSettings(List.of(servers), AccessToken.parse("secret"), null);
+    return SquallClient.connect(settings, options);
+  }
+
+  private static <Q, R> Function<Q, R> failing(Status status) {
+    return _ -> {
+      throw status.withDescription("Nothing was deleted.").asRuntimeException();
+    };
+  }
+
+  private static Status.Code codeOf(Runnable call) {
+    return catchThrowableOfType(SquallException.class, call::run).code();
+  }
+
+  private static ActReply act(SquallClient client) {
+    return client.call(JobsGrpc.getActMethod(), ActRequest.getDefaultInstance());
+  }
+
+  private static ServerUrl urlOf(boolean tls, ServerSocket socket) {
+    return new ServerUrl(tls, "127.0.0.1", socket.getLocalPort());
+  }
+
+  @Test
+  void aRefusalIsNotTheAnswerWhileAnotherAttemptMayStillArrive() {
+    first.on(FleetsGrpc.getSetFleetMethod(), _ -> Done.getDefaultInstance());
+    first.fallSilent();
+    second.on(FleetsGrpc.getSetFleetMethod(), failing(Status.UNAUTHENTICATED));
+    try (SquallClient client = client(IN_ORDER, first.url(), second.url())) {
+      connectToFirst(client);
+      assertThat(
+              codeOf(
+                  () ->
+                      client.call(
+                          FleetsGrpc.getSetFleetMethod(), SetFleetRequest.getDefaultInstance())))
+          .isEqualTo(Status.Code.UNAVAILABLE);
+    }
+  }
+
+  /** So that the next attempt there is certainly sent. */
+  private static void connectToFirst(SquallClient client) {
+    assertThat(codeOf(() -> client.sweep("s1"))).isEqualTo(Status.Code.UNIMPLEMENTED);
+  }
+
+  @Test
+  void anAttemptThatSucceedsAfterAnotherWasRefusedGivesTheAnswer() {
+    CountDownLatch refused = new CountDownLatch(1);
+    first.on(
+        JobsGrpc.getActMethod(),
+        _ -> {
+          awaitUninterruptibly(refused);
+          return ActReply.newBuilder().setChanged(3).build();
+        });
+    second.on(JobsGrpc.getActMethod(), failing(Status.FAILED_PRECONDITION));
+    ClientOptions options = IN_ORDER.withListener((_, _, _) -> refused.countDown());
+    try (SquallClient client = client(options, first.url(), second.url())) {
+      assertThat(act(client).getChanged()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aRefusalAfterALostAnswerIsAnUnknownOutcome() {
+    first.on(JobsGrpc.getActMethod(), failing(Status.UNAVAILABLE));
+    second.on(JobsGrpc.getActMethod(), failing(Status.FAILED_PRECONDITION));
+    try (SquallClient client = client(IN_ORDER, first.url(), second.url())) {
+      var failure = catchThrowableOfType(SquallException.class, () -> act(client));
+      assertThat(failure.code()).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(failure).hasMessageContainingAll("may have taken effect", "Nothing was deleted.");
+    }
+  }
+
+  @Test
+  void badInputAndAnUnknownIdAreRefusedWhateverBecameOfOtherAttempts() {
+    first.on(JobsGrpc.getActMethod(), failing(Status.UNAVAILABLE));
+    for (Status status :
+        List.of(Status.INVALID_ARGUMENT, Status.PERMISSION_DENIED, Status.NOT_FOUND)) {
+      second.on(JobsGrpc.getActMethod(), failing(status));
+      try (SquallClient client = client(IN_ORDER, first.url(), second.url())) {
+        assertThat(codeOf(() -> act(client))).isEqualTo(status.getCode());
+      }
+    }
+  }
+
+  @Test
+  void attemptsThatWereNeverSentLeaveNoDoubt() throws IOException {
+    second.on(JobsGrpc.getActMethod(), failing(Status.FAILED_PRECONDITION));
+    ServerUrl dead;
+    try (ServerSocket closed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      dead = urlOf(false, closed);
+    }
+    try (ServerSocket noHandshake = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        SquallClient past = client(IN_ORDER, dead, second.url());
+        SquallClient beside = client(IN_ORDER, urlOf(true, noHandshake), second.url())) {
+      assertThat(codeOf(() -> act(past))).isEqualTo(Status.Code.FAILED_PRECONDITION);
+      assertThat(codeOf(() -> act(beside))).isEqualTo(Status.Code.FAILED_PRECONDITION);
+    }
+  }
+
+  @Test
+  void anUnknownOutcomeStaysSoWhenItsServerThenRefusesConnections() throws IOException {
+    second.on(
+        JobsGrpc.getSubmitMethod(),
+        _ -> {
+          throw FakeServer.overloaded(120_000);
+        });
+    ServerSocket dying = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    CountDownLatch refusedConnection = new CountDownLatch(1);
+    AttemptListener listener =
+        (server, _, failure) -> {
+          if (server.port() == dying.getLocalPort()
+              && Throwables.getRootCause(failure) instanceof ConnectException) {
+            refusedConnection.countDown();
+          }
+        };
+    // The second server refuses connections until the first has refused one.
+    HostNames.LookUp late =
+        host -> {
+          if (host.equals("second") && refusedConnection.getCount() > 0) {
+            return InetAddress.getByName("127.0.0.2");
+          }
+          return InetAddress.getLoopbackAddress();
+        };
+    var servers = List.of(urlOf(false, dying), new ServerUrl(false, "second", second.url().port()));
+    var settings = new ConnectionSettings(servers, AccessToken.parse("secret"), null);
+    try (dying;
+        Channels channels = new Channels(settings, 1, SslProvider.JDK, late);
+        SquallClient client = SquallClient.connect(channels, IN_ORDER.withListener(listener))) {
+      var id = client.submitAsync(JOB);
+      try (Socket taken = dying.accept()) {
+        dying.close();
+        assertThat(taken.getInputStream().readNBytes(50)).hasSize(50);
+      }
+      assertThat(codeOf(() -> SquallClient.await(id))).isEqualTo(Status.Code.UNAVAILABLE);
+    }
+    assertThat(second.received(SubmitRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void everySettingCarriesAKeyOfItsOwn() {
+    first.on(FleetsGrpc.getSetFleetMethod(), _ -> Done.getDefaultInstance());
+    first.on(FleetsGrpc.getSetQueueMethod(), _ -> Queue.getDefaultInstance());
+    first.on(FleetsGrpc.getSetPoolMethod(), _ -> Pool.getDefaultInstance());
+    try (SquallClient client = client(IN_ORDER, first.url())) {
+      client.call(FleetsGrpc.getSetFleetMethod(), SetFleetRequest.getDefaultInstance());
+      client.call(FleetsGrpc.getSetQueueMethod(), SetQueueRequest.getDefaultInstance());
+      client.setPool("p", 1);
+    }
+    assertThat(
+            List.of(
+                first.received(SetFleetRequest.class).get(0).getKey(),
+                first.received(SetQueueRequest.class).get(0).getKey(),
+                first.received(SetPoolRequest.class).get(0).getKey()))
+        .doesNotContain("")
+        .doesNotHaveDuplicates();
+  }
+}
