@@ -24,6 +24,19 @@ class WithoutClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(TypeError, r"\['echo', 'hi'\]"):
             JobSpec("echo hi")
 
+    def test_exit_codes_as_one_string_are_refused(self) -> None:
+        with self.assertRaisesRegex(TypeError, "skip_on"):
+            JobSpec(["true"], skip_on="77")  # type: ignore[arg-type]
+        with self.assertRaisesRegex(TypeError, "retry_on"):
+            JobSpec(["true"], retry_on="75")  # type: ignore[arg-type]
+
+    def test_an_empty_token_never_becomes_another(self) -> None:
+        with (
+            mock.patch.dict(os.environ, {"SQUALL_TOKEN": "admin"}),
+            self.assertRaisesRegex(ValueError, "token is empty"),
+        ):
+            Client(self.url, "")
+
     def test_an_empty_selection_never_widens_to_everything(self) -> None:
         with self.assertRaises(ValueError):
             Selection("s1", indexes=[])

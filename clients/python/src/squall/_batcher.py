@@ -1,14 +1,16 @@
 """Lets jobs that are submitted one by one share calls."""
 
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple
 
+from . import _forks
 from .errors import DeniedError, InvalidError, NotFoundError
 
-_CALLS_AT_ONCE = 4
+_CALLS_AT_ONCE = 32
+_CALLS_FOR_A_QUEUE = 4
 _JOBS_IN_CALL = 1_000
 _BYTES_IN_CALL = 1 << 20
 _JOBS_WAITING = 20_000
@@ -19,49 +21,108 @@ class _Waiting(NamedTuple):
     future: Future[str]
 
 
+class _ThisThread(threading.local):
+    # Senders run the futures' callbacks, and must never wait for senders.
+    is_sender = False
+
+
+_THIS_THREAD = _ThisThread()
+
+
 class Batcher:
-    """Nothing is held back to fill a call: each takes the jobs that came while others were out."""
+    """Nothing is held back to fill a call: each takes the jobs that came while others were out.
+
+    Servers refuse by queue, so a call has the jobs of one queue, and queues take turns.
+    """
 
     def __init__(self, send: Callable[[list[bytes]], list[str]]) -> None:
         self._send = send
+        self.forget_parent()
+        _forks.watch(self)
+
+    def forget_parent(self) -> None:
         self._changed = threading.Condition()
-        self._waiting: deque[_Waiting] = deque()
+        self._waiting: dict[str, deque[_Waiting]] = {}
+        self._jobs_waiting = 0
+        self._calls: Counter[str] = Counter()
         self._senders = 0
 
-    def submit(self, job: bytes) -> Future[str]:
+    def submit(self, job: bytes, queue: str) -> Future[str]:
         """Blocks while too many jobs wait, which slows the caller to the cluster's pace."""
         future: Future[str] = Future()
         with self._changed:
-            self._changed.wait_for(lambda: len(self._waiting) < _JOBS_WAITING)
-            self._waiting.append(_Waiting(job, future))
-            if self._senders < _CALLS_AT_ONCE:
-                # Not a daemon, so that the process sends what it has taken on before it exits.
-                threading.Thread(target=self._run, name="squall-submit", daemon=False).start()
-                self._senders += 1
+            if not _THIS_THREAD.is_sender:
+                self._changed.wait_for(lambda: self._jobs_waiting < _JOBS_WAITING)
+            self._waiting.setdefault(queue, deque()).append(_Waiting(job, future))
+            self._jobs_waiting += 1
+            sends_itself = self._needs_sender(queue) and not self._start_sender()
+        if sends_itself:
+            self._run()
         return future
 
     def flush(self) -> None:
-        """Waits until every job has its answer."""
-        with self._changed:
-            self._changed.wait_for(lambda: self._senders == 0)
+        """Waits until every job has its answer, unless a future's callback asks."""
+        if not _THIS_THREAD.is_sender:
+            with self._changed:
+                self._changed.wait_for(lambda: self._senders == 0)
+
+    def _needs_sender(self, queue: str) -> bool:
+        about_to_take = self._senders - self._calls.total()
+        return (
+            self._senders < _CALLS_AT_ONCE
+            and self._calls[queue] < _CALLS_FOR_A_QUEUE
+            and about_to_take < len(self._waiting)
+        )
+
+    def _start_sender(self) -> bool:
+        """Returns False if there is none and no thread starts. The caller then counts as one."""
+        try:
+            # Not a daemon, so that the process sends what it has taken on before it exits.
+            threading.Thread(target=self._run, name="squall-submit", daemon=False).start()
+        except RuntimeError:
+            if self._senders == 0:
+                self._senders = 1
+                return False
+        else:
+            self._senders += 1
+        return True
 
     def _run(self) -> None:
-        while batch := self._take():
-            self._deliver(batch)
+        was_sender, _THIS_THREAD.is_sender = _THIS_THREAD.is_sender, True
+        queue = None
+        try:
+            while (taken := self._take(queue)) is not None:
+                queue, batch = taken
+                if batch:
+                    self._deliver(batch)
+        finally:
+            _THIS_THREAD.is_sender = was_sender
 
-    def _take(self) -> list[_Waiting]:
-        """The next call's jobs. With none, the sender has retired."""
+    def _take(self, last_queue: str | None) -> tuple[str, list[_Waiting]] | None:
+        """The next call's queue and jobs. With none, the sender has retired."""
+        with self._changed:
+            self._changed.notify_all()
+            if last_queue is not None:
+                self._calls -= Counter([last_queue])
+            for queue in self._waiting:
+                if self._calls[queue] < _CALLS_FOR_A_QUEUE:
+                    self._calls[queue] += 1
+                    return queue, self._take_from(queue)
+            self._senders -= 1
+            return None
+
+    def _take_from(self, queue: str) -> list[_Waiting]:
+        line = self._waiting.pop(queue)
         batch: list[_Waiting] = []
         size = 0
-        with self._changed:
-            while self._waiting and len(batch) < _JOBS_IN_CALL and size < _BYTES_IN_CALL:
-                waiting = self._waiting.popleft()
-                if waiting.future.set_running_or_notify_cancel():
-                    batch.append(waiting)
-                    size += len(waiting.job)
-            if not batch:
-                self._senders -= 1
-            self._changed.notify_all()
+        while line and len(batch) < _JOBS_IN_CALL and size < _BYTES_IN_CALL:
+            waiting = line.popleft()
+            self._jobs_waiting -= 1
+            if waiting.future.set_running_or_notify_cancel():
+                batch.append(waiting)
+                size += len(waiting.job)
+        if line:
+            self._waiting[queue] = line
         return batch
 
     def _deliver(self, batch: list[_Waiting]) -> None:

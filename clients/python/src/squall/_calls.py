@@ -1,17 +1,21 @@
 """One call, from its first attempt to its answer, at whichever server gives one."""
 
+import contextlib
 import random
 import time
 from http import HTTPStatus
 from queue import Empty, SimpleQueue
 
-from . import errors
+from . import _keys, errors
 from ._json import Json
 from ._server import Attempt, NoAnswer, Outcome, Refusal, Request, Server, is_untrusted
 from ._settings import Settings
 
 _FIRST_BACKOFF_S = 0.05
 _LAST_BACKOFF_S = 0.8
+
+# After a refusal, the time that the other attempts have left. Servers answer within it.
+_LAST_WAIT_S = 5
 
 _FINAL: dict[int, type[errors.SquallError]] = {
     HTTPStatus.BAD_REQUEST: errors.InvalidError,
@@ -43,6 +47,8 @@ class _Call:
     """A slow server cannot be told from a frozen one, so a silent attempt is not abandoned.
 
     Another starts beside it at the next server, and the first answer wins. Keys make that harmless.
+    A refusal says "not saved" only of its own attempt, so it is the call's answer only if no other
+    attempt can take effect.
     """
 
     def __init__(self, cluster: Cluster, request: Request) -> None:
@@ -62,10 +68,10 @@ class _Call:
         give_up_at = next_attempt_at + self._cluster.give_up_after_s
         try:
             while True:
-                if time.monotonic() >= next_attempt_at:
+                if next_attempt_at <= time.monotonic() and next_attempt_at <= give_up_at:
                     self._attempt()
                     next_attempt_at = time.monotonic() + self._request.patience_s
-                if time.monotonic() >= give_up_at:
+                if time.monotonic() >= give_up_at and self._outcomes.empty():
                     raise self._why_given_up()
                 try:
                     wait_s = min(next_attempt_at, give_up_at) - time.monotonic()
@@ -76,7 +82,9 @@ class _Call:
                 if isinstance(outcome, dict):
                     self._cluster.favourite = server
                     return outcome
-                next_attempt_at = time.monotonic() + self._on_failure(server, outcome)
+                if verdict := self._verdict_in(server, outcome):
+                    return self._outlast(verdict)
+                next_attempt_at = time.monotonic() + self._wait_after_s(outcome)
         finally:
             for attempt in self._open.values():
                 attempt.abandon()
@@ -86,29 +94,56 @@ class _Call:
             server = self._free.pop(0)
             self._open[server] = Attempt(server, self._request, self._outcomes)
 
-    def _on_failure(self, server: Server, failure: Refusal | NoAnswer) -> float:
-        """Returns how long to wait before the next attempt, or raises if none could succeed."""
+    def _verdict_in(self, server: Server, failure: Refusal | NoAnswer) -> errors.SquallError | None:
+        """Notes a failure. Returns a refusal that no repeat would change, or raises it if sure."""
         self._free.append(server)
         self._last_failures[server] = failure
         self._failures += 1
-        hint_s = failure.retry_after_s if isinstance(failure, Refusal) else 0
         if isinstance(failure, Refusal) and failure.status < HTTPStatus.BAD_GATEWAY:
             self._cluster.favourite = server
-            if failure.status != HTTPStatus.TOO_MANY_REQUESTS:
-                raise _FINAL.get(failure.status, errors.SquallError)(failure.message)
-            self._overload = failure
-            return hint_s or self._backoff_s()
+            if failure.status == HTTPStatus.TOO_MANY_REQUESTS:
+                self._overload = failure
+                return None
+            verdict = _FINAL.get(failure.status, errors.SquallError)(failure.message)
+            is_post = self._request.body is not None
+            if _keys.holds_for_every_attempt(self._request.path, is_post, failure.status):
+                raise verdict
+            return verdict
         self._may_be_saved |= isinstance(failure, Refusal) or failure.sent
         if sum(map(is_untrusted, self._last_failures.values())) == len(self._cluster.servers):
-            raise errors.DeniedError(f"No server can be trusted.\n{self._describe()}")
-        return 0 if self._failures < len(self._cluster.servers) else hint_s or self._backoff_s()
+            return errors.DeniedError(f"No server can be trusted.\n{self._describe()}")
+        return None
+
+    def _outlast(self, verdict: errors.SquallError) -> Json:
+        """Gives the attempts that were sent a while to succeed or be refused."""
+        sent = {server for server, it in self._open.items() if not it.abandon_if_unsent()}
+        until = time.monotonic() + _LAST_WAIT_S
+        with contextlib.suppress(Empty):
+            while sent:
+                server, outcome = self._outcomes.get(timeout=max(0, until - time.monotonic()))
+                del self._open[server]
+                sent.discard(server)
+                if isinstance(outcome, dict):
+                    return outcome
+                self._verdict_in(server, outcome)
+        if sent or self._may_be_saved:
+            raise errors.UnavailableError(
+                "This call may have taken effect, or may yet: one attempt at it got no answer."
+                f" Check before you go on. Another attempt was told:\n  {verdict}"
+            ) from verdict
+        raise verdict
+
+    def _wait_after_s(self, failure: Refusal | NoAnswer) -> float:
+        if failure is not self._overload and self._failures < len(self._cluster.servers):
+            return 0
+        hint_s = failure.retry_after_s if isinstance(failure, Refusal) else 0
+        return hint_s or self._backoff_s()
 
     def _backoff_s(self) -> float:
         ceiling_s = min(_LAST_BACKOFF_S, _FIRST_BACKOFF_S * (1 << min(self._failures // 2, 10)))
         return random.uniform(ceiling_s / 2, ceiling_s)
 
     def _why_given_up(self) -> errors.SquallError:
-        # A refusal says "not saved" only of its own attempt.
         if self._overload and not self._open and not self._may_be_saved:
             return errors.OverloadedError(self._overload.message)
         return errors.UnavailableError(

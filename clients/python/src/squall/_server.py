@@ -3,20 +3,24 @@
 import contextlib
 import http.client
 import json
+import selectors
 import socket
 import ssl
 import threading
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from queue import SimpleQueue
 from urllib.parse import urlsplit
 
-from . import _tls
+from . import _forks, _tls
 from ._json import Json
 from ._settings import Settings
 
 _CONNECT_S = 5
 _IDLE_CONNECTIONS = 16
+
+# An attempt with no thread of its own holds up the next, so it is given up sooner.
+_PATIENCES_INLINE = 5
 
 
 @dataclass(frozen=True)
@@ -72,11 +76,19 @@ class Server:
         self._pin = settings.pin
         self._tls = _tls.trusting(settings.ca_file) if secure and not settings.pin else None
         self._idle: deque[http.client.HTTPConnection] = deque()
+        _forks.watch(self)
+
+    def forget_parent(self) -> None:
+        # Closing leaves the parent's connections alone, where a shutdown would end them.
+        self.close_idle()
 
     def borrow(self) -> http.client.HTTPConnection:
         """An open connection."""
         with contextlib.suppress(IndexError):
-            return self._idle.pop()
+            # A call that is written to a closed one would have an unknown outcome.
+            while _was_closed(idle := self._idle.pop()):
+                idle.close()
+            return idle
         if self._pin and not self._tls:
             self._tls = _tls.pinned(self._pin, self._address, _CONNECT_S)
         connection = (
@@ -116,7 +128,19 @@ class Attempt:
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None
         self._abandoned = False
-        threading.Thread(target=self._run, name="squall-attempt", daemon=True).start()
+        self._sent = False
+        try:
+            threading.Thread(target=self._run, name="squall-attempt", daemon=True).start()
+        except RuntimeError:
+            # Python 3.12.0 to 3.12.2 start no thread once the program has begun to exit.
+            self._request = replace(request, limit_s=_PATIENCES_INLINE * request.patience_s)
+            self._run()
+
+    def abandon_if_unsent(self) -> bool:
+        """Returns whether it did so. No server will then ever see it."""
+        with self._lock:
+            self._abandoned |= not self._sent
+            return not self._sent
 
     def abandon(self) -> None:
         """Frees the thread, which a frozen server would keep waiting."""
@@ -143,7 +167,7 @@ class Attempt:
                 connection.close()
             # After a restart or a long pause the others are just as dead.
             self._server.close_idle()
-            outcome = NoAnswer(error, sent=True)
+            outcome = NoAnswer(error, self._sent)
         self._outcomes.put((self._server, outcome))
 
     def _own(self, sock: socket.socket | None) -> None:
@@ -151,6 +175,7 @@ class Attempt:
             if self._abandoned:
                 raise ConnectionAbortedError("Another server has answered.")
             self._socket = sock
+            self._sent = True
 
     def _exchange(self, connection: http.client.HTTPConnection) -> Json | Refusal:
         request = self._request
@@ -163,6 +188,13 @@ class Attempt:
             return _refusal(response, body)
         reply: Json = json.loads(body)
         return reply
+
+
+def _was_closed(idle: http.client.HTTPConnection) -> bool:
+    """Nothing else makes an idle connection readable."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(idle.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
 
 
 def is_untrusted(outcome: Outcome) -> bool:

@@ -49,6 +49,8 @@ def resolve(
     urls = [url.strip() for url in listed if url.strip()]
     if not urls:
         raise ValueError("No server is named. Give at least one URL.")
+    if token is not None and not token.strip():
+        raise ValueError("The token is empty text. Is a variable unset? Give one, or pass None.")
     token = token or variables.get("SQUALL_TOKEN") or _token_in(folder, urls)
     parts = _TOKEN.fullmatch(token.strip())
     if not parts:

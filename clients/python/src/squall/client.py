@@ -4,7 +4,6 @@ import itertools
 import math
 import os
 import re
-import secrets
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -12,11 +11,12 @@ from concurrent.futures import Future
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
-from . import _backup, _past_runs, _rows, _settings
+from . import _backup, _keys, _past_runs, _rows, _settings
 from ._batcher import Batcher
 from ._calls import Cluster
 from ._json import Json, encode, encode_with, present
 from ._server import Request
+from .errors import InvalidError, OverloadedError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text
 
@@ -27,6 +27,7 @@ Target = str | Selection
 _QUICK_S = 1
 _BULK_S = 3
 _SCAN_S = 10
+_PULL_S = 30
 _ATTEMPT_LIMIT_S = 30
 
 _FOLLOW_WAIT_MS = 1_000
@@ -85,7 +86,7 @@ class Client:
 
     def submit_async(self, job: JobSpec) -> Future[str]:
         """Saves one job in the background. Jobs submitted at about the same time share a call."""
-        return self._batcher.submit(encode(job.to_json()))
+        return self._batcher.submit(encode(job.to_json()), job.queue)
 
     def sweep(
         self,
@@ -112,9 +113,16 @@ class Client:
             request["indexes"] = indexes_text(array)
             if options.like:
                 rows = _rows.of_indexes(request.pop("indexes"))
-        if rows is not None:
-            request["rows"] = self._stage(rows, request, options)
-        return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
+        refusal = None if rows is None else self._stage(rows, request, options)
+        if refusal and not key:
+            raise refusal
+        try:
+            # A repeat of a sweep that was saved needs no rows. A new one is refused without.
+            return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
+        except InvalidError:
+            if refusal:
+                raise refusal from None
+            raise
 
     def rerun(
         self,
@@ -266,27 +274,37 @@ class Client:
         return _backup.save(page_at, file)
 
     def call(self, path: str, body: Json | None = None) -> Json:
-        """Makes any call of the HTTP API that is safe to repeat: a POST, or with no body a GET."""
-        return self._cluster.call(_request(path, None if body is None else encode(body), _QUICK_S))
+        """Makes any call of the HTTP API: a POST, which gets a key, or with no body a GET."""
+        if body is None:
+            return self._cluster.call(_request(path, None, _QUICK_S))
+        # A second pull would be granted jobs of its own, which nobody would hear of.
+        patience_s = _PULL_S if path == "/v1/leases" else _QUICK_S
+        return self._post(path, body, patience_s)
 
     def _post(self, path: str, body: Json, patience_s: float) -> Json:
-        return self._cluster.call(_request(path, encode(body), patience_s))
+        return self._cluster.call(_request(path, encode(_keys.ensure(path, body)), patience_s))
 
     def _submit(self, jobs: list[bytes], submission: Json) -> list[str]:
         request = _request("/v1/jobs", encode_with(submission, "jobs", jobs), _QUICK_S)
         return list(self._cluster.call(request)["ids"])
 
-    def _stage(self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions) -> Json:
+    def _stage(
+        self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions
+    ) -> OverloadedError | None:
+        """Names the rows in `sweep`, and sends them. Returns the refusal if there is no room."""
         past = None
         if options.like:
             past = _past_runs.PastRuns(self._earlier_jobs(options.like), options.match)
         with tempfile.TemporaryFile() as file:
-            row_set = _rows.spool(rows, file, past)
-            request = {"key": sweep["key"], "options": sweep["options"], "rowSet": row_set}
+            sweep["rows"] = _rows.spool(rows, file, past)
+            request = {"key": sweep["key"], "options": sweep["options"], "rowSet": sweep["rows"]}
             for offset, chunk in _rows.chunks(file):
                 body = encode_with(request | {"offset": offset}, "rows", chunk)
-                self._cluster.call(_request("/v1/rows", body, _BULK_S))
-        return row_set
+                try:
+                    self._cluster.call(_request("/v1/rows", body, _BULK_S))
+                except OverloadedError as refusal:
+                    return refusal
+        return None
 
     def _earlier_jobs(self, like: str | os.PathLike[str]) -> Iterator[Json]:
         if not isinstance(like, str) or not re.fullmatch(r"s[\w-]+", like) or Path(like).is_file():
@@ -309,7 +327,7 @@ class Client:
 
     def _act(self, verb: str, target: Target, **details: int | str) -> int:
         request = {"verb": verb, "selector": _selector(target), **details}
-        reply = self._post("/v1/actions", request | {"key": _new_key()}, _BULK_S)
+        reply = self._post("/v1/actions", request, _BULK_S)
         return int(reply.get("changed", 0))
 
 
@@ -319,11 +337,7 @@ def _request(path: str, body: bytes | None, patience_s: float) -> Request:
 
 def _submission(key: str | None, files: Iterable[File]) -> Json:
     shipped = present(files=[file.to_json() for file in files])
-    return present(key=key or _new_key(), files=shipped)
-
-
-def _new_key() -> str:
-    return f"k{secrets.token_urlsafe(15)}"
+    return present(key=key or _keys.draw(), files=shipped)
 
 
 def _axis(name: str, values: Iterable[_rows.Value]) -> Json:

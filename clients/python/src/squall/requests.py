@@ -85,6 +85,9 @@ class JobSpec:
         for name in ("command", "secrets"):
             if isinstance(value := getattr(self, name), str):
                 raise TypeError(f"{name} must be a list, such as {value.split()!r}.")
+        for name in ("retry_on", "skip_on"):
+            if isinstance(getattr(self, name), str | bytes):
+                raise TypeError(f"{name} must be a list of exit codes, such as [75].")
 
     def to_json(self) -> Json:
         return present(

@@ -1,0 +1,41 @@
+"""A server whose answers a test scripts."""
+
+import contextlib
+import json
+import threading
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+Json = dict[str, Any]
+Script = Callable[[str, Json], tuple[int, Json]]
+"""From a call's path and body to the status and body of its answer."""
+
+
+@contextlib.contextmanager
+def scripted(script: Script) -> Iterator[str]:
+    """Yields its URL. It keeps connections open, as a real one does."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
+        def do_POST(self) -> None:
+            request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            status, reply = script(self.path, request | {"from": self.client_address[1]})
+            body = json.dumps(reply).encode()
+            with contextlib.suppress(OSError):
+                self.send_response_only(status)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 128
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()

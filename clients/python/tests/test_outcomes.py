@@ -1,0 +1,100 @@
+"""A change happens once, and its answer is true."""
+
+import itertools
+import os
+import threading
+import unittest
+import warnings
+
+import squall
+from scripted import Json, Script, scripted
+from squall import Client, JobSpec
+
+JOB = JobSpec(["true"])
+DELETE = {"verb": "VERB_DELETE", "selector": {"id": "s1"}}
+
+
+def in_turn(*statuses: int) -> Script:
+    left = list(statuses)
+    return lambda _path, _request: (left.pop(0), {"message": "Nothing was deleted."})
+
+
+class OutcomesTest(unittest.TestCase):
+    def test_every_change_is_repeated_under_one_key(self) -> None:
+        seen: list[Json] = []
+
+        def fails_once(_path: str, request: Json) -> tuple[int, Json]:
+            seen.append(request)
+            return 503 if len(seen) % 2 else 200, {"message": "No leader."}
+
+        paths = ["jobs", "sweeps", "reruns", "actions", "fleet", "queues", "pools", "tokens/revoke"]
+        with scripted(fails_once) as url, Client(url, "token") as client:
+            for path in paths:
+                client.call(f"/v1/{path}", {})
+            client.set_pool("p", 1)
+            client.call("/v1/tokens", {"name": "ci"})
+        keys = [request.get("key") or request.get("secret") for request in seen]
+        self.assertEqual(keys[::2], keys[1::2])
+        self.assertEqual(len(set(keys) - {None}), len(paths) + 2)
+
+    def test_a_refusal_after_a_lost_answer_is_an_unknown_outcome(self) -> None:
+        for status in (409, 401):
+            with (
+                scripted(in_turn(503, status)) as url,
+                Client(url, "token") as client,
+                self.assertRaisesRegex(
+                    squall.UnavailableError, "(?s)may have.*Nothing was deleted"
+                ),
+            ):
+                client.call("/v1/actions", DELETE)
+
+    def test_a_refusal_that_every_attempt_would_get_stands(self) -> None:
+        with scripted(in_turn(503, 400, 503, 404, 409)) as url, Client(url, "token") as client:
+            for error in (squall.InvalidError, squall.NotFoundError, squall.ConflictError):
+                with self.assertRaises(error):
+                    client.call("/v1/actions", DELETE)
+
+    def test_an_attempt_that_succeeds_after_another_was_refused_gives_the_answer(self) -> None:
+        arrivals, refused = itertools.count(), threading.Event()
+
+        def first_is_slow(_path: str, _request: Json) -> tuple[int, Json]:
+            if next(arrivals) == 0:
+                refused.wait(60)
+                return 200, {"changed": 3}
+            threading.Timer(0.2, refused.set).start()
+            return 409, {"message": "Nothing was deleted."}
+
+        with (
+            scripted(first_is_slow) as one,
+            scripted(first_is_slow) as other,
+            Client([one, other], "token") as client,
+        ):
+            self.assertEqual(client.call("/v1/actions", DELETE), {"changed": 3})
+
+    def test_a_sweep_that_was_saved_gets_its_id_though_there_is_no_room_for_rows(self) -> None:
+        def disks_are_short(path: str, request: Json) -> tuple[int, Json]:
+            if path == "/v1/rows":
+                return 429, {"message": "The disks are short.", "retryAfterMs": 60_000}
+            return (200, {"id": "s1"}) if request["key"] == "saved" else (400, {"message": "Rows?"})
+
+        with scripted(disks_are_short) as url, Client(url, "token", give_up_after_s=2) as client:
+            self.assertEqual(client.sweep(JOB, rows=[{"a": 1}], key="saved"), "s1")
+            with self.assertRaisesRegex(squall.OverloadedError, "short"):
+                client.sweep(JOB, rows=[{"a": 1}], key="new")
+
+    def test_a_forked_child_shares_no_connection_with_its_parent(self) -> None:
+        with (
+            scripted(lambda _path, request: (200, {"ids": [str(request["from"])]})) as url,
+            Client(url, "token") as client,
+            warnings.catch_warnings(),
+        ):
+            warnings.simplefilter("ignore", DeprecationWarning)
+            parents = client.submit(JOB)
+            if (child := os.fork()) == 0:
+                code = 1
+                try:
+                    code = int(client.submit_async(JOB).result(60) == parents)
+                finally:
+                    os._exit(code)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+            self.assertEqual(client.submit(JOB), parents)
