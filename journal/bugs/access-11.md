@@ -1,0 +1,3 @@
+# access-11
+
+The same bug as [outages-3](outages-3.md).

@@ -1,0 +1,3 @@
+# gates-7
+
+The same bug as [outages-1](outages-1.md).
