@@ -224,7 +224,7 @@ class SweepTest {
         .filteredOn(job -> job.getIndex() <= 9 && job.getIndex() % 3 == 0)
         .map(Job::getId)
         .containsExactly(
-            id + ":3", third + ":3", third + ":6", fourth + ":6", id + ":9", second + ":9");
+            id + ":3", third + ":3", fourth + ":6", third + ":6", id + ":9", second + ":9");
     assertThat(desk.count(family.clone().putWhere("firmware", "new"))).isEqualTo(seeds);
     assertThat(desk.count(family.clone().putWhere("firmware", "fw2"))).isEqualTo(seeds);
     FailuresRequest failures = FailuresRequest.newBuilder().setSelector(family).build();
