@@ -296,23 +296,20 @@ public final class RocksStore implements KeyValueStore {
     return new StoreException(kind, explain.apply(message), e);
   }
 
-  static StoreException.Kind kindOf(RocksDBException e) {
+  private static StoreException.Kind kindOf(RocksDBException e) {
     Status status = e.getStatus();
     String text = String.valueOf(e.getMessage());
     if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
       return StoreException.Kind.DISK_FULL;
     }
-    // A missing file has no code of its own.
-    if (text.contains("No such file") || text.contains("does not exist")) {
+    // A missing file has no code of its own, nor has a failed read.
+    if ((status != null && status.getCode() == Status.Code.Corruption)
+        || text.contains("No such file")
+        || text.contains("does not exist")) {
       return StoreException.Kind.DAMAGED;
     }
-    if (text.contains("While pread") || text.contains("While reading")) {
-      return StoreException.Kind.UNREADABLE;
-    }
-    // While it opens, RocksDB calls any file that it cannot reach corrupt.
-    boolean corrupt = status != null && status.getCode() == Status.Code.Corruption;
-    return corrupt && !text.contains("IO error")
-        ? StoreException.Kind.DAMAGED
+    return text.contains("While pread") || text.contains("While reading")
+        ? StoreException.Kind.UNREADABLE
         : StoreException.Kind.OTHER;
   }
 
