@@ -50,3 +50,26 @@ directory at least as new as the sender's.
 A storm that heals every fault also hides what hangs while one lasts. The whole-system simulation, which leaves one in place, found
 three such cases: a cut link between two leaders, a stalled leader that could neither commit nor hand over, and a leader that voted
 a member out just as it lost its own majority.
+
+## Marks that prove a loss
+
+The poll [now waits](bugs/replicas-3.md) while most voters are empty or once had more than the best log. We added that to the model, and a check that the survivors of
+a lost majority choose exactly one of them. All searches were random walks of 150 moves, of 20 to 70 s each, and none was exhaustive.
+
+| Search | Walks | Result |
+|---|---|---|
+| Any number of three disks old or empty at once, with no reboot; the rule as it was | 316 | A later leader lacks a committed entry |
+| The same with the new clause alone | 17,718 | Two leaders in one term, as two disks forgot their votes. So a start now takes the term of its mark |
+| The same with both | 927,932 | Safe |
+| A minority lost, on one machine each; also checked for recovery | 476,388 | Safe, and recovers |
+| A minority lost, with moves between machines | 4,173 | Safe, but waits: see below |
+| The same if an operator may accept a loss: three voters, five, and with changes of members | 917,275 | Safe, and recovers |
+| With two trusts, for safety only | 609,465 | Safe |
+| That a process restart stops no majority | 288,246 | Holds |
+| Five voters of which most are declared lost, if a survivor keeps its mark | 4 | Nobody is chosen |
+| The same if it gives up its mark, as it does | 183,394 | One with the best log is chosen |
+
+The wait is of a leader that lost an uncommitted entry on another machine, and returns to the first before any new election, while another disk is empty. Its old mark
+makes two of three. That cannot be told from a real loss, so it waits for `--accept-loss`.
+
+The model still leaves out what follows the choice of a survivor, snapshots, and the sole voter's wait, which only delays a poll.

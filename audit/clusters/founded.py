@@ -104,8 +104,12 @@ class FoundedCluster(Cluster):
 
     def reboot(self, server: int) -> None:
         """Its next process finds nothing that the last one left in memory."""
-        memory = tempfile.mkdtemp(prefix="boot-", dir=self.folder)
-        self.servers[server].env = {"RUNTIME_DIRECTORY": memory}
+        shutil.rmtree(self.servers[server].env["RUNTIME_DIRECTORY"])
+        self.move(server)
+
+    def move(self, server: int) -> None:
+        """Its next process runs as on another machine, and the first keeps its memory."""
+        self.servers[server].env = self._memory()
 
     def erase(self, server: int) -> None:
         shutil.rmtree(self.home / self.names[server])
@@ -134,4 +138,10 @@ class FoundedCluster(Cluster):
         command = [LAUNCHER, "server", "--config", str(self.home / name / "server.toml")]
         if self.network:
             command += ["--peer-listen", self._peer_address(server)]
-        return Process(command, self.folder / f"{name}.log")
+        process = Process(command, self.folder / f"{name}.log")
+        process.env = self._memory()
+        return process
+
+    def _memory(self) -> dict[str, str]:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        return {"RUNTIME_DIRECTORY": tempfile.mkdtemp(prefix="boot-", dir=self.folder)}

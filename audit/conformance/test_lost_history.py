@@ -104,8 +104,18 @@ class ThreeReplicasTest(CallCase):
                 if rebooted:
                     self.cluster.reboot(server)
             self.start(self.everyone)
+            if self.lost_ids and not rebooted:
+                self.accept_the_loss()
             self.assertTrue(self.cluster.await_health(120))
             self.live_a_history()
+
+    def accept_the_loss(self) -> None:
+        """With no reboot the servers know that their disks are old, and wait."""
+        for name in (self.cluster.names[server] for server in self.everyone):
+            self.assertTrue(self.is_advised(f"cluster trust {name} --accept-loss"))
+        for name in (self.cluster.names[server] for server in self.everyone):
+            done = self.cluster.squall("cluster", "trust", name, "--accept-loss")
+            self.assertEqual(0, done.returncode, done.stderr)
 
     def test_in_another_cluster(self) -> None:
         self.live_a_history()

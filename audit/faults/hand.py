@@ -70,7 +70,9 @@ class Hand:
         for server in servers:
             disks.back_up(self.cluster.disk(server))
         if moving:
-            self.reboot(*servers)
+            self.note("forgot", servers=servers)
+            for server in servers:
+                self.cluster.move(server)
         self.start(*servers)
         self.expect_whole("all recover from a kill")
 

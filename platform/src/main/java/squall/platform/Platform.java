@@ -35,6 +35,12 @@ public interface Platform {
    */
   ByteBuffer bootMemory(String name, int bytes);
 
+  /** Says where {@link #bootMemory}, once asked for, lies: on which machine, and in which boot. */
+  String bootPlace();
+
+  /** Whether another boot memory than this run's may still lie at a place. */
+  boolean bootMemoryMayRemainAt(String place);
+
   /** Opens the store, creating it if there is none. Throws {@link StoreException} if damaged. */
   KeyValueStore openStore();
 
@@ -49,6 +55,9 @@ public interface Platform {
 
   /** Stops the process at once, as a crash would, after saying why. */
   void halt(String reason, Throwable cause);
+
+  /** Like a halt, but with the exit code for settings that disagree. */
+  void refuseSettings(String reason);
 
   /** Like a halt, but the process then starts again by itself. */
   void restart(String reason, Throwable cause);

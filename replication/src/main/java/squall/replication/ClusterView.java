@@ -17,9 +17,14 @@ public record ClusterView(
     boolean balanced,
     List<String> problems) {
 
-  /** {@code state} is "up", "catching up", "waiting", "leaving" or "unreachable". */
+  /** {@code state} is "up", "catching up", "waiting", "leaving", "unreachable" or "lost". */
   public record ServerView(
-      Server server, String state, int replicas, int leaders, long freeDiskBytes) {}
+      Server server,
+      String state,
+      int replicas,
+      int leaders,
+      long freeDiskBytes,
+      boolean leaving) {}
 
   /** {@code leader} is empty if it has none. */
   public record PartitionView(

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 
 /**
@@ -65,8 +66,19 @@ public interface Machine {
    */
   default void beforeAppend() {}
 
+  /**
+   * The latest hash that it has taken of its state, if any. A replica is outvoted if most voters
+   * agree on another for the same entry.
+   */
+  default @Nullable Fingerprint fingerprint() {
+    return null;
+  }
+
   /** It no longer leads. Also called before a leading machine is discarded. */
   void follow();
+
+  /** A hash of the state after a command, the same on every sound replica. */
+  record Fingerprint(long index, long hash) {}
 
   /**
    * Opens a machine on the state that was last saved or received, which may be empty. It may be

@@ -47,6 +47,7 @@ public final class Node implements Cluster {
   /** After a handover, time for calls on their way here to be sent on to the new leaders. */
   private static final long LINGER_MS = 2 * PULSE_MS;
 
+  private final Platform platform;
   private final NodeConfig config;
   private final Loop control;
   private final Loop upkeep;
@@ -55,6 +56,7 @@ public final class Node implements Cluster {
   private final Copies copies;
   private final Network network;
   private final Gossip gossip;
+  private final Marks marks;
   private final Site site;
   private final Groups groups;
   private final Services services;
@@ -67,6 +69,7 @@ public final class Node implements Cluster {
   private volatile long reserveBytes;
 
   private Node(Platform platform, NodeConfig config, Machine.Factory machines) throws IOException {
+    this.platform = platform;
     this.config = config;
     network = platform.network();
     control = platform.newLoop("control");
@@ -77,7 +80,7 @@ public final class Node implements Cluster {
     copies = new Copies(roster, identity.getOnlyCopy());
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
-    Marks marks = new Marks(platform, storage, config.partitions() + 1, control.random());
+    marks = new Marks(platform, storage, config.partitions() + 1, control.random());
     Loop reader = platform.newBackgroundLoop("snapshots");
     site = new Site(config.tuning(), roster, storage, marks, reader, withDirectory(machines));
     groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
@@ -87,7 +90,7 @@ public final class Node implements Cluster {
     backups = new Backups(this, config.clusterId(), services, calls);
     retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
     directory = new DirectoryClient(control, roster, gossip, groups);
-    trust = new Trust(control, roster, services, groups);
+    trust = new Trust(control, roster, services, groups, marks);
     health = new Health(config.clusterId(), roster);
   }
 
@@ -204,8 +207,9 @@ public final class Node implements Cluster {
   }
 
   /** Vouches that a running server's disk is no old copy, so that it waits for no absent member. */
-  public void trustServer(String name, Executor on, Consumer<Answer> callback) {
-    trust.grant(name, via(on, callback));
+  public void trustServer(
+      String name, Set<Waiver> waivers, Executor on, Consumer<Answer> callback) {
+    trust.grant(name, waivers, via(on, callback));
   }
 
   /**
@@ -355,6 +359,9 @@ public final class Node implements Cluster {
     @Override
     public Pulse.Builder describe() {
       caughtUp = health.caughtUp();
+      if (caughtUp) {
+        marks.caughtUp();
+      }
       if (copies.update()) {
         rosterChanged();
       }
@@ -366,6 +373,7 @@ public final class Node implements Cluster {
           .addAllReports(groups.reports())
           .setFit(site.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
+          .setMoved(marks.moved())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
           .setBelowReserve(freeDiskBytes() < reserveBytes)
@@ -378,10 +386,18 @@ public final class Node implements Cluster {
     }
 
     @Override
+    public void misconfigured(String reason) {
+      platform.refuseSettings(reason);
+    }
+
+    @Override
     public void rosterChanged() {
-      Identity.Builder identity = storage.identity().toBuilder().putAllLosses(roster.losses());
-      identity.setOnlyCopy(copies.onlyCopy());
-      storage.remember(identity.setDirectory(roster.directory()).build());
+      storage.amend(
+          identity ->
+              identity
+                  .putAllLosses(roster.losses())
+                  .setOnlyCopy(copies.onlyCopy())
+                  .setDirectory(roster.directory()));
     }
   }
 }

@@ -38,6 +38,12 @@ public record NodeConfig(
         replicas);
   }
 
+  /** What to tell an operator whose settings have another number of partitions than the cluster. */
+  public static String wrongPartitions(int ofCluster, int configured) {
+    return "The cluster has %1$d partitions, but this server's settings say %2$d. Set `partitions = %1$d` in its server.toml."
+        .formatted(ofCluster, configured);
+  }
+
   /** With the default tuning. */
   public NodeConfig(
       String clusterId, String self, List<Server> seeds, int partitions, int replicas) {

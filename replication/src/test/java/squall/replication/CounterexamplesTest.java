@@ -522,7 +522,7 @@ class CounterexamplesTest {
     b.start();
     c.start();
     cluster.world.runFor(3000);
-    cluster.trust(b, b);
+    cluster.trust(b, b, Waiver.MOVED);
     cluster.trust(b, c);
     cluster.within(10_000, b.node()::caughtUp);
     cluster.write(b, 1);

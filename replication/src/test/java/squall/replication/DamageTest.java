@@ -209,7 +209,7 @@ class DamageTest {
     cluster.world.runFor(20_000);
 
     assertThat(cluster.query(cluster.box("a"), 0)).isNotInstanceOf(Answer.Value.class);
-    assertThat(cluster.box("a").view().problems()).anyMatch(text -> text.contains("Most copies"));
+    assertThat(cluster.box("a").view().problems()).anyMatch(text -> text.contains("All copies"));
   }
 
   /** With commands in its stores, and nothing left to trim. */

@@ -52,6 +52,7 @@ final class Ledger implements Machine {
   private final long kept;
   private final Queue<InLog> inLog = new ArrayDeque<>();
   private Head head = new Head(0, 0);
+  private long fault;
 
   /** It keeps about the last {@code kept} commands. */
   Ledger(Keyspace state, CommandLog log, long kept, Witness witness) {
@@ -104,6 +105,16 @@ final class Ledger implements Machine {
   @Override
   public void query(ByteString query, Consumer<ByteString> answer) {
     answer.accept(head.bytes());
+  }
+
+  @Override
+  public Fingerprint fingerprint() {
+    return new Fingerprint(head.count(), head.hash() + fault);
+  }
+
+  /** Its state is from now on unlike that of the others, as far as hashes show. */
+  void spoil() {
+    fault++;
   }
 
   @Override

@@ -212,8 +212,8 @@ final class SimCluster {
     return await(done -> via.node().removeServer(box.name, lost, clients, done));
   }
 
-  Answer trust(Box via, Box box) {
-    return await(done -> via.node().trustServer(box.name, clients, done));
+  Answer trust(Box via, Box box, Waiver... waivers) {
+    return await(done -> via.node().trustServer(box.name, Set.of(waivers), clients, done));
   }
 
   <T> T await(Consumer<Consumer<T>> call) {

@@ -120,7 +120,7 @@ function serverTable(cluster) {
     ">Behind": (server) => count(behind.filter((name) => name === server.name).length),
     ">Workers": (server) => count(server.workers),
     ">Free disk": ({ state, freeDiskBytes }) =>
-      state === "unreachable" ? "" : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
+      ["unreachable", "lost"].includes(state) ? "" : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
   });
 }
 

@@ -6,6 +6,7 @@ import static io.grpc.Status.Code.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +22,7 @@ import squall.api.SubmitSweepRequest;
 import squall.platform.sim.Host.Crash;
 import squall.platform.sim.SimDisk;
 import squall.replication.Answer;
+import squall.replication.Waiver;
 import squall.simulation.cluster.Setup;
 import squall.simulation.cluster.SimServer;
 
@@ -62,9 +64,9 @@ final class LostHistoryTest {
     List<SimDisk.Backup> images = images(lab);
     Given original = carryOn(lab, old);
 
-    restore(lab.servers(), images, how);
+    restoreAll(lab, images, how);
     Given first = carryOn(lab, old);
-    restore(lab.servers(), images, how);
+    restoreAll(lab, images, how);
 
     assertThat(first.ofOldJob.getEpoch()).isNotEqualTo(original.ofOldJob.getEpoch());
     assertSharesNothing(lab, carryOn(lab, old), original, first);
@@ -128,7 +130,7 @@ final class LostHistoryTest {
     Lab lab = unwatched(1, 4);
     List<SimDisk.Backup> images = images(lab);
     String lost = sweep(lab);
-    restore(lab.servers(), images, Crash.KILL);
+    restoreAll(lab, images, Crash.KILL);
 
     Selector again = Selector.newBuilder().setId(sweep(lab)).build();
 
@@ -144,7 +146,7 @@ final class LostHistoryTest {
     List<SimDisk.Backup> images = images(lab);
     endJobs(lab, 2);
     String cursor = follow(lab, "").getCursor();
-    restore(lab.servers(), images, Crash.KILL);
+    restoreAll(lab, images, Crash.KILL);
     List<String> ended = endJobs(lab, 3);
 
     FollowReply reply = follow(lab, cursor);
@@ -212,6 +214,21 @@ final class LostHistoryTest {
   private static List<SimDisk.Backup> images(Lab lab) {
     lab.sim.runFor(1_000);
     return lab.servers().stream().map(server -> server.disk().backup()).toList();
+  }
+
+  /** With no reboot the servers know that their disks are old, and wait for an operator. */
+  private static void restoreAll(Lab lab, List<SimDisk.Backup> images, Crash how) {
+    restore(lab.servers(), images, how);
+    if (how != Crash.POWER_LOSS) {
+      lab.sim.runFor(5_000);
+      for (SimServer server : lab.servers()) {
+        var _ =
+            lab.sim.<Answer>awaitAnswer(
+                done ->
+                    Lab.node(server)
+                        .trustServer(server.name(), Set.of(Waiver.LOSS), Runnable::run, done));
+      }
+    }
   }
 
   private static void restore(List<SimServer> servers, List<SimDisk.Backup> images, Crash how) {

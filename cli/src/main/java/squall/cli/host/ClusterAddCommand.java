@@ -83,7 +83,7 @@ final class ClusterAddCommand extends ClientCommand {
     ClusterConfig config = folder.config();
     String peerAddress = peer == null ? null : peer.substring(peer.indexOf('=') + 1);
     Server server = Addresses.server(address, peerAddress, config.tls());
-    List<Server> servers = currentServers(client, config);
+    List<Server> servers = currentServers(client, config, server);
     boolean listed = servers.contains(server);
     if (!listed) {
       servers.add(server);
@@ -114,7 +114,8 @@ final class ClusterAddCommand extends ClientCommand {
     return ExitCode.OK;
   }
 
-  private List<Server> currentServers(SquallClient client, ClusterConfig config) {
+  /** Without the lost ones, which are listed only until the cluster has dropped them. */
+  private List<Server> currentServers(SquallClient client, ClusterConfig config, Server added) {
     ClusterStatus status = ClusterStatusCommand.read(client);
     if (!status.getClusterId().equals(config.id())) {
       throw CliException.usage(
@@ -123,6 +124,15 @@ final class ClusterAddCommand extends ClientCommand {
     }
     List<Server> servers = new ArrayList<>();
     for (ServerStatus it : status.getServersList()) {
+      if (it.getState().equals("lost")) {
+        continue;
+      }
+      if (it.getLeaving() && it.getName().equals(added.name())) {
+        throw CliException.usage(
+            "Server %s is leaving. Add it again once 'squall cluster status' no longer lists it,"
+                + " or use another name and address.",
+            it.getName());
+      }
       servers.add(new Server(it.getName(), it.getUrl(), it.getPeerAddress(), it.getZone()));
     }
     return servers;

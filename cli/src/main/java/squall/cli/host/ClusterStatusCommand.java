@@ -1,5 +1,6 @@
 package squall.cli.host;
 
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -85,7 +86,9 @@ final class ClusterStatusCommand extends ClientCommand {
           server.getReplicas(),
           server.getLeaders(),
           server.getWorkers(),
-          server.getState().equals("unreachable") ? "-" : Text.bytes(server.getFreeDiskBytes()),
+          Set.of("unreachable", "lost").contains(server.getState())
+              ? "-"
+              : Text.bytes(server.getFreeDiskBytes()),
           server.getVersion().isEmpty() ? "-" : server.getVersion(),
           server.getUrl());
     }

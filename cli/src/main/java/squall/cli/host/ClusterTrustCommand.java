@@ -1,6 +1,7 @@
 package squall.cli.host;
 
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.AdminGrpc;
 import squall.api.TrustServerRequest;
@@ -13,13 +14,24 @@ import squall.client.SquallClient;
     name = "trust",
     description = {
       "Vouch that a running server's disk is not an old copy, so that it stops waiting.",
-      "Nothing is declared lost. Trust in a restored disk can lose acknowledged work.",
-      "If the disk came from another machine, first reboot that one or destroy its copy."
+      "Nothing is declared lost. Trust in a restored disk can lose acknowledged work."
     },
     footer = "  squall cluster trust b")
 final class ClusterTrustCommand extends ClientCommand {
   @Parameters(paramLabel = "NAME", description = "The server that waits, not the absent one.")
   private String name = "";
+
+  @Option(
+      names = "--moved",
+      description =
+          "The disk came from another machine or folder. You have destroyed the copy that it left"
+              + " there, or rebooted that machine.")
+  private boolean moved;
+
+  @Option(
+      names = "--accept-loss",
+      description = "Go on although the disk is known to lack data. Acknowledged work may be lost.")
+  private boolean acceptLoss;
 
   ClusterTrustCommand(Terminal terminal) {
     super(terminal);
@@ -28,12 +40,14 @@ final class ClusterTrustCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) {
     client.call(
-        AdminGrpc.getTrustServerMethod(), TrustServerRequest.newBuilder().setName(name).build());
+        AdminGrpc.getTrustServerMethod(),
+        TrustServerRequest.newBuilder()
+            .setName(name)
+            .setMoved(moved)
+            .setAcceptLoss(acceptLoss)
+            .build());
     terminal.note(
-        "Server "
-            + name
-            + " waits for no absent server. See 'squall cluster status' for others. If its disk"
-            + " came from another machine, reboot that one or destroy its copy.");
+        "Server " + name + " waits for no absent server. See 'squall cluster status' for others.");
     return ExitCode.OK;
   }
 }

@@ -69,8 +69,10 @@ class RestartsTest {
     assertThat(cluster.squall("cluster", "trust", name(C)).err()).contains("cannot be reached");
     assertThat(cluster.squall("cluster", "trust", "nobody").err()).contains("no server named");
 
-    cluster.squall("cluster", "trust", name(A)).ok();
-    cluster.squall("cluster", "trust", name(B)).ok();
+    // The marks of their first boot are still there, as they would be on another machine.
+    assertThat(cluster.squall("cluster", "trust", name(A)).err()).contains("--moved");
+    cluster.squall("cluster", "trust", name(A), "--moved").ok();
+    cluster.squall("cluster", "trust", name(B), "--moved").ok();
     assertServes(A, B);
   }
 

@@ -43,6 +43,8 @@ final class BootMemory implements Closeable {
   private final Path data;
   private final String clusterId;
   private @Nullable FileChannel file;
+  private String boot = "";
+  private String mapped = "";
 
   BootMemory(Path data, String clusterId) {
     this.data = data.toAbsolutePath().normalize();
@@ -52,10 +54,13 @@ final class BootMemory implements Closeable {
   /** If there is no such memory to be had, what it returns ends with the process. */
   ByteBuffer map(String name, int bytes) {
     try {
+      boot = Files.readString(BOOT_ID);
       Path folder = privateFolder();
-      String key = String.join("\n", Files.readString(BOOT_ID), clusterId, data.toString());
+      String key = String.join("\n", boot, clusterId, data.toString());
       String hash = Hashing.sha256().hashString(key, UTF_8).toString().substring(0, 32);
-      ByteBuffer memory = map(folder.resolve(name + "-" + hash), bytes);
+      Path path = folder.resolve(name + "-" + hash).toAbsolutePath();
+      ByteBuffer memory = map(path, bytes);
+      mapped = path.toString();
       deleteAbandoned(folder);
       return memory;
     } catch (IOException e) {
@@ -65,6 +70,10 @@ final class BootMemory implements Closeable {
           e.toString());
       return ByteBuffer.allocate(bytes);
     }
+  }
+
+  BootPlace place() {
+    return BootPlace.here(boot, mapped);
   }
 
   @Override

@@ -25,6 +25,8 @@ public final class RealPlatform implements Platform, AutoCloseable {
   /** The exit code of a server that halted itself. */
   public static final int HALTED = 70;
 
+  private static final int WRONG_SETTINGS = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
 
   private final PinnedFolder folder;
@@ -112,6 +114,16 @@ public final class RealPlatform implements Platform, AutoCloseable {
   }
 
   @Override
+  public String bootPlace() {
+    return bootMemory.place().text();
+  }
+
+  @Override
+  public boolean bootMemoryMayRemainAt(String place) {
+    return bootMemory.place().mayCoexistWith(place);
+  }
+
+  @Override
   public KeyValueStore openStore() {
     RocksStore opened = RocksStore.open(folder.path().resolve(STORE), folder::explain);
     store = opened;
@@ -145,6 +157,15 @@ public final class RealPlatform implements Platform, AutoCloseable {
       LOG.error("{}. Stopping, since the state in memory is in doubt.", reason, cause);
     } finally {
       Runtime.getRuntime().halt(HALTED);
+    }
+  }
+
+  @Override
+  public void refuseSettings(String reason) {
+    try {
+      LOG.error("{}", reason);
+    } finally {
+      Runtime.getRuntime().halt(WRONG_SETTINGS);
     }
   }
 

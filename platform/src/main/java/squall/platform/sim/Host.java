@@ -30,6 +30,9 @@ public final class Host {
   public static final class BootMemory {
     private final Map<String, byte[]> parts = new HashMap<>();
 
+    /** Which of its host's machines has it. The first is 0. */
+    private int machine = -1;
+
     /** A copy, so that what is left of an ended process cannot write to it. */
     ByteBuffer of(String name, int bytes) {
       byte[] own = Arrays.copyOf(parts.getOrDefault(name, new byte[0]), bytes);
@@ -44,6 +47,7 @@ public final class Host {
   private final SimDisk disk;
   private @Nullable Run run;
   private BootMemory bootMemory = new BootMemory();
+  private int moves;
   private long wallSkewMs;
   private int cores = 2;
   private ToIntFunction<String> crowding = _ -> 0;
@@ -100,7 +104,9 @@ public final class Host {
     }
     if (how == Crash.POWER_LOSS) {
       disk.files().losePower();
+      int machine = machine();
       bootMemory = new BootMemory();
+      bootMemory.machine = machine;
     }
   }
 
@@ -111,6 +117,8 @@ public final class Host {
   public BootMemory moveTo(BootMemory other) {
     checkState(run == null, "%s is up", address);
     BootMemory left = bootMemory;
+    left.machine = machine();
+    other.machine = other.machine < 0 ? ++moves : other.machine;
     bootMemory = other;
     return left;
   }
@@ -149,6 +157,10 @@ public final class Host {
 
   BootMemory bootMemory() {
     return bootMemory;
+  }
+
+  int machine() {
+    return Math.max(0, bootMemory.machine);
   }
 
   int longestWaitMs(String loop) {

@@ -72,6 +72,16 @@ final class Run implements Platform, Network {
   }
 
   @Override
+  public String bootPlace() {
+    return host.address() + "/" + host.machine();
+  }
+
+  @Override
+  public boolean bootMemoryMayRemainAt(String place) {
+    return !place.equals(bootPlace());
+  }
+
+  @Override
   public KeyValueStore openStore() {
     checkAlive();
     host.disk().store().create();
@@ -106,6 +116,11 @@ final class Run implements Platform, Network {
   public void halt(String reason, Throwable cause) {
     stop(reason, cause);
     throw new ProcessEnded();
+  }
+
+  @Override
+  public void refuseSettings(String reason) {
+    halt(reason, new IllegalArgumentException(reason));
   }
 
   @Override

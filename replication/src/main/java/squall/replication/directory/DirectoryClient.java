@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.replication.Answer;
@@ -19,7 +18,6 @@ import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.DirectoryOutcome;
 import squall.replication.wire.Listing;
-import squall.replication.wire.Report;
 
 /**
  * Reads and changes the directory. Calls are made, and answered, on the control loop. Only a change
@@ -29,6 +27,7 @@ import squall.replication.wire.Report;
 public final class DirectoryClient {
   private static final long TIMEOUT_MS = 10_000;
   private static final long GREETING_MS = 1000;
+  private static final long DROP_MS = 8000;
   private static final Answer DONE = new Answer.Value(ByteString.EMPTY);
 
   private static final Answer UNAVAILABLE =
@@ -85,6 +84,10 @@ public final class DirectoryClient {
       callback.accept(new Answer.Refused("A server needs a name and a peer address."));
       return;
     }
+    awaitRoomFor(server, loop.nowMs() + DROP_MS, callback, () -> list(server, receipt, callback));
+  }
+
+  private void list(Server server, Receipt receipt, Consumer<Answer> callback) {
     int losses = roster.losses().getOrDefault(server.name(), 0);
     Listing.Builder listing = Directories.listing(server).setEarlierLosses(losses);
     change(
@@ -94,6 +97,9 @@ public final class DirectoryClient {
 
   /** Its replicas move away one by one, and no group ever has fewer because of it. */
   public void remove(String name, Receipt receipt, Consumer<Answer> callback) {
+    if (turnsAway(callback)) {
+      return;
+    }
     List<String> away =
         roster.names().stream().filter(s -> !s.equals(name) && !roster.reachable(s)).toList();
     long left =
@@ -116,7 +122,10 @@ public final class DirectoryClient {
 
   /** Needs no majority: the news spreads with the pulses. */
   public void declareLost(String name, Consumer<Answer> callback) {
-    Optional<String> objection = objectionToLoss(name);
+    if (turnsAway(callback)) {
+      return;
+    }
+    Optional<String> objection = new LossGuard(roster).objection(name);
     if (objection.isPresent()) {
       callback.accept(new Answer.Refused(objection.get()));
       return;
@@ -129,8 +138,7 @@ public final class DirectoryClient {
 
   /** Answers once every server within reach has the change. */
   public void change(DirectoryChange.Builder change, Consumer<Answer> callback) {
-    if (roster.directory().getVersion() == 0) {
-      callback.accept(UNHEARD);
+    if (turnsAway(callback)) {
       return;
     }
     call(
@@ -159,38 +167,40 @@ public final class DirectoryClient {
     }
   }
 
-  private Optional<String> objectionToLoss(String name) {
-    List<Report> reports =
-        roster.names().stream().flatMap(s -> roster.pulse(s).getReportsList().stream()).toList();
-    if (roster.lost(name)) {
-      return Optional.empty();
-    } else if (roster.listing(name) == null
-        && reports.stream().noneMatch(report -> report.getWaitsForList().contains(name))) {
-      return Optional.of("The cluster has no server named " + name + ".");
-    } else if (roster.reachable(name)
-        && reports.stream().noneMatch(report -> report.getEmptiedList().contains(name))) {
-      return Optional.of(
-          "Server " + name + " is running. Remove it without --lost, or stop it first.");
+  /** Answers for a server that knows too little to judge a change, and says whether it did. */
+  private boolean turnsAway(Consumer<Answer> callback) {
+    if (roster.directory().getVersion() == 0) {
+      callback.accept(UNHEARD);
+    } else if (!roster.admitted(roster.self())) {
+      callback.accept(new Answer.Unknown(roster.outsider()));
+    } else {
+      return false;
     }
-    return IntStream.range(0, group)
-        .filter(partition -> holdsOnlyCopy(name, partition))
-        .mapToObj(
-            partition ->
-                "Server %s has the only copy of partition %d. Bring it back, from a backup if need be."
-                    .formatted(name, partition))
-        .findFirst();
+    return true;
   }
 
-  private boolean holdsOnlyCopy(String name, int partition) {
-    List<String> placed = roster.placement(partition).getServersList();
-    return placed.contains(name)
-        && roster.names().stream()
-            .filter(other -> !other.equals(name) && !roster.lost(other))
-            .noneMatch(
+  /** A lost server keeps its name and address until the steward has dropped it. */
+  private void awaitRoomFor(
+      Server server, long untilMs, Consumer<Answer> onFailure, Runnable then) {
+    Optional<String> inTheWay =
+        roster.directory().getServersList().stream()
+            .filter(
                 other ->
-                    roster.reachable(other)
-                        ? roster.report(other, partition).getHoldsData()
-                        : placed.contains(other));
+                    other.getName().equals(server.name())
+                        || other.getPeerAddress().equals(server.peerAddress()))
+            .map(Listing::getName)
+            .filter(roster::lost)
+            .findFirst();
+    if (inTheWay.isEmpty()) {
+      then.run();
+    } else if (loop.nowMs() < untilMs) {
+      loop.schedule(Tuning.PULSE_MS, () -> awaitRoomFor(server, untilMs, onFailure, then));
+    } else {
+      onFailure.accept(
+          new Answer.Unknown(
+              "Server %s is lost, but the cluster has yet to drop it. See `squall cluster status`, and try again."
+                  .formatted(inTheWay.get())));
+    }
   }
 
   private void call(

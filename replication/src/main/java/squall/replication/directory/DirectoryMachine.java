@@ -23,6 +23,7 @@ public final class DirectoryMachine implements Machine {
   private static final byte[] KEY = StoreKeys.directoryKey();
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_SERVERS = 64;
+  private static final String FOREIGN = "This is no request for the cluster's directory.";
 
   /** Why a change is not made. */
   private static final class Refusal extends Exception {
@@ -56,7 +57,7 @@ public final class DirectoryMachine implements Machine {
   public ByteString apply(long index, ByteString command, boolean wantsAnswer) {
     DirectoryOutcome.Builder outcome = DirectoryOutcome.newBuilder();
     try {
-      directory = change(parse(DirectoryChange.parser(), command));
+      directory = change(request(DirectoryChange.parser(), command));
       publish.accept(directory);
     } catch (Refusal refusal) {
       outcome.setRefusal(String.valueOf(refusal.getMessage()));
@@ -67,8 +68,12 @@ public final class DirectoryMachine implements Machine {
   /** The query is a directory with only a version. The answer is empty unless this one is newer. */
   @Override
   public void query(ByteString query, Consumer<ByteString> answer) {
-    boolean newer = directory.getVersion() > parse(Directory.parser(), query).getVersion();
-    answer.accept(newer ? directory.toByteString() : ByteString.EMPTY);
+    try {
+      boolean newer = directory.getVersion() > request(Directory.parser(), query).getVersion();
+      answer.accept(newer ? directory.toByteString() : ByteString.EMPTY);
+    } catch (Refusal _) {
+      answer.accept(ByteString.EMPTY);
+    }
   }
 
   @Override
@@ -87,6 +92,17 @@ public final class DirectoryMachine implements Machine {
   @Override
   public void follow() {}
 
+  /**
+   * A committed entry is applied at every start, so one that halted a server would do so for good.
+   */
+  private static <T> T request(Parser<T> parser, ByteString bytes) throws Refusal {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException _) {
+      throw new Refusal(FOREIGN);
+    }
+  }
+
   private Directory change(DirectoryChange change) throws Refusal {
     // The sender's cache is ahead only before the first change, or after a majority was lost.
     boolean adopts = change.getKnown().getVersion() > directory.getVersion();
@@ -103,7 +119,8 @@ public final class DirectoryMachine implements Machine {
       case SETTING -> set(next, change.getSetting());
       case ADD -> add(next, change.getAdd());
       case LEAVE -> leave(next, change.getLeave());
-      case PLAN, CHANGE_NOT_SET -> {
+      case CHANGE_NOT_SET -> throw new Refusal(FOREIGN);
+      case PLAN -> {
         require(change.getKnown().getVersion() == base.getVersion(), "The plan is out of date.");
         next.clearServers().addAllServers(change.getPlan().getServersList());
         next.clearPlacements().addAllPlacements(change.getPlan().getPlacementsList());

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import squall.replication.ClusterView;
 import squall.replication.ClusterView.PartitionView;
 import squall.replication.ClusterView.ServerView;
-import squall.replication.peers.Replicas;
 import squall.replication.peers.Roster;
 import squall.replication.replica.Memberships;
 import squall.replication.routing.Trust;
@@ -62,7 +62,10 @@ public final class Health {
     List<String> problems = problems();
     boolean healthy =
         roster.directory().getVersion() > 0
+            && roster.admitted(roster.self())
+            && roster.names().stream().noneMatch(roster::lost)
             && whole()
+            && reports().noneMatch(Report::getOutvoted)
             && roster.names().stream().noneMatch(name -> roster.pulse(name).getDiskFull());
     return new ClusterView(
         clusterId,
@@ -83,19 +86,17 @@ public final class Health {
 
   private boolean whole() {
     Layout layout = new Layout(roster.directory());
-    int staying =
-        (int) roster.directory().getServersList().stream().filter(s -> !s.getLeaving()).count();
     return groups()
         .allMatch(
             group ->
-                layout.servers(group).size() >= Replicas.wanted(roster.directory(), group, staying)
+                layout.servers(group).size() >= roster.wantedVoters(group)
                     && layout.servers(group).stream().allMatch(server -> current(server, group)));
   }
 
   private boolean balanced() {
     Layout layout = new Layout(roster.directory());
-    List<String> up = roster.names().stream().filter(roster::reachable).toList();
-    return roster.directory().getServersList().stream().noneMatch(Listing::getLeaving)
+    List<String> up = roster.staying().stream().filter(roster::reachable).toList();
+    return (roster.tooFewStay() || roster.staying().equals(roster.names()))
         && groups().allMatch(g -> Steward.settled(roster, g) && leader(g).equals(layout.leader(g)))
         && !layout.moveLeader((_, _) -> true)
         && layout.moveReplica(up, _ -> true) < 0;
@@ -108,17 +109,23 @@ public final class Health {
         state(listing),
         (int) partitions().filter(group -> members(group).contains(name)).count(),
         (int) partitions().filter(group -> leader(group).equals(name)).count(),
-        roster.pulse(name).getFreeDiskBytes());
+        roster.pulse(name).getFreeDiskBytes(),
+        listing.getLeaving());
   }
 
   private String state(Listing listing) {
     String name = listing.getName();
-    if (!roster.reachable(name)) {
+    if (roster.lost(name)) {
+      return "lost";
+    } else if (!roster.reachable(name)) {
       return "unreachable";
     } else if (listing.getLeaving()) {
       return "leaving";
     } else if (roster.pulse(name).getReportsList().stream()
-        .anyMatch(report -> report.getWaitsForCount() + report.getEmptiedCount() > 0)) {
+        .anyMatch(
+            report ->
+                report.getWaitsForCount() + report.getEmptiedCount() + report.getSetBackCount() > 0
+                    || report.getNoCopy())) {
       return "waiting";
     }
     return roster.pulse(name).getCaughtUp() ? "up" : "catching up";
@@ -142,18 +149,33 @@ public final class Health {
     if (roster.directory().getVersion() == 0) {
       problems.add("This server has an empty disk, and has not heard from a server that has data.");
     } else if (!roster.admitted(roster.self())) {
-      problems.add("This server is not in the cluster. Add it with `squall cluster add`.");
+      // Nobody sends it pulses, so it knows nothing of the others.
+      return List.of(roster.outsider());
     }
     blamed(Report::getWaitsForList)
         .forEach((name, groups) -> problems.add(describeWait(name, groups)));
     for (String name : roster.names()) {
       if (!roster.reachable(name) && !roster.lost(name)) {
-        problems.add(
-            "Server %s cannot be reached. If it is gone for good: %s".formatted(name, lose(name)));
+        problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));
       } else if (roster.pulse(name).getDiskFull()) {
         problems.add(
             "The disk of server %s is full. It carries on once there is room.".formatted(name));
       }
+    }
+    for (Listing server : roster.directory().getServersList()) {
+      if (server.getLeaving() && !roster.lost(server.getName()) && roster.tooFewStay()) {
+        problems.add(
+            "Server %s cannot finish leaving: %d servers would be left for %d replicas. It keeps its copies until you add a server."
+                .formatted(
+                    server.getName(), roster.staying().size(), roster.directory().getReplicas()));
+      }
+    }
+    BitSet gone = new BitSet();
+    reports().filter(Report::getNoCopy).forEach(report -> gone.set(report.getGroup()));
+    if (!gone.isEmpty()) {
+      problems.add(
+          "All copies of %s are gone. Stop a server that held one and give it its disk back, or restore a backup."
+              .formatted(describe(gone)));
     }
     blamed(Report::getEmptiedList)
         .forEach(
@@ -161,6 +183,20 @@ public final class Health {
                 problems.add(
                     "Most copies of %s are gone, that of server %s among them. Restore its disk, or to go on from what is left: %s"
                         .formatted(describe(groups), name, lose(name))));
+    blamed(Report::getSetBackList)
+        .forEach(
+            (name, groups) ->
+                problems.add(
+                    "Most copies of %s lack entries that they once had, that of server %s among them. Give it its latest disk back, or let it reach a server that has them. To go on without them: %s"
+                        .formatted(describe(groups), name, trust(name, " --accept-loss"))));
+    for (String name : roster.names()) {
+      BitSet groups = outvoted(name);
+      if (!groups.isEmpty()) {
+        problems.add(
+            "Most copies of %s differ from that of server %s, which no longer answers from it. Stop that server, move its data folder aside, and start it again."
+                .formatted(describe(groups), name));
+      }
+    }
     BitSet leaderless = new BitSet();
     groups().filter(group -> roster.leaderReport(group) == null).forEach(leaderless::set);
     if (!leaderless.isEmpty()) {
@@ -173,31 +209,34 @@ public final class Health {
     String trust =
         roster.names().stream()
             .filter(name -> roster.reachable(name) && trustWouldHelp(name, absent))
-            .map(name -> "`squall cluster trust " + name + "`")
+            .map(name -> trust(name, ""))
             .collect(joining(", "));
-    return "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it.%s If %s is gone for good: %s"
+    return "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it.%s %s"
         .formatted(
             describe(groups),
             absent,
             trust.isEmpty()
                 ? ""
                 : " Or vouch for each disk that is not an old copy: " + trust + ".",
-            absent,
-            lose(absent));
+            ifGone(absent));
+  }
+
+  private String ifGone(String name) {
+    return roster.running(name)
+        ? "Server %s is running, so check the network between the servers.".formatted(name)
+        : "If %s is gone for good: %s".formatted(name, lose(name));
   }
 
   private boolean trustWouldHelp(String server, String absent) {
     List<Report> reports = roster.pulse(server).getReportsList();
-    return Trust.objection(reports).isEmpty()
+    return !Trust.old(reports)
         && reports.stream().anyMatch(r -> r.getHoldsData() && r.getWaitsForList().contains(absent));
   }
 
   /** For each server that polling replicas name, their groups. */
   private Map<String, BitSet> blamed(Function<Report, List<String>> names) {
     Map<String, BitSet> blamed = new TreeMap<>();
-    roster.names().stream()
-        .filter(roster::reachable)
-        .flatMap(server -> roster.pulse(server).getReportsList().stream())
+    reports()
         .forEach(
             report ->
                 names
@@ -205,6 +244,12 @@ public final class Health {
                     .forEach(
                         n -> blamed.computeIfAbsent(n, _ -> new BitSet()).set(report.getGroup())));
     return blamed;
+  }
+
+  private Stream<Report> reports() {
+    return roster.names().stream()
+        .filter(roster::reachable)
+        .flatMap(server -> roster.pulse(server).getReportsList().stream());
   }
 
   private String describe(BitSet groups) {
@@ -217,6 +262,20 @@ public final class Health {
       parts.add("the directory");
     }
     return String.join(" and ", parts);
+  }
+
+  private BitSet outvoted(String name) {
+    BitSet groups = new BitSet();
+    groups().filter(group -> roster.report(name, group).getOutvoted()).forEach(groups::set);
+    return groups;
+  }
+
+  private String trust(String name, String options) {
+    return (roster.pulse(name).getMoved()
+            ? "`squall cluster trust %s%s --moved` (its disk has moved: first destroy the copy that"
+                + " it left, or reboot that machine)"
+            : "`squall cluster trust %s%s`")
+        .formatted(name, options);
   }
 
   private static String lose(String name) {

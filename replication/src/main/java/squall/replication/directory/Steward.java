@@ -33,6 +33,11 @@ public final class Steward {
 
   private static final long VERSIONS_SKIPPED_AFTER_A_LOSS = 1_000_000;
 
+  /**
+   * Versions begin with the directory group's era, so none that lost servers made outranks them.
+   */
+  private static final int BITS_OF_VERSIONS_IN_AN_ERA = 40;
+
   private final Loop loop;
   private final Roster roster;
   private final Tuning tuning;
@@ -63,8 +68,9 @@ public final class Steward {
     }
     Report own = roster.report(roster.self(), directory.getPartitions());
     if (own.hasMembership() && own.getKeepingUp() && directory.getVersion() > 0 && !proposing) {
-      DirectoryChange.Plan plan = plan(directory);
-      if (!plan.getServersList().equals(directory.getServersList())
+      DirectoryChange.Plan plan = plan(directory, own.getEra());
+      if (plan.getVersionsSkipped() > 0
+          || !plan.getServersList().equals(directory.getServersList())
           || !plan.getPlacementsList().equals(directory.getPlacementsList())) {
         proposing = true;
         propose.accept(DirectoryChange.newBuilder().setPlan(plan), () -> proposing = false);
@@ -82,20 +88,28 @@ public final class Steward {
             .equals(Set.copyOf(roster.placement(group).getServersList()));
   }
 
-  private DirectoryChange.Plan plan(Directory directory) {
+  private DirectoryChange.Plan plan(Directory directory, int era) {
     List<Listing> kept =
         directory.getServersList().stream()
             .filter(server -> !roster.lost(server.getName()))
             .filter(server -> emptyMs.getOrDefault(server.getName(), 0L) < STEADY_MS)
             .toList();
-    List<String> staying =
-        kept.stream().filter(server -> !server.getLeaving()).map(Listing::getName).toList();
+    List<String> staying = roster.staying();
     List<String> steady = staying.stream().filter(this::steady).toList();
+    List<String> standIns =
+        kept.stream()
+            .filter(server -> server.getLeaving() && roster.tooFewStay())
+            .map(Listing::getName)
+            .filter(this::steady)
+            .toList();
     Layout layout = new Layout(directory);
     long moving = groups().filter(this::awaitsReplica).count();
     for (int group = 0; group <= directory.getPartitions(); group++) {
       List<String> before = layout.servers(group);
       repair(layout, group, staying, moving < MOVES_AT_ONCE ? steady : List.of());
+      if (layout.servers(group).containsAll(steady)) {
+        fill(layout, group, standIns);
+      }
       moving += before.containsAll(layout.servers(group)) ? 0 : 1;
     }
     if (layout.placements().equals(directory.getPlacementsList())) {
@@ -103,10 +117,11 @@ public final class Steward {
     }
     evenLeaders(layout);
     boolean loss = roster.names().stream().anyMatch(roster::lost);
+    long shortOfEra = ((long) era << BITS_OF_VERSIONS_IN_AN_ERA) - directory.getVersion();
     return DirectoryChange.Plan.newBuilder()
         .addAllServers(kept)
         .addAllPlacements(layout.placements())
-        .setVersionsSkipped(loss ? VERSIONS_SKIPPED_AFTER_A_LOSS : 0)
+        .setVersionsSkipped(Math.max(shortOfEra, loss ? VERSIONS_SKIPPED_AFTER_A_LOSS : 0))
         .build();
   }
 
@@ -121,11 +136,15 @@ public final class Steward {
         layout.remove(group, server);
       }
     }
-    for (int held = layout.servers(group).size(); held < wanted; held++) {
-      layout.addBest(group, steady);
-    }
+    fill(layout, group, steady);
     if (layout.servers(group).size() > wanted) {
       layout.remove(group, layout.servers(group).getLast());
+    }
+  }
+
+  private void fill(Layout layout, int group, List<String> candidates) {
+    for (int held = layout.servers(group).size(); held < roster.wantedVoters(group); held++) {
+      layout.addBest(group, candidates);
     }
   }
 
@@ -160,6 +179,7 @@ public final class Steward {
     String preferred = layout.leader(group);
     return layout.servers(group).contains(preferred)
         && roster.reachable(preferred)
+        && !roster.report(preferred, group).getOutvoted()
         && roster.pulse(preferred).getFit();
   }
 
@@ -176,6 +196,7 @@ public final class Steward {
     Report leader = roster.leaderReport(group);
     return steady(server)
         && roster.report(server, group).getKeepingUp()
+        && !roster.report(server, group).getOutvoted()
         && leader != null
         && leader.getMembership().getVotersList().contains(server);
   }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import squall.platform.Loop;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
+import squall.replication.NodeConfig;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Frame;
 import squall.replication.wire.Listing;
@@ -34,6 +35,9 @@ public final class Gossip {
 
     /** The directory or the losses have changed. */
     void rosterChanged();
+
+    /** This server's settings are not the cluster's, so it must stop. */
+    void misconfigured(String reason);
   }
 
   private record Spread(Predicate<Pulse> arrived, long deadlineMs, Runnable done) {}
@@ -88,18 +92,25 @@ public final class Gossip {
     checkSpreads();
   }
 
-  /** Even a server that is not admitted is told the directory, or it could never learn that. */
+  /**
+   * Even a server that is not admitted is told the directory, or it could never learn that. But it
+   * is not believed about losses, and one that is lost is believed about nothing.
+   */
   public void receive(String address, Frame frame) {
     Pulse pulse = frame.getPulse();
-    if (frame.hasDirectory()) {
+    String from = frame.getFrom();
+    if (!roster.fits(frame)) {
+      meetMisfit(address, frame);
+      return;
+    }
+    if (frame.hasDirectory() && !roster.lostDespite(from, frame.getDirectory())) {
       learn(frame.getDirectory());
     }
     // Losses without the directory of their time could make a long-absent server think that it is
     // the only survivor, knowing nothing of those added since.
-    if (pulse.getDirectoryVersion() <= roster.directory().getVersion()) {
+    if (roster.admitted(from) && pulse.getDirectoryVersion() <= roster.directory().getVersion()) {
       learnLosses(pulse.getLossesMap());
     }
-    String from = frame.getFrom();
     if (roster.admitted(from) && !from.equals(roster.self())) {
       boolean returned = !roster.reachable(from);
       roster.heard(from, pulse);
@@ -114,6 +125,19 @@ public final class Gossip {
 
   public void disconnected(String name) {
     roster.disconnected(name);
+  }
+
+  /**
+   * Of two that differ on the number of partitions, the one that has heard no directory is wrong.
+   */
+  private void meetMisfit(String address, Frame frame) {
+    long itsVersion = frame.getPulse().getDirectoryVersion();
+    if (roster.directory().getVersion() == 0 && itsVersion > 0) {
+      owner.misconfigured(
+          NodeConfig.wrongPartitions(frame.getPartitions(), roster.directory().getPartitions()));
+    } else if (itsVersion == 0) {
+      compareDirectories(frame.getFrom(), address, itsVersion);
+    }
   }
 
   /** Sends the directory to a server that is behind, or shows a stranger that this one is. */
@@ -157,7 +181,7 @@ public final class Gossip {
             .putAllLosses(roster.losses())
             .addAllUnheard(roster.unheard())
             .addAllReached(roster.reached());
-    return Frame.newBuilder().setFrom(roster.self()).setPulse(pulse);
+    return roster.sign(Frame.newBuilder()).setPulse(pulse);
   }
 
   private void checkSpreads() {

@@ -57,7 +57,7 @@ public final class Outbox {
   private void post(Stream stream, Draft draft) {
     Listing listing = roster.listing(stream.server());
     if (listing != null) {
-      Frame frame = draft.frame.setFrom(roster.self()).build();
+      Frame frame = roster.sign(draft.frame).build();
       network.send(listing.getPeerAddress(), stream.traffic(), frame);
     }
   }

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import squall.replication.wire.Directory;
+import squall.replication.wire.Frame;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Placement;
 import squall.replication.wire.Pulse;
@@ -78,14 +79,33 @@ public final class Roster {
         : Placement.getDefaultInstance();
   }
 
-  /** Fewer than configured only if fewer servers are left: silence changes nothing. */
+  /**
+   * Fewer than configured only if fewer servers are left: silence changes nothing. Servers that are
+   * leaving count for as long as too few stay.
+   */
   public int wantedVoters(int group) {
     Directory directory = directory();
-    long staying =
-        directory.getServersList().stream()
-            .filter(server -> !server.getLeaving() && !lost(server.getName()))
-            .count();
-    return Replicas.wanted(directory, group, (int) staying);
+    int left = (int) names().stream().filter(this::admitted).count();
+    int servers = Math.max(staying().size(), Math.min(left, directory.getReplicas()));
+    return Replicas.wanted(directory, group, servers);
+  }
+
+  /** The servers that are neither leaving nor lost. */
+  public List<String> staying() {
+    return directory().getServersList().stream()
+        .filter(server -> !server.getLeaving() && !lost(server.getName()))
+        .map(Listing::getName)
+        .toList();
+  }
+
+  /** Whether too few servers stay to hold every replica, so that none can finish leaving. */
+  public boolean tooFewStay() {
+    return staying().size() < directory().getReplicas();
+  }
+
+  /** Whether a frame's sender numbers the groups as this server does. */
+  public boolean fits(Frame frame) {
+    return frame.getPartitions() == 0 || frame.getPartitions() == directory().getPartitions();
   }
 
   /** How often each name has been declared lost. It spreads by gossip and needs no majority. */
@@ -104,6 +124,12 @@ public final class Roster {
     return listing(name) != null && !lost(name);
   }
 
+  /** What to tell an operator who asks this server while it is not admitted. */
+  public String outsider() {
+    return "Server %s is not in the cluster, so ask another. To make it a member: `squall cluster add`."
+        .formatted(self);
+  }
+
   /** Has missed no more than a few pulses. */
   public boolean prompt(String name) {
     return apartMs(name) < PROMPT_MS;
@@ -111,6 +137,20 @@ public final class Roster {
 
   public boolean reachable(String name) {
     return apartMs(name) < REACHABLE_MS;
+  }
+
+  /** Heard lately by this server, if only one way, or reached by one that this server hears. */
+  public boolean running(String name) {
+    return reachable(name)
+        || heardLately(name)
+        || names().stream()
+            .filter(peer -> !peer.equals(self) && heardLately(peer))
+            .anyMatch(peer -> pulse(peer).getReachedList().contains(name));
+  }
+
+  /** Whether a pulse of it has come since this server started. */
+  public boolean everHeard(String name) {
+    return !pulse(name).equals(Pulse.getDefaultInstance());
   }
 
   /** Prompt, and able to lead. */
@@ -170,7 +210,19 @@ public final class Roster {
   }
 
   List<String> unheard() {
-    return names().stream().filter(name -> silentMs(name) >= REACHABLE_MS).toList();
+    return names().stream().filter(name -> !heardLately(name)).toList();
+  }
+
+  Frame.Builder sign(Frame.Builder frame) {
+    return frame.setFrom(self).setPartitions(directory().getPartitions());
+  }
+
+  /** Whether a server is lost, even by a directory that it sends, which may have it added again. */
+  boolean lostDespite(String name, Directory sent) {
+    return lost(name)
+        && sent.getServersList().stream()
+            .filter(listing -> listing.getName().equals(name))
+            .noneMatch(listing -> listing.getEarlierLosses() >= losses.getOrDefault(name, 0));
   }
 
   /** Takes a directory if it is newer, and says whether it was. */
@@ -210,6 +262,10 @@ public final class Roster {
 
   void disconnected(String name) {
     age(name, Math.max(0, REACHABLE_MS - apartMs(name)));
+  }
+
+  private boolean heardLately(String name) {
+    return silentMs(name) < REACHABLE_MS;
   }
 
   private void age(String name, long byMs) {

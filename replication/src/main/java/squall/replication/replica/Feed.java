@@ -106,7 +106,10 @@ final class Feed {
   }
 
   void pump() {
-    if (needsSnapshot && snapshot == null && seat.site.roster.prompt(server)) {
+    if (needsSnapshot
+        && snapshot == null
+        && seat.site.roster.prompt(server)
+        && !seat.dissent.outvoted()) {
       snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
     }
     long window = WINDOWS_BYTES / seat.site.groupsLed.get();
@@ -122,7 +125,8 @@ final class Feed {
     Report report = seat.reportOf(server);
     boolean reachable = seat.site.roster.reachable(server);
     afterSnapshot &= reachable && !report.getKeepingUp();
-    if (snapshot != null && (!reachable || report.getPolling() || !snapshot.tick())) {
+    if (snapshot != null
+        && (!reachable || report.getPolling() || seat.dissent.outvoted() || !snapshot.tick())) {
       endSnapshot(limit());
     }
     boolean behind =

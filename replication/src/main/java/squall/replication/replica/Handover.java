@@ -10,9 +10,9 @@ import squall.replication.log.GroupLog;
 
 /**
  * Passes leadership on: to the preferred leader, or to anyone fit if this server is stopping,
- * leaving, or has a stalled disk or a cut link. A server below its reserve of disk passes it to one
- * with room. New commands wait while those in the log are answered, so that no caller is left in
- * doubt.
+ * leaving, or has a stalled disk, a cut link or a copy that is outvoted. A server below its reserve
+ * of disk passes it to one with room. New commands wait while those in the log are answered, so
+ * that no caller is left in doubt.
  */
 final class Handover {
   /** How long to wait for answers alone, and then for the successor's log. */
@@ -93,10 +93,11 @@ final class Handover {
   /** The voter that should lead instead, if there is one. */
   Optional<Feed> successor() {
     List<String> placed = seat.placement().getServersList();
-    boolean urgent = !seat.site.fit();
+    boolean urgent = !seat.site.fit() || seat.dissent.outvoted();
     List<Feed> fit =
         feeds.voters().stream()
             .filter(feed -> feed.keepingUp() && seat.site.roster.fit(feed.server()))
+            .filter(feed -> !seat.reportOf(feed.server()).getOutvoted())
             .filter(feed -> urgent || placed.contains(feed.server()))
             .filter(feed -> seat.site.stopping.get() || !isFull(feed.server()))
             .toList();

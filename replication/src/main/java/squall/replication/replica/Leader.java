@@ -78,7 +78,7 @@ final class Leader implements Applier.Audience {
 
   /** Says whether a majority still follows this term. */
   void confirm(Consumer<Boolean> done) {
-    if (closed) {
+    if (closed || seat.dissent.outvoted()) {
       done.accept(false);
     } else {
       reads.confirm(done);
@@ -205,7 +205,7 @@ final class Leader implements Applier.Audience {
     if (closed) {
       return;
     }
-    boolean mayAnswer = ready && !steering.hearsAMinority();
+    boolean mayAnswer = ready && !steering.hearsAMinority() && !seat.dissent.outvoted();
     if (handover.underWay()) {
       handover.advance(proposals.allAnswered());
     } else if (mayAnswer) {

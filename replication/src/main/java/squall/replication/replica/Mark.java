@@ -63,6 +63,14 @@ final class Mark {
     return log.syncedTerm() < term || log.syncedRank().below(rank);
   }
 
+  int term() {
+    return term;
+  }
+
+  Rank rank() {
+    return rank;
+  }
+
   /** {@link Rank#NONE} if the log had reached it. */
   Rank floor() {
     return floor;

@@ -2,17 +2,26 @@ package squall.replication.replica;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import squall.platform.Platform;
 import squall.replication.store.Storage;
+import squall.replication.wire.Identity;
 
 /** A server's boot memory: a random ID of this boot, and then a {@link Mark} for each group. */
 public final class Marks {
   private static final int FORMAT = 2;
 
+  /** Stands for wherever a disk ran under a release that did not note it. */
+  private static final String UNKNOWN_PLACE = "unknown";
+
+  private final Storage storage;
   private final List<Mark> marks;
+  private final String place;
+  private final boolean firstRun;
+  private volatile boolean moved;
 
   /**
    * Blocks. If the disk last ran under another boot, it may have made promises there that the marks
@@ -28,14 +37,54 @@ public final class Marks {
     if (memory.getLong(0) == 0) {
       memory.putLong(0, random.nextLong());
     }
-    if (storage.identity().getBoot() != memory.getLong(0)) {
+    this.storage = storage;
+    Identity found = storage.identity();
+    boolean sameBoot = found.getBoot() == memory.getLong(0);
+    firstRun = found.getBoot() == 0;
+    place = platform.bootPlace();
+    List<String> before =
+        found.getPlacesCount() > 0 || sameBoot || firstRun
+            ? found.getPlacesList()
+            : List.of(UNKNOWN_PLACE);
+    List<String> places = new ArrayList<>(before);
+    places.removeIf(other -> !platform.bootMemoryMayRemainAt(other));
+    moved = !places.isEmpty();
+    places.add(place);
+    if (!sameBoot) {
       marks.forEach(Mark::drop);
       marks.forEach(Mark::endContinuity);
-      storage.noteBoot(memory.getLong(0));
+      storage.noteBoot(memory.getLong(0), places);
+    } else if (!places.equals(before)) {
+      notePlaces(places);
     }
+  }
+
+  /**
+   * Whether a mark of this disk may still be valid in another place. A copy that started there
+   * could not be told from a process restart by servers that have not heard from this one.
+   */
+  public boolean moved() {
+    return moved;
+  }
+
+  /** Its replicas take part as new incarnations, which void the marks that it left elsewhere. */
+  public void caughtUp() {
+    if (moved) {
+      moved = false;
+      notePlaces(List.of(place));
+    }
+  }
+
+  /** Whether the disk has never run before. */
+  boolean firstRun() {
+    return firstRun;
   }
 
   Mark of(int group) {
     return marks.get(group);
+  }
+
+  private void notePlaces(List<String> places) {
+    storage.amend(identity -> identity.clearPlaces().addAllPlaces(places));
   }
 }

@@ -186,7 +186,9 @@ final class Participant implements Consensus.Owner {
 
   @Override
   public boolean mayCampaign() {
-    long patienceMs = seat.site.fit() ? LEADER_TIMEOUT_MS : 3 * LEADER_TIMEOUT_MS;
+    // An outvoted replica may have the best log, which it must lead to pass on.
+    boolean fit = seat.site.fit() && !seat.dissent.outvoted();
+    long patienceMs = fit ? LEADER_TIMEOUT_MS : 3 * LEADER_TIMEOUT_MS;
     return mayLead() && log.termSynced() && leaderlessMs() >= patienceMs;
   }
 

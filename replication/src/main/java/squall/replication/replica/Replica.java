@@ -47,8 +47,7 @@ public final class Replica {
 
   private Rank floor = Rank.NONE;
 
-  // Both last until the log has reached its floor.
-  private boolean diskIsOld;
+  /** It lasts until the log has reached its floor. */
   private boolean trusted;
 
   private @Nullable Applier applier;
@@ -80,11 +79,13 @@ public final class Replica {
   public void start() {
     log.onSynced(this::synced);
     log.onDurable(this::keepMark);
-    diskIsOld = seat.mark.isAheadOf(log);
-    if (diskIsOld) {
+    seat.shortfall.measure();
+    seat.dissent.begin(origin.getLineage());
+    boolean behindMark = seat.mark.isAheadOf(log);
+    if (behindMark) {
       seat.mark.endContinuity();
     }
-    if (diskIsOld || !seat.mark.valid()) {
+    if (behindMark || !seat.mark.valid()) {
       seat.mark.drop();
     }
     seat.drawStart();
@@ -122,6 +123,7 @@ public final class Replica {
     }
     if (applier != null) {
       applier.saveIfDue();
+      seat.dissent.tick(applier.machine().fingerprint());
     }
     if (participant != null) {
       participant.tick();
@@ -157,7 +159,8 @@ public final class Replica {
     }
     if ((phase == Phase.POLLING || phase == Phase.TAKING_PART) && unwanted(theirs)) {
       LOG.info("Deleting this server's copy of {}, which has moved to others.", seat);
-      diskIsOld = trusted = false;
+      trusted = false;
+      seat.shortfall.end();
       incarnations.end();
       seat.mark.erase();
       // What made it leave stays, so that it never answers a poll as if it knew nothing.
@@ -176,8 +179,12 @@ public final class Replica {
   }
 
   /** An operator vouches that the disk is no old copy, so it need not wait for absent members. */
-  public void trustDisk() {
-    if (poll != null && !log.blank() && !diskIsOld) {
+  public void trustDisk(boolean acceptingLoss) {
+    if (poll != null && !log.blank() && seat.shortfall.exists() && acceptingLoss) {
+      LOG.warn("On an operator's word, {} gives up what this server's disk has lost.", seat);
+      seat.shortfall.accept();
+    }
+    if (poll != null && !log.blank() && !seat.shortfall.exists()) {
       LOG.warn("On an operator's word, {} no longer waits for {}.", seat, poll.waitsFor());
       trusted = true;
     }
@@ -271,7 +278,8 @@ public final class Replica {
       beginPolling();
     } else if (floor().equals(Rank.NONE)) {
       poll = null;
-      diskIsOld = trusted = false;
+      trusted = false;
+      seat.shortfall.end();
     } else if (poll == null) {
       poll = new RestartPoll(seat, this::describe, () -> trusted, this::polledAgain);
       poll.begin();
@@ -312,6 +320,7 @@ public final class Replica {
     answer.setJoined(incarnations.joined()).setMarked(incarnations.marked());
     answer.putAllIncarnations(seat.mark.incarnations());
     answer.setLeads(leader() != null).setCommit(log.commit());
+    answer.setHad(seat.shortfall.had().position());
     if (!log.blank()) {
       answer.setHoldsData(true).setLastIndex(log.lastIndex()).setLastTerm(log.lastTerm());
       answer.addAllMemberships(log.membershipsFrom(log.commit()));
@@ -322,10 +331,14 @@ public final class Replica {
     return answer.build();
   }
 
-  /** A replica that is placed here keeps its copy, even while it is no member. */
+  /**
+   * A replica that is placed here keeps its copy, even while it is no member. So does a lost
+   * server, whose copy may be the last of some entries.
+   */
   private boolean unwanted(Report leader) {
     List<String> placed = seat.placement().getServersList();
     return leader.hasMembership()
+        && !seat.site.roster.lost(seat.site.self)
         && !placed.isEmpty()
         && !placed.contains(seat.site.self)
         && !Memberships.members(leader.getMembership()).contains(seat.site.self)
@@ -362,6 +375,7 @@ public final class Replica {
               () -> {
                 origin = saved;
                 log.reset(saved);
+                seat.dissent.begin(saved.getLineage());
                 applier = opened;
                 then.run();
               });
@@ -405,12 +419,13 @@ public final class Replica {
             .setTerm(log.term())
             .setCommit(log.commit())
             .setHoldsData(!log.blank())
-            .setDiskIsOld(diskIsOld)
+            .setDiskIsOld(seat.shortfall.exists())
             .putAllIncarnations(incarnations.toldInPulses())
             .setPolling(phase == Phase.POLLING);
     if (poll != null && (participant == null || participant.longLeaderless())) {
-      next.addAllWaitsFor(poll.waitsFor()).addAllEmptied(poll.emptied());
+      poll.describe(next);
     }
+    seat.dissent.describe(next);
     Leader leader = leader();
     if (participant != null) {
       participant.describe(next);

@@ -22,6 +22,7 @@ import squall.replication.wire.Envelope;
 import squall.replication.wire.Membership;
 import squall.replication.wire.Poll;
 import squall.replication.wire.PollAnswer;
+import squall.replication.wire.Report;
 
 /**
  * Finds out whether a replica that has just started may have promised things that its disk lacks.
@@ -51,13 +52,17 @@ import squall.replication.wire.PollAnswer;
  * </ol>
  *
  * <p>An operator's trust stands in for the answers of absent members in the second way. Every
- * listed server is asked, so that a blank or long-absent replica finds the members.
+ * listed server is asked, so that a blank or long-absent replica finds the members. The second way
+ * is closed while most voters are known to have lost what no log holds: see {@link Shortfall}.
  */
 final class RestartPoll {
   private static final long ASK_AGAIN_MS = 2 * PULSE_MS;
 
   /** Before a mark will do, time to hear any server that knows this one was declared lost. */
   private static final long WAIT_WITH_A_MARK_MS = 1000;
+
+  /** Before a sole voter with no mark goes on, time for servers that it does not know to call. */
+  private static final long WAIT_ALONE_MS = 3000;
 
   /** Lost servers may have led in terms that no survivor heard of, and none is to be used twice. */
   private static final int TERMS_SKIPPED_BY_AN_ERA = 100_000;
@@ -82,10 +87,13 @@ final class RestartPoll {
   /** False if the replica takes part already, and polls on only to lower its floor. */
   private final boolean starting;
 
+  private final boolean beganMarked;
+
   private Map<String, Heard> previous = Map.of();
   private Map<String, Heard> round = new TreeMap<>();
   private List<String> waitsFor = List.of();
-  private List<String> emptied = List.of();
+  private List<Heard> forgetful = List.of();
+  private boolean noCopy;
 
   /** The first answer of the latest leader. Any entry after its last was made after this start. */
   private @Nullable Heard leaderAtFirst;
@@ -105,14 +113,23 @@ final class RestartPoll {
     this.done = done;
     this.begunAtMs = seat.loop.nowMs();
     this.starting = !incarnations.joined();
+    this.beganMarked = incarnations.marked();
   }
 
   List<String> waitsFor() {
     return waitsFor;
   }
 
-  List<String> emptied() {
-    return emptied;
+  /** Tells what holds it up. */
+  void describe(Report.Builder report) {
+    report.addAllWaitsFor(waitsFor).setNoCopy(noCopy);
+    for (Heard one : forgetful) {
+      if (one.blank()) {
+        report.addEmptied(one.server());
+      } else {
+        report.addSetBack(one.server());
+      }
+    }
   }
 
   void begin() {
@@ -165,7 +182,11 @@ final class RestartPoll {
     Heard best = round.values().stream().max(BY_LOG).orElseThrow();
     boolean stranded = !best.blank() && Memberships.stranded(best.latest(), roster);
     // With no membership to trust, only hearing from every server shows that none knows better.
-    boolean needsAll = best.blank() || stranded || soleSurvivor(best.latest());
+    boolean needsAll =
+        best.blank()
+            || stranded
+            || soleSurvivor(best.latest())
+            || (doubtsItIsAlone(best) && roster.directory().getReplicas() > 1);
     List<String> needed =
         (needsAll ? roster.names() : Memberships.members(best.answer().getMembershipsList()))
             .stream()
@@ -173,7 +194,9 @@ final class RestartPoll {
                 .filter(server -> stranded || !excused(server))
                 .toList();
     waitsFor = needed.stream().filter(server -> !round.containsKey(server)).toList();
-    emptied = waitsFor.isEmpty() && !stranded ? emptiedMajority(best, needed) : List.of();
+    noCopy = waitsFor.isEmpty() && best.blank();
+    forgetful =
+        waitsFor.isEmpty() && !stranded && !noCopy ? forgetfulMajority(best, needed) : List.of();
     boolean majorityWillDo = !needsAll && starting && (waitsFor.isEmpty() || overdue());
     Optional<Floor> committed =
         majorityWillDo && overdue() ? committedSinceStart(self, best) : Optional.empty();
@@ -181,7 +204,10 @@ final class RestartPoll {
       done.accept(new Floor(self.term(), seat.mark.floor()));
     } else if (committed.isPresent()) {
       endWithoutMark(committed.get());
-    } else if (waitsFor.isEmpty() && emptied.isEmpty() && !best.blank()) {
+    } else if (waitsFor.isEmpty()
+        && forgetful.isEmpty()
+        && !best.blank()
+        && !listensForOthers(best)) {
       heardEveryone(best, needed, stranded);
     }
   }
@@ -297,14 +323,38 @@ final class RestartPoll {
     return membership.getEra() > 0 && membership.getVotersCount() == 1;
   }
 
-  /** If most voters hold nothing, an entry may have been committed that nobody remembers. */
-  private List<String> emptiedMajority(Heard best, List<String> needed) {
-    List<String> voters =
-        best.blank()
-            ? needed
-            : needed.stream().filter(best.latest().getVotersList()::contains).toList();
-    List<String> blank = voters.stream().filter(server -> heard(server).blank()).toList();
-    return 2 * blank.size() > voters.size() ? blank : List.of();
+  /**
+   * A sole voter is a majority by itself, but its disk may be from before the group grew or moved.
+   * Only other servers can tell, and its own directory may not list them.
+   */
+  private boolean doubtsItIsAlone(Heard best) {
+    return starting
+        && !beganMarked
+        && !best.blank()
+        && best.latest().getVotersList().equals(List.of(roster.self()));
+  }
+
+  private boolean listensForOthers(Heard best) {
+    boolean heardOthers = round.size() > 1 && round.keySet().containsAll(roster.names());
+    return doubtsItIsAlone(best)
+        && !heardOthers
+        && !seat.site.marks.firstRun()
+        && seat.loop.nowMs() - begunAtMs < WAIT_ALONE_MS;
+  }
+
+  /**
+   * If most voters hold nothing, or once had more than the best log, an entry may have been
+   * committed that nobody remembers. What fewer than that have lost was never committed, or is
+   * held.
+   */
+  private List<Heard> forgetfulMajority(Heard best, List<String> needed) {
+    List<String> voters = needed.stream().filter(best.latest().getVotersList()::contains).toList();
+    List<Heard> forgetful =
+        voters.stream()
+            .map(this::heard)
+            .filter(one -> one.blank() || one.hadMoreThan(best))
+            .toList();
+    return 2 * forgetful.size() > voters.size() ? forgetful : List.of();
   }
 
   private boolean answeredTwice(String server) {

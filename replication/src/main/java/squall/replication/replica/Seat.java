@@ -23,6 +23,8 @@ final class Seat {
   final GroupLog log;
   final Mark mark;
   final Incarnations incarnations;
+  final Shortfall shortfall;
+  final Dissent dissent;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
   private long start;
@@ -36,6 +38,8 @@ final class Seat {
     this.log = log;
     this.mark = site.marks.of(group);
     this.incarnations = new Incarnations(this);
+    this.shortfall = new Shortfall(this);
+    this.dissent = new Dissent(this);
   }
 
   /** The random ID of this start. */

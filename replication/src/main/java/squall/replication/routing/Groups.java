@@ -85,8 +85,8 @@ public final class Groups {
     shards.forEach(shard -> shard.heardPulse(from));
   }
 
-  void trustDisk() {
-    shards.forEach(Shard::trustDisk);
+  void trustDisk(boolean acceptingLoss) {
+    shards.forEach(shard -> shard.trustDisk(acceptingLoss));
   }
 
   void disconnected(String server) {

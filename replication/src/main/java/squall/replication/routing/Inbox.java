@@ -48,7 +48,7 @@ public final class Inbox implements Network.Receiver {
     if (frame.hasPulse()) {
       namesByAddress.put(address, from);
       control.execute(() -> gossip.receive(address, frame));
-    } else if (roster.admitted(from) && !roster.lost(roster.self())) {
+    } else if (roster.admitted(from) && !roster.lost(roster.self()) && roster.fits(frame)) {
       groups.receive(from, frame.getEnvelopesList());
       services.receive(from, frame.getEnvelopesList());
     }

@@ -93,8 +93,8 @@ final class Shard {
                 }));
   }
 
-  void trustDisk() {
-    loop.execute(() -> groups.values().forEach(group -> group.replica().trustDisk()));
+  void trustDisk(boolean acceptingLoss) {
+    loop.execute(() -> groups.values().forEach(group -> group.replica().trustDisk(acceptingLoss)));
   }
 
   void disconnected(String server) {

@@ -1,12 +1,17 @@
 package squall.replication.routing;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import squall.platform.Loop;
 import squall.replication.Answer;
+import squall.replication.Waiver;
 import squall.replication.peers.Roster;
+import squall.replication.replica.Marks;
 import squall.replication.wire.Report;
+import squall.replication.wire.Vouch;
 
 /**
  * Carries an operator's word that a server's disk is not an old copy to that server. It needs no
@@ -19,25 +24,32 @@ public final class Trust {
   private final Roster roster;
   private final Services services;
   private final Groups groups;
+  private final Marks marks;
 
-  public Trust(Loop control, Roster roster, Services services, Groups groups) {
+  public Trust(Loop control, Roster roster, Services services, Groups groups, Marks marks) {
     this.roster = roster;
     this.services = services;
     this.groups = groups;
-    services.serve(SERVICE, control, (_, reply) -> reply.accept(ByteString.copyFromUtf8(accept())));
+    this.marks = marks;
+    services.serve(
+        SERVICE, control, (body, reply) -> reply.accept(ByteString.copyFromUtf8(accept(body))));
   }
 
-  /** Why nobody can vouch for the disk of a server with these replicas. Empty if one can. */
-  public static String objection(List<Report> reports) {
-    if (reports.stream().anyMatch(Report::getDiskIsOld)) {
-      return "lacks data that it had before its last start";
-    }
-    boolean empty = !reports.isEmpty() && reports.stream().noneMatch(Report::getHoldsData);
-    return empty ? "is empty" : "";
+  /** Whether a server with these replicas has no data that one could vouch for. */
+  public static boolean empty(List<Report> reports) {
+    return !reports.isEmpty() && reports.stream().noneMatch(Report::getHoldsData);
   }
 
-  public void grant(String server, Consumer<Answer> callback) {
-    if (roster.admitted(server) && !roster.reachable(server)) {
+  /** Whether a server with these replicas is known to have lost data. */
+  public static boolean old(List<Report> reports) {
+    return reports.stream().anyMatch(Report::getDiskIsOld);
+  }
+
+  public void grant(String server, Set<Waiver> waivers, Consumer<Answer> callback) {
+    if (!roster.admitted(roster.self())) {
+      callback.accept(new Answer.Unknown(roster.outsider()));
+      return;
+    } else if (roster.admitted(server) && !roster.reachable(server)) {
       callback.accept(
           new Answer.Refused(
               "Server " + server + " cannot be reached. Only a running server can be trusted."));
@@ -46,7 +58,11 @@ public final class Trust {
     services.call(
         server,
         SERVICE,
-        ByteString.EMPTY,
+        Vouch.newBuilder()
+            .setMoved(waivers.contains(Waiver.MOVED))
+            .setAcceptLoss(waivers.contains(Waiver.LOSS))
+            .build()
+            .toByteString(),
         TIMEOUT_MS,
         answer ->
             callback.accept(
@@ -56,13 +72,27 @@ public final class Trust {
   }
 
   /** Returns the reason for a refusal, or nothing. */
-  private String accept() {
-    String objection = objection(groups.reports());
-    if (objection.isEmpty()) {
-      groups.trustDisk();
-      return "";
+  private String accept(ByteString body) {
+    Vouch vouch;
+    try {
+      vouch = Vouch.parseFrom(body);
+    } catch (InvalidProtocolBufferException e) {
+      return "The request cannot be read: " + e.getMessage();
     }
-    return "The disk of server %s %s, so it cannot be trusted. See `squall cluster status`."
-        .formatted(roster.self(), objection);
+    List<Report> reports = groups.reports();
+    String refusal = "The disk of server " + roster.self();
+    if (empty(reports)) {
+      return refusal + " is empty, so it cannot be trusted. See `squall cluster status`.";
+    } else if (old(reports) && !vouch.getAcceptLoss()) {
+      return refusal
+          + " lacks data that it had before its last start, so it cannot be trusted. See `squall"
+          + " cluster status`. To go on although acknowledged work may be lost, add --accept-loss.";
+    } else if (marks.moved() && !vouch.getMoved()) {
+      return refusal
+          + " last ran on another machine or from another folder. A copy that started there could"
+          + " lose acknowledged work. Destroy that copy or reboot that machine, then add --moved.";
+    }
+    groups.trustDisk(vouch.getAcceptLoss());
+    return "";
   }
 }

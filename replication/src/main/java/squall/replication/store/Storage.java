@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +51,7 @@ public final class Storage {
   private final SharedStore store;
   private final AtomicReference<@Nullable Identity> unwritten = new AtomicReference<>();
   private final AtomicBoolean holdsSetAside = new AtomicBoolean();
-  private Identity identity;
+  private volatile Identity identity;
   private List<Remains> groups;
 
   /**
@@ -69,7 +70,7 @@ public final class Storage {
     Notes notes = new Notes(disk);
     quarantine = new Quarantine(platform, notes);
     failedReads = new FailedReads(notes, logLoop::wallMs);
-    Optional<Identity> onDisk = identify();
+    Optional<Identity> onDisk = identify(unheard);
     Identity.Builder fresh = Identity.newBuilder().setDirectory(unheard);
     Identity found =
         onDisk.orElse(fresh.setClusterId(config.clusterId()).setSelf(config.self()).build());
@@ -88,14 +89,14 @@ public final class Storage {
     store = new SharedStore(opened.store(), platform.newBackgroundLoop("store"), this::damaged);
   }
 
-  /** As it was at the start. */
+  /** The disk may not have the latest changes yet. */
   public Identity identity() {
     return identity;
   }
 
   /** Only during the start. It blocks until the disk has it. */
-  public void noteBoot(long boot) throws IOException {
-    identity = identity.toBuilder().setBoot(boot).build();
+  public void noteBoot(long boot, List<String> places) throws IOException {
+    identity = identity.toBuilder().setBoot(boot).clearPlaces().addAllPlaces(places).build();
     IdentityFile.write(disk, identity);
   }
 
@@ -134,8 +135,10 @@ public final class Storage {
     return new UncheckedIOException(failure);
   }
 
-  /** Caches a newer directory, in the background. */
-  public void remember(Identity newer) {
+  /** Changes the identity, and writes it in the background. Any thread may call. */
+  public synchronized void amend(UnaryOperator<Identity.Builder> change) {
+    Identity newer = change.apply(identity.toBuilder()).build();
+    identity = newer;
     quarantine.setOnlyCopy(onlyCopy(newer));
     if (unwritten.getAndSet(newer) == null) {
       upkeep.execute(this::writeIdentity);
@@ -180,7 +183,7 @@ public final class Storage {
   }
 
   /** Empty if the file is missing or damaged. */
-  private Optional<Identity> identify() throws IOException {
+  private Optional<Identity> identify(Directory unheard) throws IOException {
     Optional<Identity> found = Optional.empty();
     try {
       found = IdentityFile.read(disk);
@@ -189,6 +192,13 @@ public final class Storage {
     } catch (UnreadableException e) {
       failedReads.requireLasting(e);
     }
+    // Until a directory is heard, the count of partitions is only what an earlier start was told.
+    found =
+        found.map(
+            it ->
+                it.getDirectory().getVersion() > 0
+                    ? it
+                    : it.toBuilder().setDirectory(unheard).build());
     if (found.isPresent()) {
       checkOwn(found.get());
     }
@@ -229,7 +239,11 @@ public final class Storage {
     String onDisk =
         describe(found.getSelf(), found.getClusterId(), found.getDirectory().getPartitions());
     String configured = describe(config.self(), config.clusterId(), config.partitions());
-    if (!onDisk.equals(configured)) {
+    int partitions = found.getDirectory().getPartitions();
+    if (!onDisk.equals(configured)
+        && onDisk.equals(describe(config.self(), config.clusterId(), partitions))) {
+      throw new IOException(NodeConfig.wrongPartitions(partitions, config.partitions()));
+    } else if (!onDisk.equals(configured)) {
       throw new IOException(
           "The data folder belongs to %s, but this is %s. Use the right folder, or an empty one."
               .formatted(onDisk, configured));

@@ -2,6 +2,7 @@ package squall.server.host;
 
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ import squall.replication.Answer;
 import squall.replication.BackupAnswer;
 import squall.replication.Node;
 import squall.replication.Server;
+import squall.replication.Waiver;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
 import squall.server.call.Refusal.Kind;
@@ -93,13 +95,24 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
   @Override
   public void trustServer(TrustServerRequest request, StreamObserver<Done> caller) {
+    Set<Waiver> waivers = EnumSet.noneOf(Waiver.class);
+    if (request.getMoved()) {
+      waivers.add(Waiver.MOVED);
+    }
+    if (request.getAcceptLoss()) {
+      waivers.add(Waiver.LOSS);
+    }
+    String deed =
+        "trusted the disk of server "
+            + request.getName()
+            + (waivers.isEmpty() ? "" : ", waiving " + waivers);
     String by = callerName();
     Calls.answerOnLoop(
         loop,
         caller,
         () ->
-            changeServers(done -> node.trustServer(request.getName(), loop, done))
-                .thenApply(_ -> logged(by, "trusted the disk of server " + request.getName())));
+            changeServers(done -> node.trustServer(request.getName(), waivers, loop, done))
+                .thenApply(_ -> logged(by, deed)));
   }
 
   @Override

@@ -101,6 +101,7 @@ final class ClusterStatuses {
         .setUrl(server.url())
         .setPeerAddress(server.peerAddress())
         .setZone(server.zone())
+        .setLeaving(view.leaving())
         .setState(view.state())
         .setReplicas(view.replicas())
         .setLeaders(view.leaders())

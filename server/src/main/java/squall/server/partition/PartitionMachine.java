@@ -206,6 +206,12 @@ public final class PartitionMachine implements Machine {
   }
 
   @Override
+  public @Nullable Fingerprint fingerprint() {
+    var check = partition.nextCheck();
+    return check.getHashedAt() == 0 ? null : new Fingerprint(check.getHashedAt(), check.getHash());
+  }
+
+  @Override
   public boolean wantsSave() {
     return partition.wantsSave();
   }

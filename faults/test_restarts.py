@@ -1,0 +1,74 @@
+"""What a server's settings, its marks and the operator's commands may not cost a cluster."""
+
+import shutil
+
+from faults.case import FaultTest
+from faults.cluster import Cluster, address
+from faults.processes import until
+
+JOB = {"command": ["true"]}
+
+
+def await_problem(cluster: Cluster, server: str, text: str) -> None:
+    def shown() -> bool:
+        return text in str(cluster.call(server, "/v1/cluster").body.get("problems"))
+
+    until(shown, 120, f"the status says {text}")
+
+
+class RestartsTest(FaultTest):
+    def test_a_server_with_another_number_of_partitions_exits_until_it_is_corrected(self) -> None:
+        cluster = self.cluster("a", "--partitions", 4)
+        [job] = cluster.submit(JOB)
+        cluster.squall("cluster", "add", "--dir", cluster.home, f"--server=b={address('b')}")
+        right = cluster.config("b").read_text()
+        cluster.config("b").write_text(right.replace("partitions = 4", "partitions = 8"))
+
+        ended = cluster.squall("server", "--config", cluster.config("b"), check=False)
+
+        self.assertEqual(2, ended.code, ended)
+        self.assertIn("partitions = 4", ended.out + ended.err)
+        cluster.config("b").write_text(right)
+        cluster.names += "b"
+        cluster.start("b")
+        cluster.await_health()
+        self.assertEqual("queued", cluster.state(job))
+
+    def test_a_lost_server_is_added_again_at_once(self) -> None:
+        cluster = self.cluster("abc")
+        cluster.stop("bc")
+        for name in "bc":
+            await_problem(cluster, "a", f"remove {name} --lost")
+            shutil.rmtree(cluster.home / name)
+        for name in "bc":
+            cluster.ok("/v1/cluster/remove", {"name": name, "lost": True}, via="a")
+        cluster.names = "a"
+
+        for name in "bc":
+            cluster.add(name)
+
+        cluster.await_health()
+        self.assertEqual(3, len(cluster.ok("/v1/cluster", via="a")["servers"]))
+
+    def test_a_disk_whose_mark_lies_elsewhere_is_trusted_only_once_that_is_gone(self) -> None:
+        cluster = Cluster(self.host, "abc")
+        first, second = self.host.new_folder("memory"), self.host.new_folder("memory")
+        cluster.start("abc", env={"RUNTIME_DIRECTORY": str(first)})
+        cluster.await_health()
+        cluster.stop("abc")
+        cluster.names = "ab"
+        cluster.start("ab", env={"RUNTIME_DIRECTORY": str(second)})
+        for name in "ab":
+            await_problem(cluster, "a", f"trust {name} --moved")
+
+        refused = cluster.squall("cluster", "trust", "a", check=False)
+
+        self.assertEqual(2, refused.code, refused)
+        self.assertIn("--moved", refused.err)
+        cluster.squall("cluster", "trust", "a", "--moved")
+        cluster.stop("b")
+        shutil.rmtree(first)
+        cluster.start("b", env={"RUNTIME_DIRECTORY": str(second)})
+        await_problem(cluster, "b", "trust b`")
+        cluster.squall("cluster", "trust", "b")
+        cluster.submit(JOB)

@@ -1,0 +1,10 @@
+package squall.replication;
+
+/** What an operator takes on, beyond that a disk is no old copy, when vouching for it. */
+public enum Waiver {
+  /** The disk was moved, and no copy of it will start where it ran before. */
+  MOVED,
+
+  /** The disk is known to lack entries, and what no other copy has is given up. */
+  LOSS
+}

@@ -1,0 +1,70 @@
+package squall.replication.replica;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import squall.replication.log.Rank;
+import squall.replication.wire.Position;
+
+/**
+ * What a replica's {@link Mark} has shown its disk to have lost. It is noted on the disk, so that
+ * it outlasts the mark, until the replica has caught up or an operator accepts the loss.
+ */
+final class Shortfall {
+  private static final Logger LOG = LoggerFactory.getLogger(Shortfall.class);
+
+  private final Seat seat;
+  private boolean exists;
+  private boolean noted;
+  private Rank had = Rank.NONE;
+
+  Shortfall(Seat seat) {
+    this.seat = seat;
+  }
+
+  /** At the start, before anything is written. */
+  void measure() {
+    Position note = seat.site.storage.identity().getShortfallsMap().get(seat.group);
+    noted = note != null;
+    Rank before = note == null ? Rank.NONE : Rank.of(note);
+    Rank highest = before.below(seat.mark.rank()) ? seat.mark.rank() : before;
+    if (seat.log.syncedRank().below(highest)) {
+      LOG.warn(
+          "This server's copy of {} ends at entry {}, but it once had entry {}. Its disk is old,"
+              + " empty or damaged.",
+          seat,
+          seat.log.lastIndex(),
+          highest.index());
+      had = highest;
+      noted = true;
+      seat.site.storage.amend(identity -> identity.putShortfalls(seat.group, highest.position()));
+    }
+    exists = seat.mark.isAheadOf(seat.log) || !had.equals(Rank.NONE);
+    // No term is used twice, or two different entries could look the same.
+    seat.log.raiseTerm(Math.max(had.term(), seat.mark.term()));
+  }
+
+  /** Whether the disk lacks a term or an entry that it once had. */
+  boolean exists() {
+    return exists;
+  }
+
+  /** The last entry that the log once had, if it no longer does. Otherwise {@link Rank#NONE}. */
+  Rank had() {
+    return had;
+  }
+
+  /** An operator gives the lost entries up. */
+  void accept() {
+    seat.mark.follow(seat.log.syncedTerm(), seat.log.syncedRank(), seat.mark.floor());
+    end();
+  }
+
+  void end() {
+    exists = false;
+    had = Rank.NONE;
+    if (noted) {
+      noted = false;
+      seat.site.storage.amend(identity -> identity.removeShortfalls(seat.group));
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.platform.sim.Host.BootMemory;
+import squall.platform.sim.SimDisk;
+import squall.replication.SimCluster.Box;
+
+/** A cluster never goes on from less than it is known to have had, unless an operator says so. */
+class OldDisksTest {
+  private SimCluster cluster = SimCluster.of(3, 2, 3);
+  private Box a = cluster.box("a");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoDisksOfThreeThatTheirMarksShowToBeOldWaitUntilOneIsPutBack(boolean oneIsEmpty) {
+    Box b = cluster.box("b");
+    SimDisk.Backup latest = setBackAAndB(oneIsEmpty);
+
+    assertWaits();
+    assertThat(a.view().problems()).anyMatch(text -> text.contains("trust a --accept-loss"));
+
+    b.kill();
+    b.host.disk().restore(latest);
+    b.start();
+    cluster.settle();
+  }
+
+  @Test
+  void theyStillWaitAfterARebootAndGoOnOnceTheLossIsAccepted() {
+    setBackAAndB(false);
+    cluster.world.runFor(1000);
+    cluster.boxes().forEach(Box::losePower);
+    cluster.boxes().forEach(Box::start);
+    assertWaits();
+    assertRefused(cluster.trust(a, a), "--accept-loss");
+    cluster.audits.forEach(Audit::forgiveLoss);
+
+    assertThat(cluster.trust(a, a, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
+
+    assertThat(cluster.settle().problems()).isEmpty();
+  }
+
+  @Test
+  void anOnlyServerOnAnOldDiskWaitsUntilTheLossIsAccepted() {
+    useOneServer();
+    SimDisk.Backup old = a.host.disk().backup();
+    cluster.write(a, 3);
+    a.kill();
+    a.host.disk().restore(old);
+    a.start();
+    assertWaits();
+    cluster.audits.forEach(Audit::forgiveLoss);
+
+    assertThat(cluster.trust(a, a, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
+
+    cluster.settle();
+    a.kill();
+    a.start();
+    cluster.within(500, a.node()::caughtUp);
+  }
+
+  @Test
+  void anOnlyServerWhoseLogHasLostItsEndWaits() {
+    useOneServer();
+    cluster.write(a, 1);
+    a.kill();
+    SimDisk disk = a.host.disk();
+    String segment = a.segments().getLast();
+    disk.zero(segment, disk.size(segment) - 30, 30);
+
+    a.start();
+
+    cluster.world.runFor(20_000);
+    assertThat(cluster.query(a, 1)).isNotInstanceOf(Answer.Value.class);
+    assertThat(a.view().problems()).anyMatch(text -> text.contains("trust a --accept-loss"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskFromBeforeTheClusterGrewCatchesUpThoughItsLinksComeUpLate(boolean rebooted) {
+    useOneServer();
+    SimDisk.Backup alone = a.host.disk().backup();
+    grow();
+    cluster.write(a, 3);
+    if (rebooted) {
+      a.losePower();
+    } else {
+      a.kill();
+    }
+    a.host.disk().restore(alone);
+    cluster.world.network().isolate(a.host);
+
+    a.start();
+
+    assertThat(cluster.world.runUntil(() -> a.node().leadsHere(0), rebooted ? 2000 : 20_000))
+        .isFalse();
+    cluster.world.network().heal();
+    cluster.settle();
+  }
+
+  @Test
+  void aSoleVoterThatRebootsWaitsForTheServersThatItLists() {
+    useOneServer();
+    List<Box> added = List.of(cluster.newBox(""), cluster.newBox(""));
+    added.forEach(box -> cluster.add(a, box));
+    SimDisk.Backup alone = a.host.disk().backup();
+    added.forEach(Box::start);
+    cluster.settle();
+    cluster.write(a, 3);
+    a.losePower();
+    a.host.disk().restore(alone);
+    cluster.world.network().isolate(a.host);
+
+    a.start();
+
+    assertWaits();
+    cluster.world.network().heal();
+    cluster.settle();
+  }
+
+  @Test
+  void aMovedDiskIsTrustedOnlyOnTheWordThatNoCopyOfItIsLeft() {
+    cluster.box("c").losePower();
+    a.kill();
+    a.host.moveTo(new BootMemory());
+    a.start();
+    cluster.world.runFor(3000);
+    a.losePower();
+    a.start();
+    cluster.world.runFor(3000);
+
+    assertRefused(cluster.trust(a, a), "--moved");
+    assertWaits();
+    assertThat(a.view().problems()).anyMatch(text -> text.contains("trust a --moved"));
+
+    assertThat(cluster.trust(a, a, Waiver.MOVED)).isInstanceOf(Answer.Value.class);
+    cluster.within(10_000, a.node()::caughtUp);
+  }
+
+  @Test
+  void aDiskThatHasCaughtUpSinceItsMoveIsTrustedLikeAnyOther() {
+    a.kill();
+    a.host.moveTo(new BootMemory());
+    a.start();
+    cluster.settle();
+    cluster.world.runFor(500);
+    List.of(a, cluster.box("c")).forEach(Box::losePower);
+    a.start();
+    cluster.world.runFor(3000);
+
+    assertThat(cluster.trust(a, a)).isInstanceOf(Answer.Value.class);
+
+    cluster.within(10_000, a.node()::caughtUp);
+  }
+
+  /** The third lacks what they lose. Returns the disk that b should have had. */
+  private SimDisk.Backup setBackAAndB(boolean bIsEmpty) {
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup oldOfA = a.host.disk().backup();
+    SimDisk.Backup oldOfB = b.host.disk().backup();
+    c.kill();
+    cluster.world.runFor(3000);
+    cluster.write(a, 3);
+    List.of(a, b).forEach(Box::kill);
+    SimDisk.Backup latest = b.host.disk().backup();
+    a.host.disk().restore(oldOfA);
+    if (bIsEmpty) {
+      b.losePower();
+      b.host.disk().wipe();
+    } else {
+      b.host.disk().restore(oldOfB);
+    }
+    cluster.boxes().forEach(Box::start);
+    return latest;
+  }
+
+  private void useOneServer() {
+    cluster = SimCluster.of(1, 2, 3);
+    a = cluster.box("a");
+  }
+
+  private void grow() {
+    for (Box box : List.of(cluster.newBox(""), cluster.newBox(""))) {
+      box.start();
+      cluster.add(a, box);
+    }
+    cluster.settle();
+  }
+
+  private void assertWaits() {
+    cluster.world.runFor(20_000);
+    assertThat(cluster.query(a, 0)).isNotInstanceOf(Answer.Value.class);
+    assertThat(cluster.propose(a, 0)).isNotInstanceOf(Answer.Value.class);
+    assertThat(a.view().healthy()).isFalse();
+  }
+
+  private static void assertRefused(Answer answer, String reason) {
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, refused -> assertThat(refused.reason()).contains(reason));
+  }
+}
