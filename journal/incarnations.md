@@ -63,7 +63,7 @@ Now any server that knows better voids the mark, and the absent one knows better
 
 One case is left, and no rule can close it. A is absent. B moves, is trusted, and commits with C. Then both die, A returns, and an old copy
 of B starts on the machine that it left. Every byte on A and B is what it would be if C had died at the start and B's process had restarted.
-There the cluster must serve. So it serves here too, unless trust in a moved disk is refused altogether, which would leave only `remove --lost`.
+There the cluster must serve. So [trust in a moved disk is refused](bugs/replicas-4.md) until the operator says that no copy is left.
 
 ## What is left
 

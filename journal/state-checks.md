@@ -35,5 +35,5 @@ It hashes named fields, never a stored encoding. None of this is saved: a replic
 
 - A partition with no running job has no ticks, and so no checks.
 - A waiting job is only counted until it is granted. One bad record among millions may never be sampled: this finds faults of a kind, and the checksums find single bytes.
-- A replica that differs goes on serving. Two hashes cannot say which side is wrong, and stopping the right one would do harm.
+- Two hashes cannot say which side is wrong, and stopping the right one would do harm. So a replica stops serving only when [most others contradict it](bugs/disks-4.md).
 - We expected a mismatch to name two servers. In the trial, the altered server replayed its log and disagreed with its own earlier run, so the message now covers that.
