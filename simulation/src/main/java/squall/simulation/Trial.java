@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.Tuning;
 import squall.simulation.check.Check;
+import squall.simulation.check.History;
 import squall.simulation.client.Archivist;
 import squall.simulation.client.Campaign;
 import squall.simulation.client.Flooder;
@@ -227,6 +228,9 @@ final class Trial {
     var _ = new Reader(stage, wire, READ_GAP_MS);
     stage.repeat(plan.submitGapMs(), storming, campaign::submitAny);
     stage.repeat(3 * plan.submitGapMs(), storming, simulation.submitter()::repeatAny);
+    if (plan.setup().leaseMs() >= History.SAFE_LEASE_MS || stage.oneIn(4)) {
+      campaign.submitOneThatOutlastsALease();
+    }
     if (plan.spreadSweep()) {
       stage.after(stage.between(0, plan.stormMs() - 1), campaign::submitSpread);
     }

@@ -27,7 +27,7 @@ public final class History {
   private static final long SKEW_MS = 1;
 
   /** The default. A much shorter lease may run out while its worker looks for a live server. */
-  private static final int SAFE_LEASE_MS = 30_000;
+  public static final int SAFE_LEASE_MS = 30_000;
 
   private static final List<Check> PROMISES = List.of(Check.values());
 

@@ -84,6 +84,15 @@ public final class Campaign {
     }
   }
 
+  /** Only renewals can keep its lease. */
+  public void submitOneThatOutlastsALease() {
+    int number = submitter.nextNumber();
+    int leaseMs = stage.setup().leaseMs();
+    Script script = Script.lasting(stage.between(leaseMs * 5 / 4, 2 * leaseMs));
+    JobSpec job = script.job(number, "0").setQueue(stage.any(QUEUES)).build();
+    submitter.offer(Submission.plain(number, List.of(job)));
+  }
+
   /** Its jobs are brief, as there are so many. */
   public void submitSpread() {
     Script brief = new Script(stage.between(5, 60), 0, stage.oneIn(3) ? 1 : 0);
