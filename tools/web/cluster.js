@@ -1,4 +1,4 @@
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -58,6 +58,11 @@ export class Cluster {
   squall(...words) {
     const env = this.environment();
     return execFileSync(LAUNCHER, words, { env, encoding: "utf8", stdio: "pipe" }).trim();
+  }
+
+  /** What a command says on standard error. @param {string[]} words */
+  notes(...words) {
+    return spawnSync(LAUNCHER, words, { env: this.environment(), encoding: "utf8" }).stderr;
   }
 
   /** @param {string} script @param {string[]} options */

@@ -82,12 +82,14 @@ export const muted = (text) => element("span.muted", text);
 export const tile = (label, value, note = "", format = count) =>
   element("div.card.tile", element("span.muted", label), element("b", format(value)), muted(note));
 
-/** The servers set commands between backticks. @param {string[]} lines */
+/** The servers set commands between backticks. Any others are a user's text. @param {string[]} lines */
 export const alerts = (lines) =>
   lines.map((line) =>
     element(
       "div.card.alert",
-      ...line.split(/`([^`]+)`/).map((text, i) => (i % 2 ? element("code", text) : text)),
+      ...line
+        .split(/(?<=^|\s)`(squall [^`]+)`/)
+        .map((text, i) => (i % 2 ? element("code", text) : text)),
     ),
   );
 

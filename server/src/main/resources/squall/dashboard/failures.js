@@ -39,7 +39,8 @@ export class Failures {
     this.counted = this.failed ? `${this.failed} ${sweep.waived}` : "";
     if (!this.grouped) {
       const none = this.flaky ? "No job is flaky." : "No job has failed.";
-      fill(this.groups, element("p.muted", this.failed ? "Grouping them…" : none));
+      const apart = sweep.reruns?.length ? " Its reruns have their own pages." : "";
+      fill(this.groups, element("p.muted", this.failed ? "Grouping them…" : none + apart));
     }
   }
 

@@ -43,9 +43,13 @@ export function jobPage(id) {
     /** @type {{ text?: string }} */
     const why = word(job.state) === "queued" ? await call(`${path}/explain`) : {};
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
-    /** @type {{ output?: string }} */
+    /** @type {{ output?: string, live?: boolean }} */
     const logs = await call(`${path}/logs`);
-    fill(output, logs.output ? plain(logs.output) : muted("None."));
+    if (word(job.state) === "running" && !logs.live) {
+      fill(output, muted("Its worker does not answer."));
+    } else {
+      fill(output, logs.output ? plain(logs.output) : muted("None."));
+    }
   }
   return {
     elements: [summary, card("The end of its output", tail(output))],

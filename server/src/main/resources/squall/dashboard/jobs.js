@@ -13,6 +13,7 @@ const PAGE_SIZE = 25;
 
 /** A filter may read every job. A list that takes longer than this is repeated less often. */
 const QUICK_MS = 250;
+const MOST_PERIODS = 12;
 
 const STATES = /** @type {const} */ ([
   "queued",
@@ -43,6 +44,7 @@ export function jobsPage(choices) {
           Show: choiceField("show", { "": "outside sweeps", all: "in sweeps too" }),
         }),
   });
+  let lastTookMs = 0;
   async function update() {
     const beganMs = performance.now();
     const selector = selectorOf(choices);
@@ -56,7 +58,11 @@ export function jobsPage(choices) {
     if (id) {
       fill(counts, tally(await call("query/count", selector)));
     }
-    return Math.max(1, (performance.now() - beganMs) / QUICK_MS);
+    // One slow call may be the server's doing, and not the filter's.
+    const tookMs = performance.now() - beganMs;
+    const periods = Math.min(MOST_PERIODS, Math.max(1, Math.min(tookMs, lastTookMs) / QUICK_MS));
+    lastTookMs = tookMs;
+    return periods;
   }
   return {
     elements: listing(id ? element("span", "Jobs of ", link(id)) : "Jobs", form, counts, found),

@@ -176,7 +176,7 @@ function signOut(why = "Any token but a worker's will do.") {
 async function lookUp(text) {
   const id = encodeURIComponent(text);
   const isId =
-    /^[\w:]+$/.test(text) &&
+    /^[\w:-]+$/.test(text) &&
     (await call(`${isSweep(text) ? "sweeps" : "jobs"}/${id}`).then(
       () => true,
       (failure) => failure.status !== 404,

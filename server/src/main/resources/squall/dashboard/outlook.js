@@ -1,5 +1,6 @@
 // How a sweep stands, at a glance.
 
+import { call } from "./api.js";
 import { now } from "./clock.js";
 import { badge, bar, element, muted } from "./dom.js";
 import { count, duration, number, time } from "./format.js";
@@ -18,24 +19,34 @@ export const progress = (sweep) =>
     ["busy", sweep.running],
   );
 
+/** Adds what `outlook` needs to know of its reruns. @param {Sweep} sweep @returns {Promise<Sweep>} */
+export const judged = async (sweep) =>
+  sweep.reruns?.length && !sweep.queued && !sweep.running
+    ? { ...sweep, withReruns: await call("query/count", { id: sweep.id, withReruns: true }) }
+    : sweep;
+
 /** How it ended, or whether it will make it. @param {Sweep} sweep */
 export const outlook = (sweep) =>
   element("span.row", ...(sweep.queued || sweep.running ? prospect(sweep) : verdict(sweep)));
 
-/** Green only if no job failed, waived or not, and it ended in time. @param {Sweep} sweep */
+/** Green only if no job stands as failed, waived or not, and it ended in time. @param {Sweep} sweep */
 function verdict(sweep) {
-  const [skipped, waived] = [number(sweep.skipped), number(sweep.waived)];
-  const failed = number(sweep.failed) - waived;
+  const counts = sweep.withReruns ?? sweep;
+  const [skipped, waived] = [number(counts.skipped), number(counts.waived)];
+  const [failed, cancelled] = [number(counts.failed) - waived, number(counts.cancelled)];
+  const unfinished = number(counts.queued) + number(counts.running);
   const deadlineMs = number(sweep.options?.deadlineMs);
   const lateMs = deadlineMs ? number(sweep.usage?.lastResultMs) - deadlineMs : 0;
-  const passed = !sweep.failed && !sweep.cancelled && skipped < number(sweep.total);
+  const passed = !failed && !waived && !cancelled && !unfinished && skipped < number(counts.total);
   return [
     lateMs > 0 ? badge(`ended ${duration(lateMs)} late`, "bad") : "",
     passed ? badge(skipped ? "passed" : "all passed", lateMs > 0 ? "plain" : "good") : "",
     failed ? badge(`${count(failed)} failed`, "bad") : "",
     waived ? badge(`${count(waived)} failed and waived`, "warn") : "",
-    sweep.cancelled ? badge(`${count(sweep.cancelled)} cancelled`, "plain") : "",
+    cancelled ? badge(`${count(cancelled)} cancelled`, "plain") : "",
     skipped ? badge(`${count(skipped)} skipped`, "plain") : "",
+    unfinished ? badge(`${count(unfinished)} being rerun`, "plain") : "",
+    sweep.withReruns ? muted("counting its reruns") : "",
   ];
 }
 

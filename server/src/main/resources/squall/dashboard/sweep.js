@@ -14,7 +14,7 @@ import {
 } from "./dom.js";
 import { Failures } from "./failures.js";
 import { commandLine, count, counted, duration, number, time } from "./format.js";
-import { outlook, progress } from "./outlook.js";
+import { judged, outlook, progress } from "./outlook.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Counts, Job, Numeric, Page, Spread, Sweep } from "./types.js" */
@@ -40,7 +40,7 @@ export function sweepPage(id, choices) {
         2000,
         async () => {
           /** @type {Sweep} */
-          const sweep = await call(`sweeps/${encodeURIComponent(id)}?detail=true`);
+          const sweep = await judged(await call(`sweeps/${encodeURIComponent(id)}?detail=true`));
           fill(summary, ...describe(sweep));
           fill(usage, usageTable(sweep));
           failures.count(sweep);

@@ -12,7 +12,7 @@ import {
   table,
 } from "./dom.js";
 import { count, time } from "./format.js";
-import { outlook, progress } from "./outlook.js";
+import { judged, outlook, progress } from "./outlook.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Page, Sweep } from "./types.js" */
@@ -59,7 +59,7 @@ export const readSweeps = (fields, size, token = "") =>
   readPage(size, token, async (pageSize, pageToken) => {
     /** @type {{ sweeps?: Sweep[], nextPageToken?: string }} */
     const reply = await call(withQuery("sweeps", { ...fields, detail: true, pageSize, pageToken }));
-    return [reply.sweeps, reply.nextPageToken];
+    return [await Promise.all((reply.sweeps ?? []).map(judged)), reply.nextPageToken];
   });
 
 /** @param {Sweep[]} sweeps @param {string} ifEmpty */

@@ -58,6 +58,8 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   id: string;
   job?: JobSpec;
   submittedBy?: string;
+  /** The page adds it to a sweep that has reruns: the counts by which the gate goes. */
+  withReruns?: Counts;
   options?: Numbers<"deadlineMs">;
   forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & {
     onTrack?: boolean;

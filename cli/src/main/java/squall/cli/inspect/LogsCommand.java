@@ -75,7 +75,13 @@ final class LogsCommand extends ClientCommand {
         attempt == null
             ? client.call(JobsGrpc.getGetLogsMethod(), request)
             : ofAttempt(client, client.job(id), attempt);
-    if (logs.getOutput().isEmpty() && !json.wanted()) {
+    if (attempt == null
+        && !logs.getLive()
+        && client.job(id).getState() == JobState.JOB_STATE_RUNNING) {
+      terminal.note(
+          "The worker of " + id + " does not answer, so this attempt's output is not known.");
+      print(logs);
+    } else if (logs.getOutput().isEmpty() && !json.wanted()) {
       String which = attempt == null ? id : "Attempt " + attempt + " of " + id;
       terminal.note(which + " has no output. State: " + JobText.state(client.job(id)) + ".");
     } else {

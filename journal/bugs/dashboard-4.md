@@ -1,0 +1,11 @@
+# Backticks in a label were taken for markup
+
+**How it showed.** An alert showed a label without its backticks.
+
+**Cause.** Any pair of backticks was set as code.
+
+**Fix.** Only a `squall` command at the start of a word is.
+
+**Test.** "backticks in a label stay text", in `tools/web/truth.test.js`.
+
+**Cost.** None.
