@@ -69,5 +69,8 @@ public final class Limits {
   /** Leases lost in a row with no progress, from which a job's next holder fails it. */
   public static final int LOSSES_TO_FAIL = 6;
 
+  /** As the key of a failed setup: the machine takes no job that has a setup. */
+  public static final String ANY_SETUP = "*";
+
   private Limits() {}
 }

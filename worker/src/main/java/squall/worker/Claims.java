@@ -113,10 +113,10 @@ final class Claims {
     return running > 0;
   }
 
-  /** Whether it runs jobs, and each of them has a checkpoint. */
+  /** Whether it runs jobs, and each of them has a checkpoint and is not being tidied up. */
   boolean movable() {
     for (Claim claim : byJob.values()) {
-      if (claim.run != null && !claim.hasSaved()) {
+      if (claim.run != null && (!claim.hasSaved() || claim.verdict != null)) {
         return false;
       }
     }

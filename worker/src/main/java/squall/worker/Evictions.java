@@ -5,8 +5,10 @@ import static java.util.Comparator.comparingInt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,7 +35,8 @@ final class Evictions {
   /** The waiting jobs for which no victims have been chosen yet. */
   private final Set<Claim> unplanned = new LinkedHashSet<>();
 
-  private final Set<Claim> victims = new LinkedHashSet<>();
+  /** The jobs that are making way, and for which. */
+  private final Map<Claim, Claim> victims = new LinkedHashMap<>();
 
   /** {@code claims} is a view of all, oldest first. */
   Evictions(
@@ -61,7 +64,7 @@ final class Evictions {
 
   /** Call it after a job's end, and after a renewal, which brings priorities up to date. */
   void review() {
-    victims.removeIf(claim -> claim.run == null);
+    victims.keySet().removeIf(claim -> claim.run == null);
     if (waiting.isEmpty()) {
       return;
     }
@@ -70,7 +73,7 @@ final class Evictions {
     Tally idle = room.spare();
     waiting.forEach(claim -> idle.add(claim, 1));
     for (Claim claim : List.copyOf(waiting)) {
-      if (idle.covers(claim)) {
+      if (idle.covers(claim) && leavesEnough(claim)) {
         idle.add(claim, -1);
         waiting.remove(claim);
         unplanned.remove(claim);
@@ -80,10 +83,33 @@ final class Evictions {
     List.copyOf(unplanned).stream().filter(claim -> claim.awaitedRenewal == 0).forEach(this::plan);
   }
 
+  /** Whether the jobs that were planned before it keep the idle room that they count on. */
+  private boolean leavesEnough(Claim overtaker) {
+    List<Claim> before =
+        waiting.stream()
+            .takeWhile(it -> unplanned.contains(overtaker) || !it.equals(overtaker))
+            .filter(it -> !unplanned.contains(it))
+            .toList();
+    Tally left = room.spare();
+    waiting.forEach(claim -> left.add(claim, claim.equals(overtaker) ? 0 : 1));
+    victims.forEach(
+        (victim, urgent) ->
+            left.add(victim, before.contains(urgent) || !waiting.contains(urgent) ? 1 : 0));
+    for (Claim claim : before) {
+      if (!left.covers(claim)) {
+        return false;
+      }
+      left.add(claim, -1);
+    }
+    return true;
+  }
+
   List<Preemptible> preemptible() {
     TreeMap<Integer, Tally> byPriority = null;
     for (Claim claim : claims) {
-      if (claim.signalled && claim.run != null && (claim.isStaying() || victims.contains(claim))) {
+      if (claim.signalled
+          && claim.run != null
+          && (claim.isStaying() || victims.containsKey(claim))) {
         byPriority = byPriority == null ? new TreeMap<>() : byPriority;
         int priority = claim.isStaying() ? claim.priority : Integer.MIN_VALUE;
         byPriority.computeIfAbsent(priority, _ -> new Tally()).add(claim, 1);
@@ -110,7 +136,7 @@ final class Evictions {
   private void plan(Claim urgent) {
     Tally spare = room.spare();
     unplanned.forEach(claim -> spare.add(claim, 1));
-    victims.forEach(claim -> spare.add(claim, 1));
+    victims.keySet().forEach(claim -> spare.add(claim, 1));
     unplanned.remove(urgent);
     List<Claim> chosen = new ArrayList<>();
     var candidates =
@@ -131,7 +157,7 @@ final class Evictions {
       spare.add(claim, -1);
       if (!spare.covers(urgent)) {
         spare.add(claim, 1);
-        victims.add(claim);
+        victims.put(claim, urgent);
         handBacks.requirePromptly(claim, it -> it.setDetail("it made way for " + urgent.jobId()));
       }
     }

@@ -1,7 +1,10 @@
 package squall.worker;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import squall.api.Limits;
 import squall.api.SetupFailure;
 
 /** The setup scripts that lately failed here. Servers send no job that needs one of them. */
@@ -9,11 +12,19 @@ final class FailedSetups {
   /** A failed script gets another try after this long, or up to twice as long. */
   private static final long RETRY_MS = 30_000;
 
-  private static final int MOST = 64;
+  // A status must stay small.
+  private static final int MOST_OUTPUTS = 64;
+  private static final int MOST = 1_000;
+
+  private static final SetupFailure TOO_MANY =
+      SetupFailure.newBuilder()
+          .setSetupKey(Limits.ANY_SETUP)
+          .setOutput(MOST + " different setups have just failed, so no more are tried for now.")
+          .build();
 
   private final Scheduler scheduler;
   private final Runnable onChange;
-  private final List<SetupFailure> failures = new ArrayList<>();
+  private final Map<String, SetupFailure> byKey = new LinkedHashMap<>();
 
   FailedSetups(Scheduler scheduler, Runnable onChange) {
     this.scheduler = scheduler;
@@ -21,23 +32,24 @@ final class FailedSetups {
   }
 
   List<SetupFailure> all() {
-    return failures;
+    return byKey.size() < MOST
+        ? List.copyOf(byKey.values())
+        : Stream.concat(byKey.values().stream().limit(MOST), Stream.of(TOO_MANY)).toList();
   }
 
   void add(String key, String output) {
-    if (failures.stream().anyMatch(known -> known.getSetupKey().equals(key))) {
+    if (byKey.containsKey(key)) {
       return;
     }
-    if (failures.size() == MOST) {
-      failures.removeFirst();
-    }
-    SetupFailure failure =
-        SetupFailure.newBuilder().setSetupKey(key).setOutput(Texts.detail(output)).build();
-    failures.add(failure);
+    byKey.values().stream().filter(it -> !it.getOutput().isEmpty()).toList().reversed().stream()
+        .skip(MOST_OUTPUTS - 1)
+        .forEach(it -> byKey.put(it.getSetupKey(), it.toBuilder().clearOutput().build()));
+    byKey.put(
+        key, SetupFailure.newBuilder().setSetupKey(key).setOutput(Texts.detail(output)).build());
     scheduler.schedule(
         RETRY_MS + scheduler.random().nextLong(RETRY_MS),
         () -> {
-          failures.remove(failure);
+          byKey.remove(key);
           onChange.run();
         });
   }

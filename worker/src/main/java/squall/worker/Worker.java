@@ -52,6 +52,7 @@ public final class Worker {
   private boolean greeted;
   private boolean quiet;
   private boolean draining;
+  private boolean leavesWhenMovable;
   private boolean idleExit;
   private boolean flushQueued;
   private boolean statusOverdue;
@@ -134,6 +135,10 @@ public final class Worker {
     flushQueued = false;
     if (gone) {
       return;
+    }
+    if (leavesWhenMovable && (claims.movable() || !claims.runsJobs())) {
+      leavesWhenMovable = false;
+      obey(Order.ORDER_LEAVE);
     }
     if (!claims.isEmpty()) {
       idle.clear();
@@ -261,6 +266,7 @@ public final class Worker {
       quiet = false;
       // The next server repeats an order to drain if it still stands.
       draining = false;
+      leavesWhenMovable = false;
       sentOffer = null;
       sentStatus = WorkerStatus.getDefaultInstance();
       claims.room.onOpen();
@@ -290,7 +296,8 @@ public final class Worker {
         connection.send(WorkerMessage.newBuilder().addTails(claims.tail(question)).build(), 0);
       }
       quiet |= message.getQuiet() && sentOffer != null && sentOffer.getClosed();
-      obey(message.getOrder());
+      leavesWhenMovable |= message.getWhenMovable();
+      obey(message.getWhenMovable() ? Order.ORDER_DRAIN : message.getOrder());
       if (!message.getEmptierServer().isEmpty() && !departure.isAnnounced()) {
         connection.consider(message.getEmptierServer());
       }

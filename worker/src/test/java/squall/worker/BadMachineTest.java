@@ -1,6 +1,7 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
@@ -8,6 +9,7 @@ import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +129,25 @@ class BadMachineTest {
     assertThat(jobs)
         .map(job -> job.state + " " + job.flaky)
         .containsOnly(passes ? "JOB_STATE_SUCCEEDED true" : "JOB_STATE_FAILED false");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void failuresOnASoundMachineAreNotErasedByPassesElsewhere() {
+    start(1);
+    cluster.sweep(4, 900);
+    time.advance(100);
+    start(1);
+    List<FakeJob> jobs = cluster.sweep(4, 10);
+    jobs.forEach(job -> job.earlyFailures = 1);
+    time.advance(60_000);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(jobs)
+                    .as("clean passes")
+                    .noneMatch(job -> job.state == JOB_STATE_SUCCEEDED && !job.flaky))
+        .hasMessageContaining("clean passes");
   }
 
   @Test

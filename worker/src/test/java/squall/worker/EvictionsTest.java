@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.JobState;
 
 class EvictionsTest {
@@ -11,9 +13,13 @@ class EvictionsTest {
   private final FakeMachine machine = new FakeMachine(cluster, 1);
 
   private FakeJob lease(int priority, boolean preempt) {
+    return lease(machine, priority, preempt, 0);
+  }
+
+  private FakeJob lease(FakeMachine holder, int priority, boolean preempt, int slots) {
     FakeJob job = cluster.submit(60_000);
-    job.spec.setPriority(priority).setPreempt(preempt).setCheckpointSignal("USR1");
-    machine.session().grant(job);
+    job.spec.setPriority(priority).setPreempt(preempt).setSlots(slots).setCheckpointSignal("USR1");
+    holder.session().grant(job);
     return job;
   }
 
@@ -45,5 +51,29 @@ class EvictionsTest {
     assertThat(urgent.executions).isZero();
     assertThat(victim.executions).isEqualTo(2);
     assertThat(victim.checkpoint.getSequence()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 7000", "7000, 500"})
+  void aLaterJobDoesNotTakeTheRoomThatAnotherCountsOnNorWaitForItsVictims(
+      long firstSaveMs, long laterSaveMs) {
+    machine.worker.vanish();
+    FakeMachine wide = new FakeMachine(cluster, 8);
+    cluster.time.advance(1_000);
+    for (int i = 0; i < 7; i++) {
+      lease(wide, 0, false, 1);
+    }
+    cluster.time.advance(1_000);
+    wide.saveMs = firstSaveMs;
+    FakeJob first = lease(wide, 5, true, 4);
+    cluster.time.advance(100);
+    wide.saveMs = laterSaveMs;
+    FakeJob later = lease(wide, 5, true, 1);
+
+    cluster.time.advance(1_000);
+    assertThat((firstSaveMs < laterSaveMs ? first : later).executions).isOne();
+    cluster.time.advance(7_000);
+    assertThat(first.executions).isOne();
+    assertThat(later.executions).isOne();
   }
 }

@@ -224,7 +224,11 @@ final class FakeCluster implements Witness {
       String setup = job.spec.getSetupScript();
       return offer.getSlots() - slotsGranted >= job.spec.getSlots()
           && (job.losses < 3 || offer.getSuspects() > suspectsGranted)
-          && status.getFailedSetupsList().stream().noneMatch(it -> it.getSetupKey().equals(setup));
+          && status.getFailedSetupsList().stream()
+              .noneMatch(
+                  it ->
+                      it.getSetupKey().equals(setup)
+                          || (it.getSetupKey().equals("*") && !setup.isEmpty()));
     }
 
     private void receive(WorkerMessage message) {

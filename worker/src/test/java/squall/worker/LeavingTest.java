@@ -244,4 +244,26 @@ class LeavingTest {
     job.spec.setCheckpointSignal("USR1");
     return job;
   }
+
+  @Test
+  void consolidationLetsAFinallyScriptEnd() {
+    machine.realProcesses = true;
+    machine.tidyMs = 60_000;
+    FakeJob failing = cluster.submit(10_000);
+    failing.exitCode = 1;
+    failing.spec.setFinallyScript("upload");
+    time.advance(1_000);
+    machine.copies.getFirst().save("step 1");
+    time.advance(20_000);
+    assertThat(machine.session().status.getMovable()).isFalse();
+
+    machine
+        .session()
+        .reply(ServerMessage.newBuilder().setOrder(Order.ORDER_LEAVE).setWhenMovable(true));
+    time.advance(45_000);
+    assertThat(failing.outcomes()).isEmpty();
+    time.advance(10_000);
+    assertThat(failing.outcomes()).containsExactly(OUTCOME_FAILED);
+    assertThat(machine.exit).isNotNull();
+  }
 }

@@ -203,6 +203,19 @@ class ReportingTest {
   }
 
   @Test
+  void manyFailedSetupsAreEachTriedOnceAndNamedInASmallStatus() {
+    machine.broken = true;
+    List<FakeJob> jobs = cluster.sweep(1_010, 1);
+    jobs.forEach(job -> job.spec.setSetupScript("fetch " + job.id));
+    time.advance(25_000);
+
+    assertThat(jobs).allMatch(job -> job.executions <= 1);
+    var failures = machine.session().status.getFailedSetupsList();
+    assertThat(failures).hasSize(1_001).last().matches(it -> it.getSetupKey().equals("*"));
+    assertThat(failures).filteredOn(it -> !it.getOutput().isEmpty()).hasSizeBetween(50, 65);
+  }
+
+  @Test
   void answersForTheTailOfARunningJob() {
     FakeJob job = cluster.submit(HOUR);
     time.advance(100);

@@ -6,6 +6,7 @@ import squall.core.proto.JobRef;
 import squall.core.proto.JobsQuery;
 import squall.core.state.Batch;
 import squall.core.state.PartitionView;
+import squall.core.state.Started;
 
 /** Describes jobs by ID, one in a step. */
 final class JobsRead extends Read {
@@ -27,7 +28,12 @@ final class JobsRead extends Read {
     }
     JobRef job = query.getJobs(next++);
     Batch batch = state.holding(job);
-    if (batch == null) {
+    if (query.getOnlyHeld()) {
+      Started started = state.started(job.getBatch(), job.getIndex());
+      if (batch != null && started != null && (started.held() || state.isHeld(batch.queue()))) {
+        page.add(batch, job.getIndex());
+      }
+    } else if (batch == null) {
       page.add(Job.newBuilder().setId(JobId.of(job).toString()).build());
     } else {
       page.add(batch, job.getIndex());

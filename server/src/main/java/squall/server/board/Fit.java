@@ -1,6 +1,7 @@
 package squall.server.board;
 
 import java.util.Set;
+import squall.api.Limits;
 
 /** What a machine can take, in the respects in which the lines of one {@link ShapeGroup} differ. */
 public record Fit(long memoryMib, Set<String> failedSetups) {
@@ -8,6 +9,11 @@ public record Fit(long memoryMib, Set<String> failedSetups) {
 
   public boolean allows(Line line) {
     return line.memoryMib <= memoryMib
-        && (failedSetups.isEmpty() || !failedSetups.contains(line.key.getShape().getSetupKey()));
+        && (failedSetups.isEmpty() || !bars(failedSetups, line.key.getShape().getSetupKey()));
+  }
+
+  public static boolean bars(Set<String> failedSetups, String setupKey) {
+    return failedSetups.contains(setupKey)
+        || (!setupKey.isEmpty() && failedSetups.contains(Limits.ANY_SETUP));
   }
 }

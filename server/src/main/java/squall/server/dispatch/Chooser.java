@@ -63,7 +63,7 @@ final class Chooser {
       contenders += rank == null ? 0 : group.contenders();
       if (rank != null && pull.resourcesFor(group.shape()) == 0) {
         shortOfResources =
-            group.shape().getSuspect() ? shortOfResources : Rank.better(shortOfResources, rank);
+            pull.mayWaitFor(group.shape()) ? Rank.better(shortOfResources, rank) : shortOfResources;
         rank = null;
       } else if (rank != null
           && keptFor != null
@@ -72,7 +72,8 @@ final class Chooser {
         rank = null;
       }
       if (rank != null && !hasRoom(pull, rank)) {
-        tooWide = pull.oneOff || group.shape().getSuspect() ? tooWide : Rank.better(tooWide, rank);
+        tooWide =
+            pull.oneOff || !pull.mayWaitFor(group.shape()) ? tooWide : Rank.better(tooWide, rank);
         rank = pull.roomFor(group.shape()) > 0 ? group.best(pull.fitNow()) : null;
       }
       if (rank != null) {

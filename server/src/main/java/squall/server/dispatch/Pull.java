@@ -185,16 +185,25 @@ public final class Pull {
     return machine.getMemoryMib() == 0 ? UNLIMITED : Integer.toUnsignedLong(machine.getMemoryMib());
   }
 
+  /** A machine that runs a suspect would keep its room for another in vain. */
+  boolean mayWaitFor(Shape shape) {
+    return !shape.getSuspect() || suspects > 0;
+  }
+
   /** The wide jobs for which it keeps its room, if any still wait. */
   @Nullable Rank awaited() {
-    return reservedFor == null || resourcesFor(reservedFor.shape()) == 0
+    return reservedFor == null
+            || !mayWaitFor(reservedFor.shape())
+            || resourcesFor(reservedFor.shape()) == 0
         ? null
         : reservedFor.best(fitIfEmpty());
   }
 
   /** The same while too few of their resources are free. Until then it keeps only those. */
   @Nullable Rank awaitedForResources() {
-    return reservedFor == null || resourcesFor(reservedFor.shape()) > 0
+    return reservedFor == null
+            || !mayWaitFor(reservedFor.shape())
+            || resourcesFor(reservedFor.shape()) > 0
         ? null
         : reservedFor.best(fitIfEmpty());
   }
@@ -221,7 +230,7 @@ public final class Pull {
     if (shape.getUseCount() > 0 && !hasResources(shape.getUseMap())) {
       return Lack.RESOURCES;
     }
-    return failedSetups.contains(shape.getSetupKey()) ? Lack.SETUP : null;
+    return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;
   }
 
   private boolean hasResources(Map<String, Integer> use) {

@@ -5,13 +5,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import squall.api.Done;
 import squall.api.Hello;
-import squall.api.Order;
+import squall.api.LeaseRef;
+import squall.core.model.JobId;
+import squall.core.proto.JobsQuery;
+import squall.core.proto.Query;
 import squall.server.FrontParts;
 import squall.server.board.Board;
 import squall.server.jobs.input.Stamp;
@@ -28,11 +34,18 @@ import squall.server.proto.Occupancy;
 final class Consolidator {
   private static final String SETTING = "fleet/consolidate";
   private static final int ROUND_MS = 2_000;
+  private static final int PINNED_MS = 30_000;
 
   private final FrontParts parts;
   private final Sessions sessions;
   private final Survey<Done, Occupancies> occupancies;
   private final Survey<Occupancies, Done> dismissals;
+
+  /** The machines that are to leave, unless a hold would keep their jobs from starting again. */
+  private final Set<Session> examined = new HashSet<>();
+
+  /** The sessions that lately had such a job. */
+  private final Set<Long> pinned = new HashSet<>();
 
   Consolidator(FrontParts parts, Sessions sessions) {
     this.parts = parts;
@@ -84,8 +97,9 @@ final class Consolidator {
         .filter(session -> !session.isDraining() && session.status().getQuarantine().isEmpty())
         .filter(session -> session.status().getBusySlots() > 0 && session.pull().freeSlots() > 0)
         .forEach(session -> answer.addMachines(occupancy(session)));
-    return completedFuture(
-        answer.setUnsettled(sessions.alive().anyMatch(Session::isDismissed)).build());
+    examined.removeIf(Session::isClosed);
+    boolean unsettled = sessions.alive().anyMatch(it -> it.isDismissed() || examined.contains(it));
+    return completedFuture(answer.setUnsettled(unsettled).build());
   }
 
   private Occupancy occupancy(Session session) {
@@ -105,7 +119,10 @@ final class Consolidator {
         .setFreeSlots((int) session.pull().freeSlots())
         .setBusyMemoryMib(Math.max(0, hello.getMemoryMib() - freeMemoryMib))
         .setFreeMemoryMib(freeMemoryMib)
-        .setMovable(session.status().getMovable() && !usesResources(session))
+        .setMovable(
+            session.status().getMovable()
+                && !usesResources(session)
+                && !pinned.contains(session.id()))
         .build();
   }
 
@@ -117,10 +134,46 @@ final class Consolidator {
   private CompletableFuture<Done> dismiss(Occupancies leavers) {
     for (Occupancy leaver : leavers.getMachinesList()) {
       Session session = sessions.find(leaver.getSession());
-      if (session != null && leaver.getServer().equals(parts.cluster().self())) {
-        session.order(Order.ORDER_LEAVE);
+      if (session != null
+          && leaver.getServer().equals(parts.cluster().self())
+          && examined.add(session)) {
+        session.onNextRenewal(leases -> dismissUnlessHeld(session, leases));
       }
     }
     return completedFuture(Done.getDefaultInstance());
+  }
+
+  private void dismissUnlessHeld(Session session, List<LeaseRef> leases) {
+    Map<Integer, JobsQuery.Builder> questions = new TreeMap<>();
+    for (LeaseRef lease : leases) {
+      JobId job = JobId.parse(lease.getJobId(), parts.partitions().count());
+      if (job != null) {
+        questions
+            .computeIfAbsent(
+                job.partition(parts.partitions().count()),
+                _ -> JobsQuery.newBuilder().setBrief(true).setOnlyHeld(true))
+            .addJobs(job.toRef());
+      }
+    }
+    CompletableFuture<Boolean> held = completedFuture(false);
+    for (var question : questions.entrySet()) {
+      Query query = Query.newBuilder().setJobs(question.getValue()).build();
+      held =
+          held.thenCombine(
+              parts.partitions().query(question.getKey(), query),
+              (any, reply) -> any || reply.getJobsCount() > 0);
+    }
+    var _ =
+        held.exceptionally(_ -> true)
+            .thenAccept(
+                stays -> {
+                  examined.remove(session);
+                  if (stays) {
+                    pinned.add(session.id());
+                    parts.loop().schedule(PINNED_MS, () -> pinned.remove(session.id()));
+                  } else {
+                    session.dismissWhenMovable();
+                  }
+                });
   }
 }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
+import squall.server.board.Fit;
 import squall.server.call.Calls;
 import squall.server.dispatch.Pull;
 import squall.server.lease.Session;
@@ -142,7 +144,7 @@ public final class SurveyedMachines implements Machines {
       case RESOURCES -> "lack the resource " + CountedThings.describe(shape.getUseMap());
       case SETUP ->
           session.status().getFailedSetupsList().stream()
-              .filter(failure -> failure.getSetupKey().equals(shape.getSetupKey()))
+              .filter(failure -> Fit.bars(Set.of(failure.getSetupKey()), shape.getSetupKey()))
               .map(SetupFailure::getOutput)
               .collect(joining("", SETUP_FAILED, ""));
     };

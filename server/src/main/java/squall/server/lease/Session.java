@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Credit;
 import squall.api.FleetCounts;
 import squall.api.Hello;
+import squall.api.LeaseRef;
 import squall.api.Limits;
 import squall.api.Offer;
 import squall.api.Order;
@@ -53,6 +55,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private boolean offering;
   private boolean owesQuiet;
   private Order standingOrder = Order.ORDER_RESUME;
+  private @Nullable Consumer<List<LeaseRef>> onRenewal;
   private boolean closed;
 
   Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
@@ -82,6 +85,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
           true,
           answer ->
               answers.answer(false).addRenewals(answer.setId(renewalId).addAllGiveWay(giveWay)));
+    }
+    if (renewal != null && onRenewal != null) {
+      onRenewal.accept(message.getRenewal().getLeasesList());
+      onRenewal = null;
     }
     if (message.hasStatus()) {
       hear(message.getStatus());
@@ -217,6 +224,19 @@ public final class Session implements Pull.Taker, Credits.Asker {
       standingOrder = order;
       answers.soon().setOrder(order);
       updatePull();
+    }
+  }
+
+  /** Is shown the leases of its next renewal, if one comes. */
+  public void onNextRenewal(Consumer<List<LeaseRef>> listener) {
+    onRenewal = listener;
+  }
+
+  /** Orders it to leave in its own time, unless it has other orders. */
+  public void dismissWhenMovable() {
+    if (!closed && standingOrder == Order.ORDER_RESUME) {
+      order(Order.ORDER_LEAVE);
+      answers.soon().setWhenMovable(true);
     }
   }
 

@@ -306,4 +306,33 @@ class DispatchTest {
 
     assertThat(fleet.running()).hasSize(96);
   }
+
+  @Test
+  void aWideSuspectHasSlotsKeptForIt() {
+    String wide = fleet.submit(job("q", FOR_EVER_MS).setSlots(4).setPriority(100), 1).getFirst();
+    for (int loss = 0; loss < 3; loss++) {
+      var request = LeaseRequest.newBuilder().setWorker("lost" + loss).setSlots(4).build();
+      cluster.call(cluster.front(0).leases()::acquire, request);
+      cluster.advance(loss < 2 ? 35_000 : 1_000);
+    }
+    submitVaried(job("q", 0), 1_000);
+    fleet.add(1, 4);
+    cluster.advance(60_000);
+
+    assertThat(fleet.running())
+        .map(it -> it.getJobId() + " " + it.getLosses())
+        .containsExactly(wide + " 3");
+  }
+
+  @Test
+  void aMachineThatTakesNoSetupsGetsOnlyJobsWithoutOne() {
+    ToyMachine machine = fleet.add(hello("m", 4));
+    machine.status.addFailedSetupsBuilder().setSetupKey("*");
+    cluster.advance(2_000);
+    fleet.submit(job("q", FOR_EVER_MS).setSetupScript("fetch"), 1);
+    List<String> plain = fleet.submit(job("q", FOR_EVER_MS), 1);
+    cluster.advance(2_000);
+
+    assertThat(machine.granted).map(Lease::getJobId).isEqualTo(plain);
+  }
 }

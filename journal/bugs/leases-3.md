@@ -1,0 +1,12 @@
+# Consolidation stopped work that could not move
+
+**How it showed.** It killed a failed job's finally script. And it stopped a running job of a held queue, which then could not start.
+
+**Cause.** A job with a verdict was called movable. And neither the worker nor the front knows of a hold on a running job.
+
+**Fix.** A machine with such a verdict is not movable. The order to leave now says `when_movable`, and the worker looks again: it takes no more jobs, and goes once all can move. Before it gives the
+order, the front asks the partitions about the leases in the machine's next renewal, and passes the machine over for a while if one is held.
+
+**Tests.** `LeavingTest.consolidationLetsAFinallyScriptEnd`, `ConsolidationTest`.
+
+**Cost.** One new field in `ServerMessage`. A machine leaves one renewal later. A hold that comes between that read and the hand-back is not seen.
