@@ -6,8 +6,9 @@
 Entries then timed out and were sent again, and a partition that was behind counted as having no leader, which stopped the 429s.
 
 **Fix.** A server bounds the batches that it has in flight, over all partitions. Submissions of many batches wait before the log, smallest first, where a 429 is still true.
-They wait longer than those ahead of them can wait for a leader, so an election alone refuses none. Nothing is reordered in the log, so no renewal passes a tick.
+They wait long enough that an election alone refuses none. One that was slow keeps its place for a while after its answer, so the bound adapts to slow replicas:
+with a fixed 20,000 in flight, renewals on a crowded machine still took 2 to 5 s. Nothing is reordered in the log, so no renewal passes a tick.
 
 **Test.** `ManyBatchesTest`.
 
-**Cost.** One server saves at most about 20,000 such jobs for each round trip to the logs. A burst of more than 80,000 at one server has some refused.
+**Cost.** One server saves at most about 10,000 such jobs for each round trip to the logs. A burst of more than 70,000 at one server has some refused.

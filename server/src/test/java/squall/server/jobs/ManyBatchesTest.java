@@ -34,7 +34,7 @@ class ManyBatchesTest {
 
     assertThat(small).isCompletedWithValue(Status.OK);
     assertThat(flood.stream().filter(each -> each.getNow(Status.UNKNOWN).isOk()))
-        .hasSizeLessThanOrEqualTo(4);
+        .hasSizeLessThanOrEqualTo(2);
     List<Status> ends = desk.cluster.await(Calls.all(flood));
     assertThat(ends)
         .filteredOn(status -> !status.isOk())
@@ -42,6 +42,18 @@ class ManyBatchesTest {
         .allMatch(status -> status.getCode() == Status.Code.RESOURCE_EXHAUSTED)
         .allMatch(status -> String.valueOf(status.getDescription()).contains("Repeat it in"));
     assertThat(desk.count(queue("q"))).isEqualTo(JOBS * ends.stream().filter(Status::isOk).count());
+  }
+
+  @Test
+  void slowReplicasGetARestBetweenThem() {
+    commitIn(1_000);
+
+    List<CompletableFuture<Status>> burst =
+        Stream.generate(() -> offer(JOBS, "q")).limit(4).toList();
+    desk.cluster.advance(2_500);
+
+    assertThat(burst.stream().filter(CompletableFuture::isDone)).hasSize(2);
+    assertThat(desk.cluster.await(Calls.all(burst))).containsOnly(Status.OK);
   }
 
   @Test

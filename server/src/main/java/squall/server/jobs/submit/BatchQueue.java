@@ -16,18 +16,26 @@ import squall.server.call.Refusal;
  */
 final class BatchQueue {
   /** A fraction of a second's work. One more submission may begin while fewer are in flight. */
-  static final int IN_FLIGHT = 20_000;
+  private static final int IN_FLIGHT = 10_000;
 
   /** Submissions of up to this many pass the large ones, even those that wait for a leader. */
   private static final int FEW = 100;
 
-  private static final int IN_FLIGHT_WITH_FEW = 2 * IN_FLIGHT;
+  private static final int IN_FLIGHT_WITH_FEW = 3 * IN_FLIGHT;
 
   /** Each takes about a kilobyte of memory. */
   private static final int WAITING = 60_000;
 
-  /** Those ahead have ended by then, even if they waited for a leader in vain. */
-  private static final int PATIENCE_MS = 4_500;
+  /**
+   * A large submission that takes longer keeps its place for as long again as it was late. So slow
+   * replicas get time for all else, and to apply an entry whose answer was given up on.
+   */
+  private static final int QUICK_MS = 300;
+
+  private static final int LONGEST_REST_MS = 1_000;
+
+  /** Long enough to outlast an election that holds up those ahead, and their rest. */
+  private static final int PATIENCE_MS = 5_000;
 
   private static final int HINT_MS = 2_000;
 
@@ -64,13 +72,23 @@ final class BatchQueue {
   }
 
   private <T> CompletableFuture<T> sent(int batches, Supplier<CompletableFuture<T>> send) {
+    long sentMs = loop.nowMs();
     return CompletableFuture.completedFuture(true)
         .thenCompose(_ -> send.get())
         .whenComplete(
             (_, _) -> {
-              inFlight -= batches;
-              advance();
+              long restMs = batches <= FEW ? 0 : loop.nowMs() - sentMs - QUICK_MS;
+              if (restMs > 0) {
+                loop.schedule(Math.min(restMs, LONGEST_REST_MS), () -> landed(batches));
+              } else {
+                landed(batches);
+              }
             });
+  }
+
+  private void landed(int batches) {
+    inFlight -= batches;
+    advance();
   }
 
   private void advance() {
