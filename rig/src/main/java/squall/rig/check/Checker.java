@@ -101,6 +101,11 @@ public final class Checker {
     return orphans.toRead(nowMs);
   }
 
+  /** A read of {@link #orphansToRead} was given up at this time. */
+  public void pollFailed(long atMs) {
+    orphans.pollFailed(atMs);
+  }
+
   /** Whether polling must go on, even after the run, for every orphan to be judged. */
   public boolean awaitsOrphans() {
     return orphans.areAwaited();

@@ -43,6 +43,9 @@ public interface Findings {
   /** The history ended before an orphan was seen to move. */
   default void neverSeenRequeued(long vanishedMs) {}
 
+  /** Something leaves the run with no verdict. */
+  default void trouble(String what) {}
+
   default void healthyLeaseLost(long atMs) {}
 
   default void fleetChanged(long atMs, int moreMachines, int moreLiveSlots) {}

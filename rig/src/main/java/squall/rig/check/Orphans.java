@@ -5,13 +5,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 
 /**
  * Jobs whose machine has vanished, until each is seen queued, granted again or ended. That sight is
  * the only proof of a requeue, so where orphans are polled, one that comes too late breaks the
- * promise as surely as a job that is seen running.
+ * promise as surely as a job that is seen running. But if the polls themselves failed meanwhile,
+ * nothing is known either way.
  */
 final class Orphans {
   private static final long PROMISED_MS = 60_000;
@@ -61,6 +64,7 @@ final class Orphans {
   private final Map<String, Orphan> byJob = new HashMap<>();
   private final TreeMap<Long, Cohort> cohorts = new TreeMap<>();
   private final List<Orphan> overdue = new ArrayList<>();
+  private final NavigableSet<Long> failedPollsMs = new TreeSet<>();
   private boolean polled;
   private long polledMs;
 
@@ -117,6 +121,10 @@ final class Orphans {
     return jobs;
   }
 
+  void pollFailed(long atMs) {
+    failedPollsMs.add(atMs);
+  }
+
   /** Whether some orphan has yet to be seen requeued, or to be polled past its time. */
   boolean areAwaited() {
     return byJob.values().stream()
@@ -136,9 +144,19 @@ final class Orphans {
       if (isLate.test(orphan.seenRunningMs)) {
         report(violations, orphan, "was still running at", orphan.seenRunningMs);
       } else if (polled && isLate.test(orphan.settledMs)) {
-        report(violations, orphan, "had not been seen to leave", orphan.settledMs);
+        if (wasOutOfSight(orphan)) {
+          findings.trouble(
+              "The rig's reads failed, so it cannot tell if orphans were requeued in time.");
+        } else {
+          report(violations, orphan, "had not been seen to leave", orphan.settledMs);
+        }
       }
     }
+  }
+
+  private boolean wasOutOfSight(Orphan orphan) {
+    Long failedMs = failedPollsMs.higher(Math.max(orphan.silentMs, orphan.seenRunningMs));
+    return failedMs != null && (!orphan.settled || failedMs <= orphan.settledMs);
   }
 
   private static void report(Violations violations, Orphan orphan, String what, long atMs) {

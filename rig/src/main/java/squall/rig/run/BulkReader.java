@@ -1,6 +1,7 @@
 package squall.rig.run;
 
 import com.google.common.collect.Iterators;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -78,16 +79,30 @@ final class BulkReader implements AutoCloseable {
     return () -> {
       for (List<String> page = next(pages); !page.isEmpty(); page = next(pages)) {
         try {
-          deliveries.put(read(client, page));
+          deliver(client, page);
         } catch (SquallException e) {
-          if (readBack) {
-            deliveries.put(new Delivery.Unreadable(page, String.valueOf(e.getMessage())));
-          }
+          deliveries.put(
+              readBack
+                  ? new Delivery.Unreadable(page, String.valueOf(e.getMessage()))
+                  : new Delivery.PollFailed(clock.nowMs()));
           return false;
         }
       }
       return true;
     };
+  }
+
+  /** No ID is invalid in this call, so such a refusal says that the jobs would not fit a reply. */
+  private void deliver(SquallClient client, List<String> ids) throws InterruptedException {
+    try {
+      deliveries.put(read(client, ids));
+    } catch (SquallException e) {
+      if (e.code() != Status.Code.INVALID_ARGUMENT || ids.size() == 1) {
+        throw e;
+      }
+      deliver(client, ids.subList(0, ids.size() / 2));
+      deliver(client, ids.subList(ids.size() / 2, ids.size()));
+    }
   }
 
   private synchronized List<String> next(Iterator<List<String>> pages) {

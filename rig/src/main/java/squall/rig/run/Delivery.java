@@ -15,6 +15,9 @@ sealed interface Delivery {
   /** Jobs that the referee had read. */
   record Page(List<Event> reads, boolean readBack) implements Delivery {}
 
+  /** A poll of orphans was given up at this time. */
+  record PollFailed(long atMs) implements Delivery {}
+
   /** Jobs that could not be read back. */
   record Unreadable(List<String> jobs, String cause) implements Delivery {}
 }

@@ -107,6 +107,7 @@ final class Referee {
       }
       case Delivery.Page(var reads, _) -> checker.accept(reads);
       case Delivery.Unreadable(var jobs, var cause) -> checker.unreadable(jobs.getFirst(), cause);
+      case Delivery.PollFailed(var atMs) -> checker.pollFailed(atMs);
       case Delivery.PartEnded(var part, var lost, var lastHeardMs) -> {
         playing.remove(part);
         if (lost) {

@@ -220,6 +220,7 @@ public final class Scorekeeper implements Findings {
   }
 
   /** The rig could not do what the scenario asks, so the run shows less than it should. */
+  @Override
   public void trouble(String what) {
     if (troubles.size() < MAX_TROUBLES) {
       troubles.add(what);

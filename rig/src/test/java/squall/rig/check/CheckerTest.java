@@ -28,7 +28,17 @@ class CheckerTest {
   private static final long SKEW_MS = 100;
 
   private final Story story = new Story();
-  private final Checker checker = new Checker(SKEW_MS, 1, Findings.NONE);
+  private final List<String> troubles = new ArrayList<>();
+  private final Checker checker =
+      new Checker(
+          SKEW_MS,
+          1,
+          new Findings() {
+            @Override
+            public void trouble(String what) {
+              troubles.add(what);
+            }
+          });
 
   @BeforeEach
   void submitOneJob() {
@@ -282,6 +292,21 @@ class CheckerTest {
       orphanIsPolledUntil(63);
       assertThat(checker.awaitsOrphans()).isFalse();
       breaks(5, "not been seen to leave epoch 1, 63.0 s after");
+    }
+
+    @Test
+    void butIfThePollsFailedThereIsNoVerdict() {
+      orphanIsPolledUntil(63);
+      checker.pollFailed(story.nowMs() - 5_000);
+      breaksNothing();
+      assertThat(troubles).singleElement().asString().contains("reads failed");
+    }
+
+    @Test
+    void aPollThatFailedBeforeTheOrphanWasLastSeenExcusesNothing() {
+      checker.pollFailed(story.nowMs() + 10_000);
+      orphanIsPolledUntil(63);
+      breaks(5, "not been seen to leave epoch 1");
     }
 
     @Test

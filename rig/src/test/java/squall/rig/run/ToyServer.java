@@ -40,6 +40,7 @@ import squall.api.ServerMessage;
 import squall.api.SubmitReply;
 import squall.api.SubmitRequest;
 import squall.api.WorkerMessage;
+import squall.server.call.Refusal;
 import squall.server.host.http.LoopbackServer;
 
 /**
@@ -54,6 +55,9 @@ final class ToyServer implements AutoCloseable {
     NO_FENCING,
     DROPS_CHECKPOINTS
   }
+
+  /** As if their outputs were large. */
+  private static final int JOBS_IN_REPLY = 25;
 
   private static final class Entry {
     final Job.Builder job = Job.newBuilder().setState(JOB_STATE_QUEUED);
@@ -160,6 +164,10 @@ final class ToyServer implements AutoCloseable {
 
     @Override
     public void getJobs(GetJobsRequest request, StreamObserver<GetJobsReply> out) {
+      if (request.getIdsCount() > JOBS_IN_REPLY) {
+        out.onError(Refusal.Kind.TOO_LARGE.because("Ask for fewer at a time.").toStatus());
+        return;
+      }
       GetJobsReply.Builder reply = GetJobsReply.newBuilder();
       request.getIdsList().forEach(id -> reply.addJobs(entry(id).job));
       answer(out, reply.build());
