@@ -1,10 +1,12 @@
 package squall.worker;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.NullValue;
 import com.google.protobuf.Struct;
@@ -31,7 +33,7 @@ public final class Json {
     this.censor = censor;
   }
 
-  /** Parses one object, passing every name and string through {@code censor}. */
+  /** Parses one object, passing every name, string and number through {@code censor}. */
   public static Struct parseObject(byte[] text, UnaryOperator<String> censor) throws IOException {
     try (JsonParser parser = FACTORY.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -42,8 +44,16 @@ public final class Json {
         throw new IOException("more follows the JSON object");
       }
       return object;
+    } catch (StreamConstraintsException _) {
+      throw new IOException("it is nested over " + DEPTH + " deep, or a number in it is too long");
     } catch (JsonProcessingException e) {
-      throw new IOException("it is not valid JSON: " + e.getOriginalMessage(), e);
+      // The parser's own words quote the input, and so parts of a secret that no mask would match.
+      JsonLocation at = e.getLocation();
+      throw new IOException(
+          "it is not valid JSON"
+              + (at == null
+                  ? ""
+                  : " at line %d, column %d".formatted(at.getLineNr(), at.getColumnNr())));
     }
   }
 
@@ -71,14 +81,16 @@ public final class Json {
       case START_ARRAY -> value.setListValue(list());
       case VALUE_STRING -> value.setStringValue(censor.apply(parser.getText()));
       case VALUE_TRUE, VALUE_FALSE -> value.setBoolValue(parser.getBooleanValue());
-      case VALUE_NUMBER_INT -> {
-        if (ResultData.isKeptAsText(parser.getBigIntegerValue())) {
-          value.setStringValue(censor.apply(parser.getText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+        String censored = censor.apply(parser.getText());
+        if (!censored.equals(parser.getText())
+            || (token == JsonToken.VALUE_NUMBER_INT
+                && ResultData.isKeptAsText(parser.getBigIntegerValue()))) {
+          value.setStringValue(censored);
         } else {
           value.setNumberValue(number());
         }
       }
-      case VALUE_NUMBER_FLOAT -> value.setNumberValue(number());
       default -> value.setNullValue(NullValue.NULL_VALUE);
     }
     return value.build();

@@ -59,7 +59,7 @@ abstract class Bench {
             "bench",
             dir.resolve("work"),
             Environments.inherited(own, List.of("DIR")),
-            Map.of("LICENCE", SECRET),
+            Map.of("LICENCE", SECRET, "PIN", "483920175534"),
             user,
             /* confine= */ true,
             List.of(),

@@ -147,6 +147,18 @@ class RunningTest extends Bench {
     assertThat(run(command("env")).output()).doesNotContain("LICENCE");
   }
 
+  @Test
+  void aSecretWithoutQuotesInTheResultFileIsNotRecorded() throws Exception {
+    JobSpec.Builder spec = JobSpec.newBuilder().addSecrets("LICENCE").addSecrets("PIN");
+    String writing = "echo \"{\\\"k\\\": $%s, \\\"n\\\": 7}\" > $SQUALL_RESULT";
+    Ending number = run(script(writing.formatted("PIN")).setSpec(spec));
+    Ending word = run(script(writing.formatted("LICENCE")).setSpec(spec));
+
+    assertThat(number.data().getFieldsOrThrow("k").getStringValue()).isEqualTo("***");
+    assertThat(number.data().getFieldsOrThrow("n").getNumberValue()).isEqualTo(7);
+    assertThat(word.output()).contains("not valid JSON").doesNotContain("hunter");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -1,0 +1,7 @@
+# Secrets without quotes in the result file were recorded
+
+Only strings were masked, so a secret that was written as a number was stored. For one that was no valid JSON, the parser's message
+quoted most of it, and the mask matches only the whole.
+
+A number whose text holds a secret now becomes the masked text, and the message gives a line and a column but nothing of the input.
+Shown by `RunningTest.aSecretWithoutQuotesInTheResultFileIsNotRecorded`. Cost: a terser message.
