@@ -23,6 +23,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int F_SETLEASE = 1024;
   private static final int F_RDLCK = 0;
   private static final int LOCK_EX_NB = 2 | 4;
+  private static final int EACCES = 13;
 
   private static final ThreadLocal<MemorySegment> CHUNK =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(CHUNK_BYTES, 8));
@@ -111,7 +112,18 @@ public final class Descriptor implements AutoCloseable {
   public boolean excludeWriters() {
     // A writer that is kept waiting signals us, by default with SIGIO, which would kill us.
     Libc.FCNTL.call(number, F_SETSIG, Signal.URG.number());
-    return Libc.FCNTL.call(number, F_SETLEASE, F_RDLCK) == 0 || Libc.errno() != Libc.EAGAIN;
+    String link = "/proc/self/fd/" + number;
+    int errno = lease();
+    if (errno == EACCES) {
+      errno = Self.asOwnerOf(link, this::lease);
+    }
+    // NFS and SMB give the same answer whenever their server has not delegated the file.
+    return errno != Libc.EAGAIN || Disk.isShared(Path.of(link));
+  }
+
+  /** Returns the error, or 0. */
+  private int lease() {
+    return Libc.FCNTL.call(number, F_SETLEASE, F_RDLCK) == 0 ? 0 : Libc.errno();
   }
 
   public boolean isOpen() {

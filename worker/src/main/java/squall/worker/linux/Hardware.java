@@ -15,6 +15,11 @@ public final class Hardware {
     return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).getFirst();
   }
 
+  /** Names the running kernel, which the containers on a machine share. */
+  public static String bootId() throws IOException {
+    return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst();
+  }
+
   /** The machine's memory, or the lowest limit among the control groups that hold us. */
   public static long memoryBytes() throws IOException {
     String total = Files.readAllLines(Path.of("/proc/meminfo")).getFirst();

@@ -1,10 +1,15 @@
 package squall.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /** The worker's own process. */
 public final class Self {
@@ -28,6 +33,27 @@ public final class Self {
 
   public static int userId() {
     return Libc.GETEUID.call();
+  }
+
+  /**
+   * Does something on this thread with the file rights of a path's owner. Root in a container has
+   * no right to lease another user's file or to look into their process, but may become them.
+   */
+  static <T> T asOwnerOf(String path, Supplier<T> action) {
+    Map<String, Object> owner;
+    try {
+      owner = Files.readAttributes(Path.of(path), "unix:uid,gid");
+    } catch (IOException _) {
+      return action.get();
+    }
+    int gid = Libc.SETFSGID.call((int) requireNonNull(owner.get("gid")));
+    int uid = Libc.SETFSUID.call((int) requireNonNull(owner.get("uid")));
+    try {
+      return action.get();
+    } finally {
+      Libc.SETFSUID.call(uid);
+      Libc.SETFSGID.call(gid);
+    }
   }
 
   /** Overwrites a variable's value where other processes could read it: /proc/PID/environ. */

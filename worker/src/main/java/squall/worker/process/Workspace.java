@@ -22,6 +22,8 @@ import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
+import squall.worker.linux.Disk;
+import squall.worker.linux.Hardware;
 import squall.worker.linux.Self;
 import squall.worker.linux.Spawner;
 
@@ -62,6 +64,7 @@ final class Workspace {
       rmdir -- "${1%/*}"
       """;
 
+  private final String namePrefix;
   private final Path folder;
   private final boolean sharedWithJobUser;
   private final Watchdog watchdog;
@@ -75,11 +78,20 @@ final class Workspace {
       throws IOException, InterruptedException {
     this.sharedWithJobUser = sharedWithJobUser;
     makeMissing(workDir.toAbsolutePath());
-    folder = sharedFolderIn(workDir.toRealPath()).resolve(NAME + marks.prefix());
+    namePrefix = namePrefixIn(workDir.toRealPath());
+    folder = sharedFolderIn(workDir.toRealPath()).resolve(namePrefix + marks.prefix());
     lock = make();
     identity = identity();
     watchdog = Watchdog.start(folder);
     clearUpAfterDeadWorkers();
+  }
+
+  /**
+   * The lock on a folder may show only on the machine that holds it. So on shared storage a name
+   * says whose the folder is, and other machines leave it alone.
+   */
+  private static String namePrefixIn(Path workDir) throws IOException {
+    return Disk.isShared(workDir) ? NAME + Hardware.bootId().substring(0, 8) + "-" : NAME;
   }
 
   static Path sharedFolderIn(Path workDir) {
@@ -202,7 +214,7 @@ final class Workspace {
 
   private void clearUpAfterDeadWorkers() throws IOException, InterruptedException {
     try (DirectoryStream<Path> folders =
-        Files.newDirectoryStream(sharedFolder(), Workspace::isWorkspace)) {
+        Files.newDirectoryStream(sharedFolder(), this::isWorkspace)) {
       for (Path other : folders) {
         try (Descriptor itsLock = Descriptor.open(other)) {
           if (!other.equals(folder) && itsLock.tryLock()) {
@@ -215,14 +227,15 @@ final class Workspace {
     }
   }
 
-  private static boolean isWorkspace(Path path) {
+  private boolean isWorkspace(Path path) {
     String name = String.valueOf(path.getFileName());
-    return name.startsWith(NAME) && name.matches(NAME + Marks.PREFIX_PATTERN);
+    return name.startsWith(namePrefix) && name.matches(namePrefix + Marks.PREFIX_PATTERN);
   }
 
   private record Watchdog(Child shell, Descriptor leash) {
     static Watchdog start(Path folder) throws IOException {
-      String prefix = String.valueOf(folder.getFileName()).substring(NAME.length());
+      String name = String.valueOf(folder.getFileName());
+      String prefix = name.substring(name.lastIndexOf('-') + 1);
       Command command =
           Command.chore(
               WATCHDOG, folder.toString(), prefix, java(), classPath(), FileTrees.class.getName());
