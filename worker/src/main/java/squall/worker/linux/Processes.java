@@ -19,6 +19,8 @@ public final class Processes {
   /** The kernel hands orphans to our first thread, which starts no process of its own. */
   private static final String ORPHANS = childList(Self.PID, String.valueOf(Self.PID));
 
+  private static final int LONGEST_SCRIPT = 1 << 20;
+
   private Processes() {}
 
   /** A process's resident memory, now and at its highest. */
@@ -54,16 +56,9 @@ public final class Processes {
     return new Memory(number(status, "VmRSS:"), number(status, "VmHWM:"));
   }
 
-  /**
-   * Its part of the memory that only killing it can free: cached files are left out, and pages that
-   * it shares are divided among the sharers. This is slow for a large process.
-   */
-  public static long ownMemoryKib(int pid) {
-    String shares = read("/proc/" + pid + "/smaps_rollup");
-    if (shares.isEmpty()) {
-      return number(read("/proc/" + pid + "/status"), "RssAnon:");
-    }
-    return number(shares, "Pss_Anon:") + number(shares, "Pss_Shmem:") + number(shares, "SwapPss:");
+  /** What the worker and the processes that it has reaped have written, or 0 if none counts. */
+  public static long ownWrittenBytes() {
+    return number(read("/proc/self/io"), "wchar:");
   }
 
   /** How many processes the kernel has killed for want of memory since it booted. */
@@ -74,6 +69,32 @@ public final class Processes {
   public static boolean hasHandler(int pid, Signal signal) {
     long caught = Long.parseUnsignedLong(field(read("/proc/" + pid + "/status"), "SigCgt:"), 16);
     return (caught & (1L << (signal.number() - 1))) != 0;
+  }
+
+  /**
+   * The script that a bash runs, or its arguments if it has no file, or "". This waits for the
+   * storage that holds the script.
+   */
+  public static String bashScript(int pid) {
+    String process = "/proc/" + pid;
+    return Self.asOwnerOf(
+        process,
+        () -> {
+          try {
+            Path script = Path.of(process, "fd/255");
+            if (!Files.readSymbolicLink(Path.of(process, "exe")).endsWith("bash")) {
+              return "";
+            }
+            if (!Files.isSymbolicLink(script)) {
+              return read(process + "/cmdline").replace('\0', '\n');
+            }
+            return Files.isRegularFile(script) && Files.size(script) <= LONGEST_SCRIPT
+                ? read(script.toString())
+                : "";
+          } catch (IOException _) {
+            return "";
+          }
+        });
   }
 
   static int ownOomScore() {
@@ -102,7 +123,7 @@ public final class Processes {
     }
   }
 
-  private static long number(String text, String name) {
+  static long number(String text, String name) {
     return Long.parseLong(field(text, name));
   }
 

@@ -1,6 +1,7 @@
 package squall.worker.process;
 
 import java.util.List;
+import squall.worker.linux.MemoryUse;
 import squall.worker.linux.Processes;
 
 /**
@@ -29,7 +30,11 @@ final class MemoryMeter {
       return 0;
     }
     measuredAtKib = sumKib;
-    long exactKib = pids.stream().mapToLong(Processes::ownMemoryKib).sum();
+    long exactKib = MemoryUse.kib(pids);
+    if (limitMib > 0 && exactKib >> 10 > limitMib) {
+      // Processes are read in turn, and one that exits meanwhile leaves its share to the next.
+      exactKib = Math.min(exactKib, MemoryUse.kib(pids));
+    }
     note(exactKib);
     return exactKib;
   }
