@@ -11,9 +11,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * A list of system calls for a new process to make, which ends at an exec or at the first failure.
@@ -86,9 +83,6 @@ final class ChildSteps implements AutoCloseable {
   private static final int PROT_READ_EXEC = 1 | 4;
   private static final int MAP_PRIVATE_ANONYMOUS = 2 | 0x20;
   private static final long CODE = load(Libc.IS_ARM ? AARCH64 : X86_64);
-
-  /** Read while a child has copies of all our descriptors. */
-  static final ReadWriteLock DESCRIPTORS = new ReentrantReadWriteLock();
 
   /** A child could not be made, or is gone because a step failed. */
   static final class Failure extends IOException {
@@ -188,8 +182,7 @@ final class ChildSteps implements AutoCloseable {
     blocked.set(JAVA_LONG, 0, FROM_OUTSIDE);
     long usual = arena.allocate(SIGSET_BYTES, 8).address();
     Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, blocked.address(), usual);
-    Lock turn = DESCRIPTORS.readLock();
-    turn.lock();
+    Runnable ended = Starts.begin();
     try {
       int pid =
           Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), LIKE_VFORK, table.address());
@@ -198,7 +191,7 @@ final class ChildSteps implements AutoCloseable {
       }
       return pid;
     } finally {
-      turn.unlock();
+      ended.run();
       Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, usual, 0);
     }
   }

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
 
 /**
  * Starts processes, each in a session of its own, with default signal handling, three descriptors
@@ -31,6 +30,7 @@ public final class Spawner {
   private static final long UNLIMITED = -1;
   private static final int SIGNALS = 64;
   private static final int SIG_SETMASK = 2;
+  private static final int EIO = 5;
   private static final int ENOEXEC = 8;
 
   /** From Linux 5.9, unless a container forbids it. The range asked for here is empty. */
@@ -43,12 +43,21 @@ public final class Spawner {
   private static final String OOM_FILE = "/proc/self/oom_score_adj";
   private static final boolean SETS_OOM_SCORE = new File(OOM_FILE).canWrite();
 
-  /** The command itself is at fault. Any other failure to start it is the machine's. */
+  /** The command itself is at fault. Any other failure to start it may be the machine's. */
   public static final class CannotRun extends IOException {
     private static final long serialVersionUID = 1;
 
     public CannotRun(String why) {
       super(why);
+    }
+  }
+
+  /** A failing disk and a program that was cut short give the same error. */
+  public static final class Unreadable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Unreadable(IOException cause) {
+      super(cause.getMessage(), cause);
     }
   }
 
@@ -76,6 +85,9 @@ public final class Spawner {
       exec(steps, program, command);
       return watch(steps.run());
     } catch (ChildSteps.Failure e) {
+      if (e.errno == EIO && (e.call == SystemCall.EXECVE || e.call == SystemCall.CHDIR)) {
+        throw new Unreadable(e);
+      }
       if (Libc.isMachineError(e.errno)) {
         throw e;
       }
@@ -92,13 +104,12 @@ public final class Spawner {
    * during which it could not be run ("Text file busy") or count as closed.
    */
   public static void writeNew(Path file, ByteString data) throws IOException {
-    Lock alone = ChildSteps.DESCRIPTORS.writeLock();
-    alone.lock();
-    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-      data.writeTo(out);
-    } finally {
-      alone.unlock();
-    }
+    Starts.runApart(
+        () -> {
+          try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+            data.writeTo(out);
+          }
+        });
   }
 
   static void requireMarks() throws IOException {
