@@ -1,6 +1,7 @@
 package squall.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
 import squall.api.Lease;
 import squall.api.Outcome;
 
@@ -21,7 +22,7 @@ public interface Runner {
 
     /**
      * The same, but in a way that harms no job. One that has not begun to save by the end of the
-     * wait can again come to its end by itself, and says so with {@link Events#decided}.
+     * wait can again fail by itself, and says so with {@link Events#decided}.
      */
     default boolean askToSaveOrRunOn(long waitMs) {
       return askToSave();
@@ -42,6 +43,14 @@ public interface Runner {
      */
     default String abandon() {
       return tail();
+    }
+
+    /**
+     * How much of its time limit the command had used by its last save, if the runner has a clock
+     * of its own for that.
+     */
+    default OptionalLong ranMsAtLastSave() {
+      return OptionalLong.empty();
     }
 
     /** The end of its output so far. */

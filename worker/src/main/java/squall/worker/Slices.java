@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import squall.api.Attempt;
 import squall.api.DueSlices;
 import squall.api.Ids;
@@ -89,7 +90,8 @@ public final class Slices {
   void onSave(Claim claim) {
     Slice slice = running.isEmpty() ? null : running.get(claim);
     if (slice != null) {
-      claim.spentMs = slice.spentBeforeMs + scheduler.nowMs() - slice.beganMs;
+      OptionalLong ranMs = claim.run == null ? OptionalLong.empty() : claim.run.ranMsAtLastSave();
+      claim.spentMs = slice.spentBeforeMs + ranMs.orElse(scheduler.nowMs() - slice.beganMs);
       slice.savedSinceAsked = true;
     }
   }

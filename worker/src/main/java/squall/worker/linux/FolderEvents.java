@@ -18,7 +18,9 @@ import java.util.function.Consumer;
  */
 public final class FolderEvents implements AutoCloseable {
   private static final int ENOSPC = 28;
-  private static final int IN_Q_OVERFLOW = 0x4000;
+
+  /** A file that has been replaced is no longer the one that is watched. */
+  private static final int IN_EXCL_UNLINK = 0x4000000;
 
   /** What happened to a file. */
   public enum Event {
@@ -28,7 +30,9 @@ public final class FolderEvents implements AutoCloseable {
     ATTRIBUTES_SET(0x4),
     /** By a process that could write to it. */
     CLOSED(0x8),
-    RENAMED_ONTO(0x80);
+    RENAMED_ONTO(0x80),
+    /** Anything may have: the kernel's queue was full. */
+    UNKNOWN(0x4000);
 
     private final int mask;
 
@@ -74,7 +78,7 @@ public final class FolderEvents implements AutoCloseable {
   private Runnable watch(Path folder, int mask, Watch watch) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long path = arena.allocateFrom(folder.toString()).address();
-      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), path, mask);
+      int id = Libc.INOTIFY_ADD_WATCH.call(inotify.number(), path, mask | IN_EXCL_UNLINK);
       if (id < 0) {
         int errno = Libc.errno();
         throw new IOException(
@@ -106,8 +110,8 @@ public final class FolderEvents implements AutoCloseable {
     int _ = events.getInt();
     byte[] paddedName = new byte[events.getInt()];
     events.get(paddedName);
-    if ((mask & IN_Q_OVERFLOW) != 0) {
-      watches.values().forEach(each -> each.listener().accept(Event.CLOSED));
+    if ((mask & Event.UNKNOWN.mask) != 0) {
+      watches.values().forEach(each -> each.listener().accept(Event.UNKNOWN));
     } else if (watch != null && new String(paddedName, UTF_8).startsWith(watch.prefix())) {
       for (Event event : Event.values()) {
         if ((mask & event.mask) != 0) {

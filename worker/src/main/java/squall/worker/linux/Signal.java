@@ -43,7 +43,7 @@ public enum Signal {
     Libc.KILL.call(pid, number);
   }
 
-  int number() {
+  public int number() {
     return number;
   }
 }

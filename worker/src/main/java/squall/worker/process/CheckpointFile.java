@@ -1,10 +1,15 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
@@ -19,9 +24,13 @@ import squall.worker.linux.FolderEvents.Event;
  * its writer's death, and the kernel reports both alike. So such a save is read at once, but counts
  * only if the job is still alive and undisturbed a moment later.
  *
- * <p>From another mount, as /tmp is for a confined job, mv cannot rename. It creates a file that
- * only its owner may use, fills it, sets its times and mode, and closes it. With all those steps
- * the copy counts as a rename, and without the third it was cut short. Lives on the event loop.
+ * <p>A file that is renamed first and closed afterwards, with nothing written in between, is whole
+ * unless its writer was killed with it open.
+ *
+ * <p>From another mount, mv cannot rename. It creates a file that only its owner may use, fills it,
+ * sets its times and mode, and closes it. With all those steps the copy counts as a rename, and
+ * without the third it was cut short. Python and BusyBox set the times after the close, which shows
+ * as well that the writer outlived it. Lives on the event loop.
  */
 final class CheckpointFile {
   private static final long LIVES_ON_MS = 300;
@@ -29,17 +38,23 @@ final class CheckpointFile {
   /** Spaces out reads of a job that saves in a tight loop. */
   private static final long REST_MS = 100;
 
+  /** From the surest to the least sure. */
   private enum Save {
     WHOLE,
+    WHOLE_UNLESS_KILLED,
     IN_PLACE
   }
+
+  /** A save that has been read, and waits to see whether its job lives on. */
+  private record Held(Save kind, ByteString data) {}
 
   /** How far a new file has come through the steps of a copy. */
   private enum Copy {
     NONE,
     CREATED,
     WRITTEN,
-    COMPLETE
+    COMPLETE,
+    CLOSED
   }
 
   private final Path path;
@@ -52,12 +67,18 @@ final class CheckpointFile {
   /** The save that the file holds, if that has not been read. */
   private @Nullable Save unread;
 
+  private @Nullable Held held;
+
+  /** The file as it was last read. */
+  private @Nullable FileVersion known;
+
   private Copy copy = Copy.NONE;
   private long changes;
-  private long creations;
-  private long closes;
+  private long overwrites;
+  private long saves;
   private boolean busy;
   private boolean dying;
+  private boolean killed;
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
@@ -73,23 +94,42 @@ final class CheckpointFile {
     this.events = events;
     this.output = output;
     this.onSave = onSave;
+    known = FileVersion.of(path);
     unwatch = events.watch(path, this::onEvent);
   }
 
-  /** From now on only a rename counts. */
+  /** From now on only a rename counts, and not that of a file which is still open. */
   void onDying() {
-    dying = true;
+    if (!dying) {
+      dropDoubtful();
+      dying = true;
+    }
+  }
+
+  /** Drops what may have been closed by the death of some of the job's processes, or soon will. */
+  void dropDoubtful() {
+    events.catchUp();
+    if (held != null && held.kind() == Save.IN_PLACE) {
+      held = null;
+    }
+    if (unread == Save.IN_PLACE || (unread == Save.WHOLE && isOpenForWriting())) {
+      unread = null;
+    }
+  }
+
+  /** The command has died of a signal that we did not send. */
+  void onKilled() {
+    killed = true;
   }
 
   /** Passes on a last save, once the job's processes are gone. */
   void finish() {
     dying = true;
     events.catchUp();
-    if (unread == Save.WHOLE) {
-      ByteString save = read();
-      if (save != null) {
-        onSave.accept(save);
-      }
+    settle();
+    if (unread != null && counts(unread)) {
+      held = read();
+      settle();
     }
     finished = true;
     unwatch.run();
@@ -102,33 +142,77 @@ final class CheckpointFile {
   }
 
   private void onEvent(Event event) {
+    if (event == Event.UNKNOWN && Objects.equals(FileVersion.of(path), known)) {
+      return;
+    }
     changes++;
     switch (event) {
-      case CREATED -> {
-        copy = Copy.CREATED;
-        creations++;
-        unread = null;
-      }
-      case WRITTEN -> copy = copy == Copy.NONE ? Copy.NONE : Copy.WRITTEN;
-      case ATTRIBUTES_SET ->
-          copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
-      case RENAMED_ONTO -> onSaved(Save.WHOLE);
-      case CLOSED -> {
-        if (copy == Copy.COMPLETE) {
+      case CREATED -> onOverwritten(Copy.CREATED);
+      case WRITTEN ->
+          onOverwritten(copy == Copy.NONE || copy == Copy.CLOSED ? Copy.NONE : Copy.WRITTEN);
+      case ATTRIBUTES_SET -> {
+        if (copy == Copy.CLOSED) {
           onSaved(Save.WHOLE);
-        } else if (copy == Copy.NONE || isOpenToOthers()) {
-          closes++;
-          onSaved(Save.IN_PLACE);
         } else {
-          copy = Copy.NONE;
+          copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
         }
       }
+      case RENAMED_ONTO -> onSaved(Save.WHOLE);
+      case CLOSED -> onClosed();
+      case UNKNOWN -> onEventsLost();
+    }
+  }
+
+  private void onOverwritten(Copy stage) {
+    copy = stage;
+    overwrites++;
+    unread = null;
+  }
+
+  private void onClosed() {
+    if (copy == Copy.COMPLETE) {
+      onSaved(Save.WHOLE);
+    } else if (unread != null && unread != Save.IN_PLACE) {
+      onSaved(Save.WHOLE_UNLESS_KILLED);
+    } else {
+      if (copy == Copy.NONE || isOpenToOthers()) {
+        onSaved(Save.IN_PLACE);
+      }
+      copy = Copy.CLOSED;
+    }
+  }
+
+  /**
+   * Goes by the file's times. A rename moves its time of change past that of its last write, unless
+   * both fall in one tick of the clock. Then it is a new file that is no newer than its folder.
+   */
+  private void onEventsLost() {
+    onOverwritten(Copy.NONE);
+    FileVersion file = FileVersion.of(path);
+    FileVersion folder = FileVersion.of(path.resolveSibling(""));
+    if (file == null || folder == null) {
+      return;
+    }
+    boolean isNew = known == null || !known.identity().equals(file.identity());
+    if (!file.changed().equals(file.written())) {
+      onSaved(Save.WHOLE);
+    } else if (isNew && folder.written().compareTo(file.changed()) >= 0) {
+      onSaved(Save.WHOLE_UNLESS_KILLED);
+    } else if (!isNew || file.isOpenToOthers()) {
+      onSaved(Save.IN_PLACE);
+    } else {
+      copy = Copy.WRITTEN;
     }
   }
 
   private boolean isOpenToOthers() {
+    FileVersion file = FileVersion.of(path);
+    return file != null && file.isOpenToOthers();
+  }
+
+  private boolean isOpenForWriting() {
     try {
-      return ((int) Files.getAttribute(path, "unix:mode", LinkOption.NOFOLLOW_LINKS) & 077) != 0;
+      return JobFile.read(path, -1, supervisor.chunk).isEmpty();
     } catch (IOException _) {
       return false;
     }
@@ -137,52 +221,68 @@ final class CheckpointFile {
   private void onSaved(Save save) {
     copy = Copy.NONE;
     unread = save;
+    saves++;
     if (!busy) {
       busy = true;
       supervisor.loop.schedule(0, this::look);
     }
   }
 
+  private boolean counts(Save save) {
+    return switch (save) {
+      case WHOLE -> true;
+      case WHOLE_UNLESS_KILLED -> !killed;
+      case IN_PLACE -> !dying;
+    };
+  }
+
   private void look() {
-    if (finished || unread == null || (dying && unread == Save.IN_PLACE)) {
+    if (!finished) {
+      events.catchUp();
+      settle();
+    }
+    if (finished || unread == null || !counts(unread)) {
       busy = false;
       return;
     }
-    boolean whole = unread == Save.WHOLE;
-    long creationsBefore = creations;
-    long closesBefore = closes;
-    ByteString save = read();
-    // What we read may have been replaced or written over since.
-    events.catchUp();
-    if (creations != creationsBefore) {
-      supervisor.loop.schedule(0, this::look);
-      return;
+    long overwritesBefore = overwrites;
+    held = read();
+    if (held != null && held.kind() != Save.WHOLE) {
+      supervisor.loop.schedule(LIVES_ON_MS, this::look);
+    } else {
+      settle();
+      supervisor.loop.schedule(overwrites == overwritesBefore ? REST_MS : 0, this::look);
     }
-    if (save != null && (!whole || closes != closesBefore)) {
-      supervisor.loop.schedule(LIVES_ON_MS, () -> confirm(save));
-      return;
-    }
-    if (save != null) {
-      onSave.accept(save);
-    }
-    supervisor.loop.schedule(REST_MS, this::look);
   }
 
-  private void confirm(ByteString save) {
-    if (!dying) {
-      onSave.accept(save);
+  private void settle() {
+    Held save = held;
+    held = null;
+    if (save != null && counts(save.kind())) {
+      onSave.accept(save.data());
     }
-    look();
   }
 
   /** Leaves the event unread if the file is open for writing or cannot be opened just now. */
-  private @Nullable ByteString read() {
+  private @Nullable Held read() {
+    Save before = requireNonNull(unread);
+    long overwritesBefore = overwrites;
+    long savesBefore = saves;
+    FileVersion version = FileVersion.of(path);
     try {
-      ByteString save = JobFile.read(path, Limits.CHECKPOINT_BYTES, supervisor.chunk).orElse(null);
-      if (save != null) {
+      ByteString data =
+          JobFile.read(path, Limits.CHECKPOINT_BYTES, supervisor.chunk, events::catchUp)
+              .orElse(null);
+      if (data == null || overwrites != overwritesBefore) {
+        return null;
+      }
+      known = version;
+      // We have read one of two files if it was replaced meanwhile, and will read the newer again.
+      Save kind = Collections.max(List.of(before, requireNonNull(unread)));
+      if (saves == savesBefore) {
         unread = null;
       }
-      return save;
+      return new Held(kind, data);
     } catch (Descriptor.Unavailable _) {
       return null;
     } catch (IOException e) {

@@ -1,6 +1,8 @@
 package squall.worker.process;
 
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.Outcome;
@@ -21,9 +23,18 @@ final class Health {
   /** The folder that filled a disk may be gone before the jobs that this failed have ended. */
   private static final long REMEMBER_MS = 5_000;
 
+  /** A job has helped to fill a disk if it wrote one part in so many of the room that it found. */
+  private static final int FILLERS = 4;
+
   private static final long RECOUNT_KILLS_MS = 1_000;
   private static final int KILLED = 128 + 9;
-  private static final Pattern SAYS_KILLED = Pattern.compile("Killed|SIGKILL|signal 9|\\b137\\b");
+
+  /** As shells and runtimes put it, and not as a count of tests or of mutants does. */
+  private static final Pattern SAYS_KILLED =
+      Pattern.compile(
+          "(?m)Killed(?![:=]? *\\d)|SIGKILL|signal 9\\b|(?i:\\b(exit|exited|exited"
+              + " with|status|code|exitcode|returncode|returned|rc|error)["
+              + " :=(]{1,3}137\\b(?![.,]\\d| +(of|pass|fail|skip|test)))");
 
   /** No counter shows a fork that was refused, so the words of shells and runtimes must. */
   private static final Pattern SAYS_CANNOT_FORK =
@@ -34,12 +45,18 @@ final class Health {
   private static final Pattern SAYS_NO_SPACE = Pattern.compile("(?i)no space left on device");
 
   /** The machine as an attempt found it. */
-  record Before(long atMs, boolean diskInTrouble, long outOfMemoryKills) {}
+  record Before(
+      String jobId, long atMs, boolean diskInTrouble, long freeBytes, long outOfMemoryKills) {}
 
   private final EventLoop loop;
   private final Path workDir;
   private final Path tmpDir;
   private final boolean jobsAreRoot;
+
+  /** The jobs that wrote much while the disk filled, until it has room. Only running ones enter. */
+  private final Set<String> fillers = new HashSet<>();
+
+  private long freeBytes;
   private String lastDiskTrouble = "";
   private long lastDiskTroubleAtMs = Long.MIN_VALUE;
   private long outOfMemoryKills;
@@ -52,12 +69,17 @@ final class Health {
     jobsAreRoot = Self.userId() == 0 && settings.user() instanceof JobUser.Same;
   }
 
-  Before before() {
+  Before before(String jobId) {
     if (loop.nowMs() >= killsCountedAtMs + RECOUNT_KILLS_MS) {
       killsCountedAtMs = loop.nowMs();
       outOfMemoryKills = Processes.outOfMemoryKills();
     }
-    return new Before(loop.nowMs(), isDiskInTrouble(), outOfMemoryKills);
+    boolean diskInTrouble = isDiskInTrouble();
+    return new Before(jobId, loop.nowMs(), diskInTrouble, freeBytes, outOfMemoryKills);
+  }
+
+  static boolean saysKilled(String lastWords) {
+    return SAYS_KILLED.matcher(lastWords).find();
   }
 
   /** What may explain a failure. Ask before the job's folder is removed. */
@@ -69,13 +91,17 @@ final class Health {
     String lastWords = Texts.detail(output);
     if (isDiskInTrouble()
         || lastDiskTroubleAtMs >= Math.max(before.atMs(), loop.nowMs() - REMEMBER_MS)) {
-      return new Trouble(lastDiskTrouble, !before.diskInTrouble());
+      if (!before.diskInTrouble() && failure.writtenBytes() >= before.freeBytes() / FILLERS) {
+        fillers.add(before.jobId());
+      }
+      return new Trouble(
+          lastDiskTrouble, !before.diskInTrouble() || fillers.contains(before.jobId()));
     }
     if (SAYS_NO_SPACE.matcher(lastWords).find() && (isLow(workDir) || isLow(tmpDir))) {
       return new Trouble("a disk ran out of space", true);
     }
     if (failure.outcome() == Outcome.OUTCOME_UNSPECIFIED
-        && (failure.exitCode() == KILLED || SAYS_KILLED.matcher(lastWords).find())
+        && (failure.exitCode() == KILLED || saysKilled(lastWords))
         && Processes.outOfMemoryKills() > before.outOfMemoryKills()) {
       return new Trouble("the machine ran out of memory, and the kernel killed a process", true);
     }
@@ -83,6 +109,11 @@ final class Health {
       return new Trouble("the machine could start no more processes", true);
     }
     return null;
+  }
+
+  /** Whether the disk is still as full as an earlier attempt of this job left it. */
+  boolean mayHaveFilledDisk(String jobId) {
+    return isDiskInTrouble() && fillers.contains(jobId);
   }
 
   /** Whether a script that has just failed might not have, had so many more bytes been free. */
@@ -94,6 +125,7 @@ final class Health {
 
   boolean isDiskInTrouble() {
     Disk disk = Disk.of(workDir, jobsAreRoot);
+    freeBytes = disk.freeBytes();
     String trouble;
     if (disk.readOnly()) {
       trouble = "is read-only";
@@ -102,6 +134,7 @@ final class Health {
     } else if (disk.freeInodes() < Math.min(AMPLE_INODES, Math.ceilDiv(disk.inodes(), 32))) {
       trouble = "is out of inodes";
     } else {
+      fillers.clear();
       return false;
     }
     lastDiskTrouble = "the disk that holds " + workDir + " " + trouble;

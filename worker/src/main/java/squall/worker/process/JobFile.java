@@ -17,6 +17,12 @@ final class JobFile {
    * a process has it open for writing.
    */
   static Optional<ByteString> read(Path path, int limit, byte[] chunk) throws IOException {
+    return read(path, limit, chunk, () -> {});
+  }
+
+  /** The same, with a task to run once the file is read, while writers are still kept out. */
+  static Optional<ByteString> read(Path path, int limit, byte[] chunk, Runnable onRead)
+      throws IOException {
     try (Descriptor file = Descriptor.open(path)) {
       if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
         throw new IOException("it is not a plain file");
@@ -28,6 +34,7 @@ final class JobFile {
       for (int count; content.size() <= limit && (count = file.read(chunk)) > 0; ) {
         content = content.concat(ByteString.copyFrom(chunk, 0, count));
       }
+      onRead.run();
       return Optional.of(content);
     }
   }

@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ import squall.worker.Trouble;
 import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Signal;
+import squall.worker.linux.Spawner;
 import squall.worker.linux.Spawner.CannotRun;
 
 /**
@@ -40,7 +43,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final int NOT_STARTED = 127;
 
   private static final ProcessTree.Result UNSTARTED =
-      new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0);
+      new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0, 0);
 
   private static final long RETRY_MS = 200;
   private static final long RESULT_PATIENCE_MS = 30_000;
@@ -65,8 +68,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private volatile boolean spawning;
   private final CompletableFuture<ProcessTree> spawned = new CompletableFuture<>();
 
+  private Supervisor.@Nullable Start starting;
   private @Nullable CheckpointFile checkpoint;
   private volatile @Nullable SaveRequest saveRequest;
+  private volatile OptionalLong ranMsAtSave = OptionalLong.empty();
   private boolean launched;
 
   /** The job came to its end before we interrupted it. */
@@ -100,10 +105,16 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     return withSignal(
         (running, signal) -> {
           interrupt(Outcome.OUTCOME_RELEASED);
-          if (!running.signalHandlers(signal)) {
-            // It may be waiting for the signal in another way.
-            running.signalCommand(signal);
-          }
+          running.signalHandlers(
+              signal,
+              // The worker stops it when its save time is over.
+              Integer.MAX_VALUE,
+              any -> {
+                if (!any) {
+                  // It may be waiting for the signal in another way.
+                  running.signalCommand(signal);
+                }
+              });
         });
   }
 
@@ -114,9 +125,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         && withSignal(
             (running, signal) -> {
               long changes = checkpointChanges();
-              if (running.signalHandlers(signal)) {
-                saveRequest = new SaveRequest(machine.loop().nowMs() + waitMs, changes);
-              }
+              running.signalHandlers(
+                  signal,
+                  waitMs,
+                  any -> {
+                    if (any) {
+                      saveRequest = new SaveRequest(machine.loop().nowMs() + waitMs, changes);
+                    }
+                  });
             });
   }
 
@@ -142,6 +158,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
+  public OptionalLong ranMsAtLastSave() {
+    return ranMsAtSave;
+  }
+
+  @Override
   public String tail() {
     SetupCache.Setup awaited = setup;
     return tree == null && awaited != null ? awaited.tail() : output.tail();
@@ -156,6 +177,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   public void onSetupFailed(String setupOutput) {
     launched = true;
     end(Ending.of(Outcome.OUTCOME_SETUP_FAILED, NOT_STARTED, setupOutput));
+  }
+
+  @Override
+  public void onSetupSpoilt() {
+    requireNonNull(setup).leave(this);
+    onFiles(files);
   }
 
   private boolean withSignal(BiConsumer<ProcessTree, Signal> action) {
@@ -178,10 +205,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     return checkpoint == null ? 0 : checkpoint.changes();
   }
 
-  /** A job that saves and exits, however late, has not come to its end. */
-  private boolean mayBeAnsweringRequest() {
+  /** However late, a job that saves and exits or that seems to pass may only have stopped. */
+  private boolean mayBeAnsweringRequest(ProcessTree.Result end) {
     return saveRequest != null
-        && (machine.loop().nowMs() < saveRequest.untilMs()
+        && (end.succeeded()
+            || (end.outcome() == Outcome.OUTCOME_UNSPECIFIED
+                && spec.getSkipOnList().contains(end.exitCode()))
+            || machine.loop().nowMs() < saveRequest.untilMs()
             || checkpointChanges() != saveRequest.changesBefore());
   }
 
@@ -201,6 +231,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       launched = true;
       withdrawFetch.run();
       end(Ending.of(reason, NOT_STARTED, ""));
+    } else if (starting != null) {
+      starting.hurry();
     }
   }
 
@@ -210,11 +242,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       launch(null);
       return;
     }
-    SetupCache.Setup joined = machine.setups().join(lease, files, this);
-    setup = joined;
-    if (joined.readyFolder() != null) {
-      launch(joined.readyFolder());
-    }
+    setup = machine.setups().join(lease, files, this);
   }
 
   private void launch(@Nullable Path setupFolder) {
@@ -238,9 +266,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private final List<Path> visible;
     private final Map<String, String> variables;
     private boolean checkpointTooLarge;
-    private final Health.Before before = machine.health().before();
+    private final Health.Before before = machine.health().before(lease.getJobId());
     private @Nullable Trouble trouble;
     private long cleaningsBefore;
+
+    /** The start has come to the paths that the job chose. */
+    private volatile boolean pastWorkersFiles;
 
     Launch(JobFolder folder, @Nullable Path setupFolder) {
       this.folder = folder;
@@ -264,15 +295,19 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
             new CheckpointFile(
                 folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
         spawning = true;
-        machine
-            .supervisor()
-            .startAside(
-                command(lease.getCommandList()),
-                bounds,
-                output,
-                this,
-                this::onStarted,
-                this::onNotStarted);
+        starting =
+            machine
+                .supervisor()
+                .start(
+                    () -> {
+                      Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);
+                      return command(lease.getCommandList());
+                    },
+                    bounds,
+                    output,
+                    this,
+                    this::onStarted,
+                    this::onNotStarted);
       } catch (IOException | IllegalArgumentException e) {
         onNotStarted(e);
       }
@@ -294,7 +329,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         onGone(UNSTARTED);
       } else {
         String why = e instanceof AccessDeniedException ? ": Permission denied" : "";
-        trouble = new Trouble("a job could not be started (" + e.getMessage() + why + ")", false);
+        boolean mayBeJobsDoing =
+            e instanceof Spawner.Unreadable
+                || (e instanceof Supervisor.Stuck && pastWorkersFiles)
+                || machine.health().mayHaveFilledDisk(lease.getJobId());
+        trouble =
+            new Trouble(
+                "a job could not be started (" + e.getMessage() + why + ")", mayBeJobsDoing);
+        output.note("cannot run " + lease.getCommand(0) + ": " + e.getMessage() + why + ".");
         closeFiles();
         makeRoomIfShort();
         tidy(UNSTARTED);
@@ -303,18 +345,22 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     private Command command(List<String> arguments) throws IOException {
       Path cwd = folder.work().resolve(spec.getCwd());
+      Command command =
+          machine.confinement().apply(new Command(arguments, variables, cwd), visible);
+      pastWorkersFiles = true;
       if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
         throw new CannotRun("the machine " + settings.worker() + " has no folder " + spec.getCwd());
       }
-      return machine.confinement().apply(new Command(arguments, variables, cwd), visible);
+      return command;
     }
 
     private void onSave(ByteString save) {
       if (save.size() <= Limits.CHECKPOINT_BYTES) {
+        ranMsAtSave = OptionalLong.of(tree == null ? 0 : tree.ranMs());
         events.saved(save);
       } else if (!checkpointTooLarge) {
         checkpointTooLarge = true;
-        onDecided(new ProcessTree.Result(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE, 1, 0, 0));
+        onDecided(new ProcessTree.Result(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE, 1, 0, 0, 0));
         if (tree != null) {
           tree.stop();
         }
@@ -329,8 +375,18 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     @Override
+    public void onCommandGone() {
+      if (checkpoint != null) {
+        checkpoint.dropDoubtful();
+      }
+    }
+
+    @Override
     public void onDecided(ProcessTree.Result soFar) {
-      if (interruption == Outcome.OUTCOME_UNSPECIFIED && !decided && mayBeAnsweringRequest()) {
+      if (checkpoint != null && wasKilled(soFar)) {
+        checkpoint.onKilled();
+      }
+      if (interruption == Outcome.OUTCOME_UNSPECIFIED && !decided && mayBeAnsweringRequest(soFar)) {
         interruption = Outcome.OUTCOME_RELEASED;
       }
       if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
@@ -339,12 +395,28 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
     }
 
+    /** A job that was asked to save may exit with any code, but none asks for KILL. */
+    private boolean wasKilled(ProcessTree.Result end) {
+      boolean asked = saveRequest != null || interruption != Outcome.OUTCOME_UNSPECIFIED;
+      int signal = end.exitCode() - 128;
+      return end.outcome() == Outcome.OUTCOME_UNSPECIFIED
+          && (asked ? signal == Signal.KILL.number() : signal > 0 && signal < 32);
+    }
+
     @Override
     public void onGone(ProcessTree.Result result) {
       closeFiles();
+      if (decided && setup != null) {
+        setup.check(whole -> conclude(result, whole));
+      } else {
+        conclude(result, true);
+      }
+    }
+
+    private void conclude(ProcessTree.Result result, boolean setupIsWhole) {
       ProcessTree.Result verdict =
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
-      trouble = decided ? troubleBehind(verdict) : null;
+      trouble = decided ? troubleBehind(verdict, setupIsWhole) : null;
       if (trouble != null) {
         output.note(trouble.what() + ".");
         makeRoomIfShort();
@@ -374,13 +446,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     /** A job that lost its files proves nothing by passing either: it may have found no tests. */
-    private @Nullable Trouble troubleBehind(ProcessTree.Result verdict) {
-      SetupCache.Setup used = setup;
+    private @Nullable Trouble troubleBehind(ProcessTree.Result verdict, boolean setupIsWhole) {
       if (checkpoint != null && !folder.root().toFile().isDirectory()) {
         return new Trouble("the job's folder was removed while it ran", true);
       }
-      if (used != null && !used.isWhole()) {
-        return new Trouble("the job's setup folder was removed while it ran", true);
+      if (!setupIsWhole) {
+        return new Trouble("the job's setup folder, or part of it, was removed while it ran", true);
       }
       if (verdict.succeeded()) {
         return null;
@@ -423,21 +494,25 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       variables.put("SQUALL_OUTCOME", outcomeWord(verdict));
       variables.put("SQUALL_EXIT_CODE", String.valueOf(verdict.exitCode()));
       Output said = new Output(secrets);
-      try {
-        machine
-            .supervisor()
-            .start(
-                command(List.of("/bin/sh", "-c", spec.getFinallyScript())),
-                new ProcessTree.Bounds(settings.finallyTime(), 0),
-                said,
-                result -> onFinallyGone(result, said, verdict));
-      } catch (IOException | IllegalArgumentException e) {
-        if (e instanceof IOException && !(e instanceof CannotRun) && leftMs > 0) {
-          machine.loop().schedule(RETRY_MS, () -> runFinally(verdict, leftMs - RETRY_MS));
-        } else {
-          output.note("the finally script could not be started: " + e.getMessage() + ".");
-          tidy(verdict);
-        }
+      machine
+          .supervisor()
+          .start(
+              () -> command(List.of("/bin/sh", "-c", spec.getFinallyScript())),
+              new ProcessTree.Bounds(settings.finallyTime(), 0),
+              said,
+              result -> onFinallyGone(result, said, verdict),
+              _ -> {},
+              e -> onFinallyNotStarted(e, verdict, leftMs));
+    }
+
+    private void onFinallyNotStarted(Exception e, ProcessTree.Result verdict, long leftMs) {
+      boolean mayPass =
+          e instanceof IOException && !(e instanceof CannotRun || e instanceof Supervisor.Stuck);
+      if (mayPass && leftMs > 0) {
+        machine.loop().schedule(RETRY_MS, () -> runFinally(verdict, leftMs - RETRY_MS));
+      } else {
+        output.note("the finally script could not be started: " + e.getMessage() + ".");
+        tidy(verdict);
       }
     }
 

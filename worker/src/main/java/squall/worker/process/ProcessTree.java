@@ -2,8 +2,10 @@ package squall.worker.process;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
 import squall.api.Outcome;
@@ -37,6 +39,8 @@ final class ProcessTree {
   /** A process may be stuck in the kernel, or have become a user whom we may not kill. */
   private static final long UNKILLABLE_MS = 30_000;
 
+  private static final long READ_SCRIPTS_MS = 500;
+
   private static final int KILLED = 128 + 9;
 
   /** More than a pipe can hold, so that draining ends even if a stranger keeps writing. */
@@ -53,8 +57,13 @@ final class ProcessTree {
     }
   }
 
-  /** The outcome is unspecified, unless the tree broke a bound. */
-  record Result(Outcome outcome, int exitCode, long cpuMs, int peakMemoryMib) {
+  /**
+   * The outcome is unspecified, unless the tree broke a bound.
+   *
+   * @param writtenBytes by the command and the processes that it waited for, or the largest number
+   *     if the kernel does not count them
+   */
+  record Result(Outcome outcome, int exitCode, long cpuMs, int peakMemoryMib, long writtenBytes) {
     /** A job that broke a bound never shows exit code 0, even if it bowed out politely. */
     Result {
       if (outcome != Outcome.OUTCOME_UNSPECIFIED && exitCode == 0) {
@@ -63,7 +72,7 @@ final class ProcessTree {
     }
 
     Result as(Outcome other) {
-      return new Result(other, exitCode, cpuMs, peakMemoryMib);
+      return new Result(other, exitCode, cpuMs, peakMemoryMib, writtenBytes);
     }
 
     boolean succeeded() {
@@ -74,6 +83,9 @@ final class ProcessTree {
   interface Listener {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
+
+    /** The command has exited, but other processes live on to save. */
+    default void onCommandGone() {}
 
     /** The command has exited or broken a bound, before anyone stopped it. */
     default void onDecided(Result soFar) {}
@@ -88,15 +100,22 @@ final class ProcessTree {
   private final Descriptor pipe;
   private final Output output;
   private final Listener listener;
+  private final long beganMs;
   private final MemoryMeter memory = new MemoryMeter();
   private final List<EventLoop.Timer> timers = new ArrayList<>(2);
   private EventLoop.@Nullable Timer sampler;
   private Outcome outcome = Outcome.OUTCOME_UNSPECIFIED;
   private int exitCode = KILLED;
   private long cpuMicros;
+  private long writtenBytes;
 
   /** Why it was stopped. This is added to the output last, where no flood can bury it. */
   private String epitaph = "";
+
+  /** The processes that were asked to save, and when their time for that ends. */
+  private List<Integer> savers = List.of();
+
+  private long saveByMs = Long.MIN_VALUE;
 
   private boolean stopping;
   private boolean killing;
@@ -116,6 +135,7 @@ final class ProcessTree {
     this.pipe = pipe;
     this.output = output;
     this.listener = listener;
+    beganMs = loop.nowMs();
   }
 
   void enforce(Bounds bounds) {
@@ -143,24 +163,48 @@ final class ProcessTree {
   }
 
   /**
-   * Sends a signal to the processes that have a handler for it, and returns whether there are any.
-   * That reaches a program behind a wrapper script, and spares the wrapper and any helpers, which
-   * it would kill.
+   * Sends a signal to the processes that have a handler for it. That reaches a program behind a
+   * wrapper script, and spares the wrapper and any helpers, which it would kill. They then have
+   * {@code saveMs} to answer, even if the command exits first.
+   *
+   * @param then told whether there were any
    */
-  boolean signalHandlers(Signal signal) {
-    if (!rootLives()) {
-      return false;
+  void signalHandlers(Signal signal, long saveMs, Consumer<Boolean> then) {
+    List<Integer> handlers = handlers(signal);
+    Consumer<List<Integer>> send =
+        ready -> {
+          savers = ready;
+          saveByMs = loop.nowMs() + saveMs;
+          ready.forEach(signal::sendTo);
+          then.accept(!ready.isEmpty());
+        };
+    if (handlers.stream().noneMatch(ExitTraps::mayHaveOne)) {
+      send.accept(handlers);
+      return;
     }
-    List<Integer> ready = members();
-    ready.removeIf(pid -> !Processes.hasHandler(pid, signal));
-    ready.forEach(signal::sendTo);
-    return !ready.isEmpty();
+    supervisor.ask(
+        () -> handlers.stream().filter(pid -> ExitTraps.wouldOnlyDie(pid, signal)).toList(),
+        READ_SCRIPTS_MS,
+        List.<Integer>of(),
+        spared ->
+            send.accept(handlers(signal).stream().filter(pid -> !spared.contains(pid)).toList()));
+  }
+
+  private List<Integer> handlers(Signal signal) {
+    return rootLives() && !stopping
+        ? members().stream().filter(pid -> Processes.hasHandler(pid, signal)).toList()
+        : List.of();
   }
 
   void signalCommand(Signal signal) {
     if (rootLives()) {
       signal.sendTo(root.pid());
     }
+  }
+
+  /** How long it has run, on the clock of its time limit. */
+  long ranMs() {
+    return loop.nowMs() - beganMs;
   }
 
   void charge(Child.Remains remains) {
@@ -261,22 +305,47 @@ final class ProcessTree {
   }
 
   private void onRootExit() {
+    long writtenBefore = Processes.ownWrittenBytes();
     Child.Remains remains = Child.reap(root.pid()).orElse(null);
     if (remains == null) {
       return;
     }
+    // The kernel tells it only by adding it to ours.
+    writtenBytes =
+        writtenBefore == 0 ? Long.MAX_VALUE : Processes.ownWrittenBytes() - writtenBefore;
     root.exit().close();
     if (gone) {
       return;
     }
     exitCode = remains.exitCode();
     charge(remains);
-    listener.onDying();
+    if (isSaving()) {
+      listener.onCommandGone();
+    } else {
+      listener.onDying();
+    }
     if (!stopping) {
       listener.onDecided(result());
     }
-    timers.add(loop.schedule(LINGER_MS, this::stop));
+    stopOnceSaved();
     sweep(1);
+  }
+
+  /** Whether a process that was asked to save is still there, and still has time. */
+  private boolean isSaving() {
+    return !stopping && loop.nowMs() < saveByMs && !Collections.disjoint(savers, members());
+  }
+
+  private void stopOnceSaved() {
+    if (gone) {
+      return;
+    }
+    if (isSaving()) {
+      loop.schedule(LONGEST_SWEEP_MS, this::stopOnceSaved);
+    } else {
+      listener.onDying();
+      timers.add(loop.schedule(LINGER_MS, this::stop));
+    }
   }
 
   /** Orphans cannot be watched, since new ones appear unannounced, so they are looked for. */
@@ -315,6 +384,6 @@ final class ProcessTree {
   }
 
   private Result result() {
-    return new Result(outcome, exitCode, cpuMicros / 1_000, memory.peakMib());
+    return new Result(outcome, exitCode, cpuMicros / 1_000, memory.peakMib(), writtenBytes);
   }
 }

@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -7,6 +9,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.JobSpec;
@@ -27,6 +31,9 @@ final class SetupCache {
     void onSetUp(Path folder);
 
     void onSetupFailed(String output);
+
+    /** The folder that it joined has lost files, and is out of the cache. */
+    void onSetupSpoilt();
   }
 
   private final RunnerSettings settings;
@@ -49,24 +56,16 @@ final class SetupCache {
     this.workspace = workspace;
   }
 
-  /**
-   * Makes a job a user of its setup until it leaves. If the folder is not ready yet, the job is
-   * told when it is.
-   */
+  /** Makes a job a user of its setup until it leaves. The job is told later what became of it. */
   Setup join(Lease lease, Files files, User user) {
     Setup setup = byKey.get(lease.getSetupKey());
-    if (setup != null && setup.ready && !setup.isWhole()) {
-      byKey.remove(setup.key);
-      setup.discardIfUnlisted();
-      setup = null;
-    }
     if (setup == null) {
       Setup fresh = new Setup(lease.getSetupKey(), lease.getSpec(), files);
       byKey.put(fresh.key, fresh);
       fresh.start();
       setup = fresh;
     }
-    setup.users.add(user);
+    setup.add(user);
     return setup;
   }
 
@@ -109,6 +108,13 @@ final class SetupCache {
     private final List<User> users = new ArrayList<>();
     private Files files;
     private @Nullable ProcessTree script;
+    private @Nullable Manifest manifest;
+
+    /** Those who wait for a check of the folder that has not begun. */
+    private List<Consumer<Boolean>> askers = new ArrayList<>();
+
+    private boolean checking;
+    private boolean succeeded;
     private boolean ready;
     private long bytes;
 
@@ -119,13 +125,47 @@ final class SetupCache {
       output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
     }
 
-    boolean isWhole() {
-      return seal.toFile().exists() && folder.toFile().isDirectory();
+    private void add(User user) {
+      users.add(user);
+      if (ready) {
+        check(
+            whole -> {
+              if (users.contains(user)) {
+                if (whole) {
+                  user.onSetUp(folder);
+                } else {
+                  user.onSetupSpoilt();
+                }
+              }
+            });
+      }
     }
 
-    /** The folder, if the script has succeeded. */
-    @Nullable Path readyFolder() {
-      return ready ? folder : null;
+    /** Finds out whether all that the script made is still there. If not, no job joins it again. */
+    void check(Consumer<Boolean> then) {
+      askers.add(then);
+      checkIfAsked();
+    }
+
+    private void checkIfAsked() {
+      if (checking || askers.isEmpty()) {
+        return;
+      }
+      checking = true;
+      List<Consumer<Boolean>> answered = askers;
+      askers = new ArrayList<>();
+      Manifest made = requireNonNull(manifest);
+      supervisor.inspect(
+          () -> seal.toFile().exists() && made.isWhole(),
+          whole -> {
+            checking = false;
+            if (!whole && byKey.containsValue(this)) {
+              byKey.remove(key);
+              discardIfUnlisted();
+            }
+            answered.forEach(asker -> asker.accept(whole));
+            checkIfAsked();
+          });
     }
 
     String tail() {
@@ -134,9 +174,11 @@ final class SetupCache {
 
     void leave(User user) {
       users.remove(user);
-      if (users.isEmpty() && script != null) {
+      if (users.isEmpty() && !succeeded) {
         byKey.remove(key, this);
-        script.stop();
+        if (script != null) {
+          script.stop();
+        }
       }
       discardIfUnlisted();
       evict();
@@ -157,19 +199,35 @@ final class SetupCache {
         workspace.restore();
         ShippedFiles.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
-        script =
-            supervisor.start(
-                confinement.apply(command, List.of(folder)), BOUNDS, output, this::onEnd);
+        supervisor.start(
+            () -> confinement.apply(command, List.of(folder)),
+            BOUNDS,
+            output,
+            this::onEnd,
+            this::onStarted,
+            this::onNotStarted);
       } catch (IOException | IllegalArgumentException e) {
-        output.note("the setup script could not be started: " + e);
-        supervisor.loop.execute(this::fail);
+        supervisor.loop.execute(() -> onNotStarted(e));
       }
+    }
+
+    private void onStarted(ProcessTree started) {
+      script = started;
+      if (!byKey.containsValue(this)) {
+        started.stop();
+      }
+    }
+
+    private void onNotStarted(Exception e) {
+      output.note("the setup script could not be started: " + e);
+      fail();
     }
 
     private void onEnd(ProcessTree.Result result) {
       script = null;
       // A script that we stopped is not complete, whatever its exit code.
       if (result.succeeded() && byKey.containsValue(this)) {
+        succeeded = true;
         measure();
       } else {
         output.note("the setup script exited with code " + result.exitCode() + ".");
@@ -185,21 +243,34 @@ final class SetupCache {
           () -> {
             String kib = size.tail().strip();
             bytes = kib.matches("\\d{1,15}") ? Long.parseLong(kib) << 10 : 0;
-            try {
-              seal.toFile().createNewFile();
-            } catch (IOException e) {
-              output.note("the setup folder could not be kept: " + e.getMessage() + ".");
-              fail();
-              return;
-            }
-            ready = true;
-            files = Files.getDefaultInstance();
-            List.copyOf(users).forEach(user -> user.onSetUp(folder));
-            evict();
+            supervisor.inspect(this::record, this::onRecorded);
           });
     }
 
+    private Optional<Manifest> record() {
+      try {
+        seal.toFile().createNewFile();
+        return Optional.of(Manifest.of(folder));
+      } catch (IOException e) {
+        output.note("the setup folder could not be kept: " + e.getMessage() + ".");
+        return Optional.empty();
+      }
+    }
+
+    private void onRecorded(Optional<Manifest> made) {
+      if (made.isEmpty()) {
+        fail();
+        return;
+      }
+      manifest = made.get();
+      ready = true;
+      files = Files.getDefaultInstance();
+      List.copyOf(users).forEach(user -> user.onSetUp(folder));
+      evict();
+    }
+
     private void fail() {
+      succeeded = false;
       List<Setup> unused = unused();
       long unusedBytes = unused.stream().mapToLong(setup -> setup.bytes).sum();
       if (users.isEmpty()

@@ -6,11 +6,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
 import squall.worker.linux.Command;
@@ -26,8 +29,13 @@ final class Supervisor {
   /** Descriptors that no new job may take: for checkpoints, results, /proc and connections. */
   static final int SPARE_DESCRIPTORS = 16;
 
-  private static final int STARTERS = 4;
+  private static final Duration LONGEST_START = Duration.ofMinutes(1);
+
+  /** How long the start of a process that is no longer wanted is still waited for. */
+  private static final long LATE_START_MS = 5_000;
+
   private static final int REMOVERS = 4;
+  private static final int INSPECTORS = 2;
   private static final long REMOVE_AGAIN_MS = 5_000;
 
   private record Spawned(long mark, Child root, Descriptor pipe) {}
@@ -43,46 +51,67 @@ final class Supervisor {
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
-  private final ExecutorService starters = threads("squall-starter", STARTERS);
+  private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
+  private final Errands starters;
   private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
     this.loop = loop;
     this.marks = marks;
     this.grace = grace;
+    starters = new Errands(loop, "squall-starter");
     orphans = new Orphans(loop, this::charge);
     nothing = Descriptor.open(Path.of("/dev/null"));
   }
 
-  /** Starts a command, whose output and errors share one pipe. */
-  ProcessTree start(
-      Command command, ProcessTree.Bounds bounds, Output output, ProcessTree.Listener listener)
-      throws IOException {
-    return adopt(spawn(command, marks.next()), bounds, output, listener);
-  }
-
   /**
-   * The same on another thread. The one that starts a process waits until that has confined itself,
-   * which would hold up every job. One of the two callbacks is then run on the loop.
+   * Starts a command, whose output and errors share one pipe. Another thread does that, and first
+   * makes the command, since both wait for storage and the start also for the new process. One of
+   * the two callbacks is then run on the loop.
    */
-  void startAside(
-      Command command,
+  Start start(
+      Callable<Command> command,
       ProcessTree.Bounds bounds,
       Output output,
       ProcessTree.Listener listener,
       Consumer<ProcessTree> onStarted,
       Consumer<Exception> onFailed) {
-    long mark = marks.next();
+    Start start = new Start(onFailed);
     starters.execute(
         () -> {
           try {
-            Descriptor.requireSpare(SPARE_DESCRIPTORS);
-            Spawned spawned = spawn(command, mark);
-            loop.execute(() -> onStarted.accept(adopt(spawned, bounds, output, listener)));
-          } catch (IOException | RuntimeException e) {
-            loop.execute(() -> onFailed.accept(e));
+            if (!start.over) {
+              Spawned spawned = spawn(command.call(), start.mark);
+              loop.execute(
+                  () -> {
+                    if (start.end()) {
+                      onStarted.accept(adopt(spawned, bounds, output, listener));
+                    } else {
+                      adopt(spawned, ProcessTree.Bounds.NONE, Output.withoutSecrets(), _ -> {})
+                          .kill();
+                    }
+                  });
+            }
+          } catch (Exception e) {
+            loop.execute(() -> start.fail(e));
           }
         });
+    return start;
+  }
+
+  /** Has another thread find something out, and goes on without it if that takes too long. */
+  <T> void ask(Supplier<T> question, long limitMs, T otherwise, Consumer<T> then) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    EventLoop.Timer limit = loop.schedule(limitMs, () -> answer.complete(otherwise));
+    starters.execute(() -> answer.complete(question.get()));
+    var _ =
+        answer.thenAccept(
+            it ->
+                loop.execute(
+                    () -> {
+                      limit.cancel();
+                      then.accept(it);
+                    }));
   }
 
   private Spawned spawn(Command command, long mark) throws IOException {
@@ -110,7 +139,7 @@ final class Supervisor {
   /** Runs a script of the worker's own, and then a task, whether or not it worked. */
   void runChore(Command chore, Output output, Runnable then) {
     try {
-      start(chore, ProcessTree.Bounds.NONE, output, _ -> then.run());
+      adopt(spawn(chore, marks.next()), ProcessTree.Bounds.NONE, output, _ -> then.run());
     } catch (IOException _) {
       loop.execute(then);
     }
@@ -130,11 +159,20 @@ final class Supervisor {
         });
   }
 
+  /** Has another thread look through the worker's own folders, for as long as that takes. */
+  <T> void inspect(Supplier<T> question, Consumer<T> then) {
+    inspectors.execute(
+        () -> {
+          T answer = question.get();
+          loop.execute(() -> then.accept(answer));
+        });
+  }
+
   /** No process starts after this. */
   void close() throws InterruptedException {
     removers.shutdown();
-    var _ = starters.shutdownNow();
-    var _ = starters.awaitTermination(1, TimeUnit.SECONDS);
+    inspectors.shutdown();
+    starters.close();
   }
 
   private static ExecutorService threads(String name, int count) {
@@ -192,5 +230,52 @@ final class Supervisor {
           orphans.refresh(REAP_MS / 2);
           keepReaping();
         });
+  }
+
+  /** A start was given up, with its thread still waiting. */
+  static final class Stuck extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Stuck() {
+      super("the storage that holds its folder, its program or the worker's files did not answer");
+    }
+  }
+
+  /** The start of one command. A process that appears after it was given up is killed. */
+  final class Start {
+    final long mark = marks.next();
+    private final Consumer<Exception> onFailed;
+    private final EventLoop.Timer limit;
+    private volatile boolean over;
+
+    private Start(Consumer<Exception> onFailed) {
+      this.onFailed = onFailed;
+      limit = giveUpIn(LONGEST_START.toMillis());
+    }
+
+    /** Gives it up unless it ends soon. */
+    void hurry() {
+      if (!over) {
+        giveUpIn(LATE_START_MS);
+      }
+    }
+
+    private EventLoop.Timer giveUpIn(long ms) {
+      return loop.schedule(ms, () -> fail(new Stuck()));
+    }
+
+    private void fail(Exception e) {
+      if (end()) {
+        onFailed.accept(e);
+      }
+    }
+
+    /** Returns false if it had ended already. */
+    private boolean end() {
+      boolean first = !over;
+      over = true;
+      limit.cancel();
+      return first;
+    }
   }
 }

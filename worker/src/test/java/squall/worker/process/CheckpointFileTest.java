@@ -36,6 +36,47 @@ class CheckpointFileTest extends Bench {
     assertThat(job.saves).map(Integer::valueOf).isSorted();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"exec 3>&-", "sleep 0.2; exec 3>&-; exit 75", ":"})
+  void aRenameBeforeTheCloseCountsEvenAsAJobsLastAct(String then) throws Exception {
+    Job job = start(script("exec 3> new; printf whole >&3; mv new $SQUALL_CHECKPOINT; " + then));
+    job.end();
+    assertThat(job.saves).containsOnly("whole");
+  }
+
+  @Test
+  void aRenameBeforeTheCloseCountsWhileTheJobIsBeingStopped() throws Exception {
+    String save = "exec 3> new; printf whole >&3; mv new $SQUALL_CHECKPOINT; exec 3>&-; exit 143";
+    Job job =
+        start(script("trap '" + save + "' TERM; sleep 60 & echo ready; wait")).saying("ready");
+    job.run.stop(OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.saves).containsOnly("whole");
+  }
+
+  @Test
+  void aRenamedFileThatIsStillOpenWhenTheJobIsStoppedIsNeverAccepted() throws Exception {
+    String half = "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; echo ready; sleep 60";
+    Job job = start(script(half)).saying("ready");
+    job.run.stop(OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.saves).isEmpty();
+  }
+
+  /** These are the steps of Python's shutil.move between mounts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"022", "077"})
+  void aCopyThatGetsItsModeAfterTheCloseCountsEvenAsAJobsLastAct(String umask) throws Exception {
+    Job job =
+        start(
+            script(
+                "umask "
+                    + umask
+                    + "; printf whole > $SQUALL_CHECKPOINT; chmod 600 $SQUALL_CHECKPOINT"));
+    job.end();
+    assertThat(job.saves).containsOnly("whole");
+  }
+
   @Test
   void aMoveFromAnotherMountCountsEvenAsAJobsLastAct() throws Exception {
     Job job =
@@ -89,7 +130,8 @@ class CheckpointFileTest extends Bench {
         "exec 3> $SQUALL_CHECKPOINT; printf half >&3; kill -9 $$",
         "exec 3> $SQUALL_CHECKPOINT; printf half >&3; exit 1",
         "sh -c 'exec > $SQUALL_CHECKPOINT; printf half; kill -9 $$'; exit 1",
-        "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; sleep 0.3; kill -9 $$"
+        "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; sleep 0.3; kill -9 $$",
+        "exec 3> new; mv new $SQUALL_CHECKPOINT; printf half >&3; exit 1"
       })
   void whatAJobHadOpenWhenItDiedIsNeverAccepted(String dying) throws Exception {
     Job job =
@@ -142,6 +184,61 @@ class CheckpointFileTest extends Bench {
     assertThat(job.saves).containsExactly("asked");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bash $DIR/wrapper", "bash -c \"$(cat $DIR/wrapper)\""})
+  void aWrapperThatOnlyTidiesUpAtItsExitIsSparedTheSignal(String how) throws Exception {
+    Job job =
+        behindWrapper(
+            how, "echo state > scratch; trap 'rm -f scratch' EXIT", "save $(cat scratch)");
+    assertThat(job.end().output()).endsWith("finished\n");
+    assertThat(job.saves).containsExactly("state");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"save late", "printf late > $SQUALL_CHECKPOINT; sleep 60"})
+  void aProgramHasItsSaveTimeThoughTheSignalEndsItsWrapper(String saving) throws Exception {
+    Job job = behindWrapper("bash $DIR/wrapper", "source /dev/null; trap 'echo tidy' EXIT", saving);
+    eventually(() -> job.saves.contains("late"));
+    assertThat(job.run.tail()).contains("tidy").doesNotContain("finished");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "trap 'echo own' USR1",
+        "trap 'echo own' sigusr1",
+        "s=USR; trap 'echo own' ${s}1",
+        "trap 'echo own' 10",
+        "trap '\necho own\n' 1 10",
+        ". $DIR/library"
+      })
+  void aWrapperThatAlsoTrapsTheSignalGetsIt(String trap) throws Exception {
+    Files.writeString(dir.resolve("library"), "trap 'echo own' USR1");
+    Job job = behindWrapper("bash $DIR/wrapper", "trap : EXIT\n" + trap, "save asked");
+    assertThat(job.end().output()).contains("own");
+  }
+
+  /** Asks a program to save, which takes it longer than a job's leftovers are given. */
+  private Job behindWrapper(String command, String preamble, String saving) throws Exception {
+    Files.writeString(
+        dir.resolve("program"),
+        SAVE + "trap 'sleep 0.7; " + saving + "; exit' USR1; sleep 60 & echo ready; wait");
+    Files.writeString(dir.resolve("wrapper"), preamble + "\nsh $DIR/program\necho finished\n");
+    Job job =
+        start(script("exec " + command).setSpec(JobSpec.newBuilder().setCheckpointSignal("USR1")))
+            .saying("ready");
+    assertThat(job.run.askToSave()).isTrue();
+    return job;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 77})
+  void aJobThatStopsLongAfterARequestToSaveHasNotPassed(int exitCode) throws Exception {
+    Job job = askedToSaveOrRunOn("trap 'sleep 0.1; exit " + exitCode + "' USR1;", 0);
+    assertThat(job.end().exitCode()).isEqualTo(exitCode);
+    assertThat(job.decided).isNull();
+  }
+
   @Test
   void aJobWithNoHandlerIsNotHarmedByARequestToSave() throws Exception {
     Job job = askedToSaveOrRunOn("", 60_000);
@@ -176,7 +273,7 @@ class CheckpointFileTest extends Bench {
                         SAVE
                             + trap
                             + "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; exit 7")
-                    .setSpec(JobSpec.newBuilder().setCheckpointSignal("USR1")))
+                    .setSpec(JobSpec.newBuilder().setCheckpointSignal("USR1").addSkipOn(77)))
             .saying("ready");
     assertThat(job.run.askToSaveOrRunOn(waitMs)).isTrue();
     return job;

@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
@@ -7,6 +8,8 @@ import static squall.api.Outcome.OUTCOME_TIMEOUT;
 import static squall.api.Outcome.OUTCOME_UNSPECIFIED;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,10 +22,17 @@ import squall.worker.Ending;
 /** What a runner puts down to the machine, and what to the job. */
 class TroubleTest extends Bench {
   @ParameterizedTest
-  @ValueSource(strings = {"rm -r work/*", "rm -r work", "find work -type f -delete"})
+  @ValueSource(
+      strings = {
+        "rm -r work/*",
+        "rm -r work",
+        "find work -type f -delete",
+        "find work -name image -delete",
+        "rm -r work/*/*/setup-*/*"
+      })
   void whatACleanerRemovedIsMadeAgain(String cleaner) throws Exception {
-    Lease.Builder lease = script("cat $SQUALL_SETUP_DIR/image").setSetupKey("k");
-    lease.getSpecBuilder().setSetupScript("printf v1 > image");
+    Lease.Builder lease = script("cat $SQUALL_SETUP_DIR/a/b/image").setSetupKey("k");
+    lease.getSpecBuilder().setSetupScript("mkdir -p a/b; printf v1 > a/b/image");
     run(lease);
     outside(cleaner);
 
@@ -39,6 +49,38 @@ class TroubleTest extends Bench {
             .saying("ready");
     outside("rm -r work/*; touch go");
     assertThat(job.end().trouble()).isNotNull().asString().contains("folder was removed");
+  }
+
+  @Test
+  void aPassProvesNothingIfPartOfItsSetupFolderWentWhileItRan() throws Exception {
+    Lease.Builder lease = script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done");
+    lease.setSetupKey("k").getSpecBuilder().setSetupScript("mkdir tests; touch tests/a tests/b");
+    Job job = start(lease).saying("ready");
+    outside("rm work/*/*/setup-*/tests/a; touch go");
+    assertThat(job.end().trouble()).isNotNull().asString().contains("setup folder");
+  }
+
+  @Test
+  void jobsMayAddToTheirSetupFolderAndReplaceItsFiles() throws Exception {
+    Lease.Builder lease =
+        script("cd $SQUALL_SETUP_DIR; mkdir -p cache; touch cache/$$ new; mv new image");
+    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch image; echo ran >> $DIR/runs");
+    for (int i = 0; i < 3; i++) {
+      assertThat(run(lease).trouble()).isNull();
+    }
+    assertThat(read("runs")).isEqualTo("ran\n");
+  }
+
+  @Test
+  void aProgramThatWasCutShortMayBeTheJobsFault() throws Exception {
+    byte[] whole = Files.readAllBytes(Path.of("/bin/sh"));
+    int loader = new String(whole, ISO_8859_1).indexOf("/ld-");
+    Path program = Files.write(dir.resolve("test"), Arrays.copyOf(whole, loader));
+    outside("chmod +x test");
+
+    Ending ending = run(command(program.toString()));
+    assertThat(ending.trouble()).matches(it -> it != null && it.mayBeJobsDoing());
+    assertThat(ending.output()).contains("cannot run " + program, "Input/output error");
   }
 
   @Test

@@ -1,0 +1,12 @@
+# An emptied setup folder stayed in the cache
+
+The worker looked only at the folder itself and at a seal beside it. A confined job's `rm -rf`, or a cleaner that goes by age, left
+both, and later suites found no tests and passed.
+
+`Manifest` now records the names in the tree when the script has ended. It is checked before each job starts and after each verdict.
+A missing name takes the folder out of the cache, and puts the verdicts of the jobs that ran on it in doubt. Jobs may still add and
+replace files. A read-only mount would have broken those jobs, and stopped no cleaner; inotify would need a watch for each folder.
+
+Shown by `TroubleTest.whatACleanerRemovedIsMadeAgain` and `aPassProvesNothingIf...`. Cost: 4 bytes for each name, and two `stat` calls for
+each folder and job, on another thread; jobs that ask together share one check. A job that always removes a file from its setup folder
+runs five times. A file that is emptied but keeps its name is not noticed.

@@ -1,0 +1,9 @@
+# In a container, a half-written checkpoint replaced the good one
+
+The worker keeps writers out with a lease while it reads. Root without `CAP_LEASE` gets none on another user's file, and took the
+refusal for "no writer". Writes after a close were ignored too.
+
+The thread now takes the file owner's rights to ask for the lease. Apart from that, a write makes the last close void, and a read is
+dropped if a write is heard of by its end. That alone serves where there are no leases.
+
+Shown by `faults/test_worker_saves.py`. It costs nothing.

@@ -1,0 +1,110 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names in a tree of folders, to tell later whether any has gone. Names may be added. A check
+ * costs one stat for each folder, and lists only those that have changed. Not for the event loop.
+ */
+final class Manifest {
+  /** A folder may change again within the tick of its file system's clock, and not show it. */
+  private static final Duration TICK = Duration.ofSeconds(2);
+
+  private final List<Folder> folders = new ArrayList<>();
+
+  private Manifest() {}
+
+  /** Leaves out the folders that it may not or cannot list. */
+  static Manifest of(Path root) throws IOException {
+    Manifest manifest = new Manifest();
+    Files.walkFileTree(
+        root,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes facts)
+              throws IOException {
+            manifest.folders.add(new Folder(path, namesIn(path)));
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path path, IOException e) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return manifest;
+  }
+
+  synchronized boolean isWhole() {
+    return folders.stream().allMatch(Folder::isWhole);
+  }
+
+  /** As sorted hashes. */
+  private static int[] namesIn(Path folder) throws IOException {
+    IntStream.Builder hashes = IntStream.builder();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
+      paths.forEach(path -> hashes.add(path.hashCode()));
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e);
+    }
+    return hashes.build().sorted().toArray();
+  }
+
+  private static final class Folder {
+    private final Path path;
+    private final int[] names;
+    private @Nullable FileVersion lastWhole;
+
+    Folder(Path path, int[] names) {
+      this.path = path;
+      this.names = names;
+    }
+
+    boolean isWhole() {
+      FileVersion version = FileVersion.of(path);
+      if (version != null && version.equals(lastWhole)) {
+        return true;
+      }
+      boolean settled =
+          version != null && version.changed().toInstant().isBefore(Instant.now().minus(TICK));
+      try {
+        if (!holdsAll(namesIn(path))) {
+          return false;
+        }
+        lastWhole = settled ? version : null;
+        return true;
+      } catch (NoSuchFileException | NotDirectoryException _) {
+        return false;
+      } catch (IOException _) {
+        // A failed read shows no loss.
+        return true;
+      }
+    }
+
+    /** Two names with one hash must both be there. */
+    private boolean holdsAll(int[] present) {
+      int found = 0;
+      for (int hash : present) {
+        if (found < names.length && names[found] == hash) {
+          found++;
+        }
+      }
+      return found == names.length;
+    }
+  }
+}
