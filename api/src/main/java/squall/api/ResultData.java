@@ -1,9 +1,12 @@
 package squall.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ListValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import java.math.BigInteger;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** What a result's data can hold, so that every client can read it, as protobuf and as JSON. */
@@ -16,11 +19,39 @@ public final class ResultData {
   private static final int MESSAGES_IN_LIST = 2;
   private static final int MAX_MESSAGES = 98;
 
+  /** The most that data within the limit takes as protobuf. */
+  public static final int STORED_BYTES = 6 * Limits.RESULT_DATA_BYTES;
+
   private ResultData() {}
 
   /** The numbers in a result's data are doubles, so an integer too wide for one is kept as text. */
   public static boolean isKeptAsText(BigInteger number) {
     return number.abs().compareTo(WIDEST) > 0;
+  }
+
+  /**
+   * The size that counts against the limit: no more than that of any JSON text for it, nor than its
+   * size as protobuf, in which a one-digit number takes 11 bytes.
+   */
+  public static int size(Struct data) {
+    int bytes = 0;
+    for (Map.Entry<String, Value> field : data.getFieldsMap().entrySet()) {
+      bytes += field.getKey().getBytes(UTF_8).length + "\"\":".length() + size(field.getValue());
+    }
+    return bytes;
+  }
+
+  /** Each value has at least one character, and a comma or a bracket after it. */
+  private static int size(Value value) {
+    int inside =
+        switch (value.getKindCase()) {
+          case STRUCT_VALUE -> size(value.getStructValue());
+          case LIST_VALUE ->
+              value.getListValue().getValuesList().stream().mapToInt(ResultData::size).sum();
+          case STRING_VALUE -> Math.max(0, value.getStringValueBytes().size() - 1);
+          case NULL_VALUE, NUMBER_VALUE, BOOL_VALUE, KIND_NOT_SET -> 0;
+        };
+    return 2 + inside;
   }
 
   /** False if it is nested too deep, or has a number that JSON lacks. */

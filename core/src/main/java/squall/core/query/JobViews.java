@@ -39,7 +39,6 @@ import squall.core.state.Started;
 /** Describes jobs as users and workers see them. It changes nothing. */
 public final class JobViews {
   private static final int ATTEMPT_BYTES = 1_400;
-  private static final int RESULT_BYTES = Limits.OUTPUT_BYTES + Limits.RESULT_DATA_BYTES + 64;
 
   private final PartitionView state;
 
@@ -58,8 +57,13 @@ public final class JobViews {
     return settings.leaseBytesAtMost()
         + (state.now().format() < 3 ? 0 : settings.columnBytes())
         + job.checkpointSize()
-        + (job.hasProvisionalResult() ? RESULT_BYTES : 0)
+        + (job.hasProvisionalResult() ? resultBytesAtMost() : 0)
         + (long) ATTEMPT_BYTES * job.attemptCount();
+  }
+
+  private int resultBytesAtMost() {
+    int dataBytes = state.now().format() < 4 ? Limits.RESULT_DATA_BYTES : ResultData.STORED_BYTES;
+    return Limits.OUTPUT_BYTES + dataBytes + 64;
   }
 
   /** A serialized Lease. Two messages end to end are read as one, so neighbours share a part. */

@@ -95,7 +95,9 @@ final class Reports {
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
     if (request.hasData()) {
-      requireSize("result data", request.getData().getSerializedSize(), Limits.RESULT_DATA_BYTES);
+      requireSize("result data", ResultData.size(request.getData()), Limits.RESULT_DATA_BYTES);
+      requireSize(
+          "encoded result data", request.getData().getSerializedSize(), ResultData.STORED_BYTES);
       if (!ResultData.isReadable(request.getData())) {
         throw INVALID.because(
             ("The result's `data` may be nested at most %d deep, and its numbers must be finite."

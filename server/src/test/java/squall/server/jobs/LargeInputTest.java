@@ -10,6 +10,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,25 @@ final class LargeInputTest {
     complete(lease, nested(Limits.RESULT_DATA_DEPTH, 1));
 
     assertThat(desk.get(id).getResult().getData()).isEqualTo(nested(Limits.RESULT_DATA_DEPTH, 1));
+  }
+
+  @Test
+  void dataIsMeasuredAsJsonAndNotAsProtobuf() {
+    String id = desk.submit(job("test"));
+    Lease lease = desk.lease(1).getFirst();
+    int fitting = (Limits.RESULT_DATA_BYTES - "{\"n\":[]}".length()) / "0,".length();
+
+    assertRefused(413, () -> complete(lease, zeros(fitting + 10))).contains("16384");
+    complete(lease, zeros(fitting));
+
+    assertThat(desk.get(id).getResult().getData()).isEqualTo(zeros(fitting));
+  }
+
+  private static Struct zeros(int count) {
+    Value.Builder list = Value.newBuilder();
+    list.getListValueBuilder()
+        .addAllValues(Collections.nCopies(count, Value.newBuilder().setNumberValue(0).build()));
+    return Struct.newBuilder().putFields("n", list.build()).build();
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import squall.api.Limits;
+import squall.api.ResultData;
 import squall.worker.Json;
 import squall.worker.linux.Descriptor;
 
@@ -27,7 +28,7 @@ final class ResultFile {
           text.isEmpty()
               ? Struct.getDefaultInstance()
               : Json.parseObject(text.toByteArray(), secrets::mask);
-      requireSmall(data.getSerializedSize());
+      requireSmall(ResultData.size(data));
       return data;
     } catch (Descriptor.Unavailable e) {
       throw e;

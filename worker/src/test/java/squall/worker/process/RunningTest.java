@@ -136,6 +136,18 @@ class RunningTest extends Bench {
   }
 
   @Test
+  void aResultFileOfTheLargestSizeIsStoredHoweverManyNumbersItHolds() throws Exception {
+    String data = "{\"n\":[" + "0,".repeat(8_187) + "0]} ";
+    Files.writeString(dir.resolve("data"), data);
+    Ending ending = run(script("cp $DIR/data $SQUALL_RESULT"));
+
+    assertThat(data).hasSize(Limits.RESULT_DATA_BYTES);
+    assertThat(ending.output()).isEmpty();
+    assertThat(ending.data().getFieldsOrThrow("n").getListValue().getValuesCount())
+        .isEqualTo(8_188);
+  }
+
+  @Test
   void aSecretGoesOnlyToAJobThatAsksAndIsNeverRecorded() throws Exception {
     String text =
         "printf 'a hunter2'; sleep 0.1; echo \"${LICENCE#hunter2} b hunter\"; echo \"{\\\"k\\\":"
