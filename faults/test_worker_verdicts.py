@@ -1,0 +1,110 @@
+"""A job's verdict is its own, and it gets one, whatever its machine is like."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from faults.cluster import Json
+from faults.processes import until
+from faults.workers import IN_A_CONTAINER, WorkerTest
+
+PYTHON = "/usr/bin/python3"
+
+SPAWNS = """
+import os, subprocess
+os.mkfifo("input")
+subprocess.Popen(["sh", "-c", "sleep 4; echo > input"])
+table = b"x" * (150 << 20)
+os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "input", 0, 0)])
+"""
+
+FORKS = """
+import os, sys, time
+table = b"x" * (100 << 20)
+for _ in range(4):
+    if os.fork() == 0:
+        own = b"y" * (int(sys.argv[1]) << 20)
+        time.sleep(int(sys.argv[1]) or 3)
+        os._exit(0)
+os.wait()
+"""
+
+MAPS = """
+import hashlib, mmap, os, sys, time
+with open(os.path.expandvars(sys.argv[1]), "r+b") as file:
+    image = mmap.mmap(file.fileno(), 0)
+hashlib.md5(image)
+time.sleep(int(sys.argv[2]))
+"""
+
+
+class MemoryTest(WorkerTest):
+    def python(self, program: str, *words: object, setup: str = "true") -> str:
+        return self.one.submitted(
+            "--memory=250M", "--setup", setup, "--", PYTHON, "-c", program, *words
+        )
+
+    def test_a_child_that_runs_in_its_parents_memory_adds_nothing(self) -> None:
+        self.worker()
+        self.output(self.python(SPAWNS))
+
+    def test_in_a_container_shared_pages_count_once_and_the_limit_holds(self) -> None:
+        self.worker("--job-user", "nobody", "--no-confine", under=IN_A_CONTAINER)
+        self.output(self.python(FORKS, 0))
+        self.assertIn("over its limit", self.output(self.python(FORKS, 60), "failed"))
+
+    def test_a_file_on_a_tmpfs_is_not_the_jobs_memory_but_shared_memory_is(self) -> None:
+        work = self.host.new_folder("tmpfs")
+        for folder in (work, "/dev/shm"):
+            self.host.run("mount", "-t", "tmpfs", "none", folder)
+        self.worker("--work-dir", work)
+        setup = "truncate -s 300M image /dev/shm/image"
+        self.output(self.python(MAPS, "$SQUALL_SETUP_DIR/image", 3, setup=setup))
+        shared = self.python(MAPS, "/dev/shm/image", 60, setup=setup)
+        self.assertIn("over its limit", self.output(shared, "failed"))
+
+
+class StorageTest(WorkerTest):
+    def small_tmp(self) -> Path:
+        folder = self.host.new_folder("tmp")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", folder)
+        self.worker("--work-dir", folder)
+        return folder
+
+    def test_a_job_that_fills_the_disk_outside_its_folder_fails(self) -> None:
+        job = self.script(f"head -c 50M /dev/zero > {self.small_tmp()}/image")
+        self.assertIn("is full", self.output(job, "failed"))
+
+    def test_a_job_under_which_another_program_filled_the_disk_waits_for_room(self) -> None:
+        folder = self.small_tmp()
+        job = self.script('touch "$T/ready"; await full; head -c 100K /dev/zero > data')
+        self.await_file("ready")
+        self.host.run("sh", "-c", f"cat /dev/zero > {folder}/ballast; touch full")
+        until(lambda: len(self.one.job(job).get("attempts", [])) > 5, 90, "it was tried six times")
+        (folder / "ballast").unlink()
+        self.output(job)
+
+    def test_a_program_that_was_cut_short_fails_its_job(self) -> None:
+        whole, program = Path("/bin/sh").read_bytes(), self.host.folder / "test"
+        program.write_bytes(whole[: whole.index(b"/ld-")])
+        program.chmod(0o755)
+        self.worker()
+        self.assertIn("cannot run", self.output(self.one.submitted("--", program), "failed"))
+
+    def test_a_share_that_does_not_answer_holds_up_only_the_jobs_that_use_it(self) -> None:
+        share, device = self.host.new_folder("share"), os.open("/dev/fuse", os.O_RDWR)
+        self.addCleanup(os.close, device)
+        options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
+        mount = ("mount", "-ict", "fuse", "-o", options, "share", str(share))
+        subprocess.run(mount, pass_fds=[device], check=True)
+        self.worker("--slots", 12)
+        in_folder: Json = {"command": ["true"], "cwd": f"{share}/tests"}
+        program: Json = {"command": [f"{share}/test"]}
+        stuck = self.one.submit(*[in_folder, program] * 6)
+        for job in stuck:
+            self.one.await_state(job, "running")
+
+        self.one.squall("cancel", stuck[0])
+        tool = self.host.write("tool", "echo ran")
+        job = self.one.submitted("--file", tool, "--", "sh", tool.name)
+        self.one.await_state(job, "succeeded", within_s=45)
