@@ -35,6 +35,7 @@ final class Claim {
   final boolean suspect;
   final int saveTimeMs;
   final boolean hasFinally;
+  final StraySignals signals;
 
   /** It has a checkpoint signal. */
   final boolean signalled;
@@ -125,6 +126,7 @@ final class Claim {
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     signalled = !lease.getSpec().getCheckpointSignal().isEmpty();
     priority = lease.getSpec().getPriority();
+    signals = new StraySignals(lease);
     unstarted = lease;
   }
 
@@ -165,7 +167,7 @@ final class Claim {
   void voidExit(Ending exit) {
     verdict = null;
     voided = true;
-    String detail = "it exited with code " + exit.exitCode() + " as its machine was leaving";
+    String detail = signals.detail(exit);
     releaseMark = release -> release.setDetail(detail);
   }
 

@@ -53,6 +53,11 @@ public interface Runner {
       return OptionalLong.empty();
     }
 
+    /** Whether the worker got its signal to stop from this job, or from one of its scripts. */
+    default boolean hasToldWorkerToStop() {
+      return false;
+    }
+
     /** The end of its output so far. */
     String tail();
   }

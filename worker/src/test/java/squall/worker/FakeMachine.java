@@ -106,6 +106,7 @@ final class FakeMachine implements Runner {
     Outcome stoppedFor = Outcome.OUTCOME_UNSPECIFIED;
     boolean ended;
     boolean tidying;
+    boolean toldWorkerToStop;
     private boolean interrupted;
     private final Events events;
 
@@ -162,6 +163,11 @@ final class FakeMachine implements Runner {
       stoppedFor = reason;
       interrupted = true;
       endIn(stopMs, Ending.exited(143, ""));
+    }
+
+    @Override
+    public boolean hasToldWorkerToStop() {
+      return toldWorkerToStop;
     }
 
     @Override

@@ -22,9 +22,11 @@ import squall.worker.Exit;
 import squall.worker.Observer;
 import squall.worker.Scheduler;
 import squall.worker.Settings;
+import squall.worker.StallWatch;
 import squall.worker.ThreadScheduler;
 import squall.worker.Worker;
 import squall.worker.linux.Self;
+import squall.worker.linux.StopSignals;
 import squall.worker.network.NetworkLink;
 import squall.worker.notice.Cloud;
 import squall.worker.notice.NoticeWatcher;
@@ -41,7 +43,8 @@ final class WorkerProcess implements Observer {
   private final RunnerSettings running;
   private final Scheduler scheduler;
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
-  private final CompletableFuture<Void> tidy = new CompletableFuture<>();
+  private volatile boolean stalled;
+  private boolean signalled;
   private boolean warned;
 
   WorkerProcess(Terminal terminal, Settings settings, RunnerSettings running) {
@@ -71,7 +74,8 @@ final class WorkerProcess implements Observer {
               ? new Worker(settings, scheduler, link, runner, link, this)
               : rehearsing(rehearsal, link, runner);
       scheduler.execute(worker::start);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> onSignal(worker)));
+      StopSignals.listen(senderMark -> onSignal(worker, runner, senderMark));
+      new StallWatch(scheduler, runner::onJobsThread, () -> onStall(worker)).start();
       greet(runner);
       if (notices != null) {
         NoticeWatcher.start(
@@ -79,8 +83,10 @@ final class WorkerProcess implements Observer {
       }
       return exitCode.join();
     } finally {
-      runner.close();
-      tidy.complete(null);
+      // That would wait for the same disk. The watchdog clears up once we have gone.
+      if (!stalled) {
+        runner.close();
+      }
     }
   }
 
@@ -94,7 +100,7 @@ final class WorkerProcess implements Observer {
   @Override
   public void onExit(Exit exit) {
     switch (exit) {
-      case Exit.Left _ -> end(ExitCode.OK, "Stopped.");
+      case Exit.Left _ -> end(stalled ? ExitCode.FAILED : ExitCode.OK, "Stopped.");
       case Exit.Refused(String reason) ->
           end(ExitCode.UNAVAILABLE, "The servers refuse this worker: " + reason);
     }
@@ -124,16 +130,21 @@ final class WorkerProcess implements Observer {
     scheduler.execute(() -> worker.leave(left));
   }
 
-  /** The JVM runs this on TERM, INT and HUP, and on its way out in any case. */
-  private void onSignal(Worker worker) {
-    if (tidy.isDone()) {
-      return;
+  private void onSignal(Worker worker, ProcessRunner runner, long senderMark) {
+    runner.noteStopFrom(senderMark);
+    if (!signalled) {
+      signalled = true;
+      onNote("Told to stop: handing jobs back.");
     }
-    onNote("Told to stop: handing jobs back.");
     scheduler.execute(worker::shutDown);
-    tidy.join();
-    // Left to itself the JVM would report the signal, though we did as we were asked.
-    Runtime.getRuntime().halt(exitCode.getNow(ExitCode.BUG));
+  }
+
+  private void onStall(Worker worker) {
+    stalled = true;
+    worker.leave(Duration.ZERO);
+    onNote(
+        "This worker has been unable to watch its jobs for two minutes: leaving. Check that the disk of %s answers."
+            .formatted(running.workDir()));
   }
 
   private void onCrash(Throwable thrown) {

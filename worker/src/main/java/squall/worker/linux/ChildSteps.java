@@ -8,7 +8,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 
@@ -19,7 +18,6 @@ import java.util.Locale;
  * waits, until it execs or exits. Java cannot run in it, so a dozen instructions walk the list. See
  * journal/confinement.md.
  */
-@SuppressWarnings("restricted")
 final class ChildSteps implements AutoCloseable {
   /** The descriptor that a step opens, once all but the standard three are closed. */
   static final int FIRST_FREE = 3;
@@ -79,10 +77,7 @@ final class ChildSteps implements AutoCloseable {
   private static final long FROM_OUTSIDE = ~(1L << 3 | 1L << 4 | 1L << 6 | 1L << 7 | 1L << 10);
 
   private static final int O_WRONLY = 1;
-  private static final int PROT_READ_WRITE = 1 | 2;
-  private static final int PROT_READ_EXEC = 1 | 4;
-  private static final int MAP_PRIVATE_ANONYMOUS = 2 | 0x20;
-  private static final long CODE = load(Libc.IS_ARM ? AARCH64 : X86_64);
+  private static final long CODE = MachineCode.load(Libc.IS_ARM ? AARCH64 : X86_64);
 
   /** A child could not be made, or is gone because a step failed. */
   static final class Failure extends IOException {
@@ -194,21 +189,5 @@ final class ChildSteps implements AutoCloseable {
       ended.run();
       Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, usual, 0);
     }
-  }
-
-  private static long load(String listing) {
-    StringBuilder hex = new StringBuilder();
-    for (String line : listing.split("\n", 0)) {
-      hex.append(line.substring(0, line.indexOf(';')).strip());
-    }
-    byte[] code = HexFormat.of().parseHex(hex);
-    long page = Libc.MMAP.callLong(0, code.length, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0);
-    if (page != -1) {
-      MemorySegment.ofAddress(page).reinterpret(code.length).copyFrom(MemorySegment.ofArray(code));
-    }
-    if (page == -1 || Libc.MPROTECT.call(page, code.length, PROT_READ_EXEC) != 0) {
-      throw new IllegalStateException("No memory for code: " + Libc.describe(Libc.errno()));
-    }
-    return page;
   }
 }

@@ -46,6 +46,7 @@ enum Libc {
   READ,
   SETFSGID,
   SETFSUID,
+  SIGACTION,
   STATFS,
   STATVFS,
   STRERROR,

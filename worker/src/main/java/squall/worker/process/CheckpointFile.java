@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.worker.Texts;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.FolderEvents;
 import squall.worker.linux.FolderEvents.Event;
@@ -96,6 +97,16 @@ final class CheckpointFile {
     this.onSave = onSave;
     known = FileVersion.of(path);
     unwatch = events.watch(path, this::onEvent);
+  }
+
+  /** The kernel's words for it do not say what to do. */
+  static void explainFailedRename(Path path, Output output) {
+    String lastWords = Texts.detail(output.tail());
+    if (lastWords.contains("cross-device link") && lastWords.contains(path.toString())) {
+      output.note(
+          "a checkpoint can be renamed only from the job's own folders. Write the new file beside"
+              + " $SQUALL_CHECKPOINT, or run the command with TMPDIR=$SQUALL_JOB_DIR.");
+    }
   }
 
   /** From now on only a rename counts, and not that of a file which is still open. */

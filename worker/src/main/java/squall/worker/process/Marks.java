@@ -19,6 +19,10 @@ final class Marks {
     return String.valueOf(prefix);
   }
 
+  boolean isOurs(long mark) {
+    return mark / COUNTS == prefix;
+  }
+
   long next() {
     return prefix * COUNTS + count++ % COUNTS;
   }

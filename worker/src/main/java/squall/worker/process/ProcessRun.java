@@ -68,7 +68,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private volatile boolean spawning;
   private final CompletableFuture<ProcessTree> spawned = new CompletableFuture<>();
 
-  private Supervisor.@Nullable Start starting;
+  private volatile Supervisor.@Nullable Start starting;
+  private volatile Supervisor.@Nullable Start finallyStart;
   private @Nullable CheckpointFile checkpoint;
   private volatile @Nullable SaveRequest saveRequest;
   private volatile OptionalLong ranMsAtSave = OptionalLong.empty();
@@ -155,6 +156,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       output.note("the worker had to leave before the finally script had ended.");
     }
     return tail();
+  }
+
+  @Override
+  public boolean hasToldWorkerToStop() {
+    return (starting != null && starting.hasToldWorkerToStop())
+        || (finallyStart != null && finallyStart.hasToldWorkerToStop())
+        || (setup != null && setup.hasToldWorkerToStop());
   }
 
   @Override
@@ -417,6 +425,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       ProcessTree.Result verdict =
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
       trouble = decided ? troubleBehind(verdict, setupIsWhole) : null;
+      if (decided && !verdict.succeeded()) {
+        CheckpointFile.explainFailedRename(folder.checkpoint(), output);
+      }
       if (trouble != null) {
         output.note(trouble.what() + ".");
         makeRoomIfShort();
@@ -494,15 +505,16 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       variables.put("SQUALL_OUTCOME", outcomeWord(verdict));
       variables.put("SQUALL_EXIT_CODE", String.valueOf(verdict.exitCode()));
       Output said = new Output(secrets);
-      machine
-          .supervisor()
-          .start(
-              () -> command(List.of("/bin/sh", "-c", spec.getFinallyScript())),
-              new ProcessTree.Bounds(settings.finallyTime(), 0),
-              said,
-              result -> onFinallyGone(result, said, verdict),
-              _ -> {},
-              e -> onFinallyNotStarted(e, verdict, leftMs));
+      finallyStart =
+          machine
+              .supervisor()
+              .start(
+                  () -> command(List.of("/bin/sh", "-c", spec.getFinallyScript())),
+                  new ProcessTree.Bounds(settings.finallyTime(), 0),
+                  said,
+                  result -> onFinallyGone(result, said, verdict),
+                  _ -> {},
+                  e -> onFinallyNotStarted(e, verdict, leftMs));
     }
 
     private void onFinallyNotStarted(Exception e, ProcessTree.Result verdict, long leftMs) {

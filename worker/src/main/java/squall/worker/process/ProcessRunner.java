@@ -66,6 +66,24 @@ public final class ProcessRunner implements Runner {
     return run;
   }
 
+  /** Tells, on the scheduler, when something has sent TERM to all of the worker's descendants. */
+  public void onJobsSignalled(Runnable listener) {
+    onJobsThread(
+        () ->
+            machine
+                .workspace()
+                .onWatchdogSignalled(machine.loop(), () -> scheduler.execute(listener)));
+  }
+
+  /** Takes note that a process with this mark has told the worker to stop. */
+  public void noteStopFrom(long mark) {
+    machine.supervisor().noteStopFrom(mark);
+  }
+
+  public void onJobsThread(Runnable task) {
+    machine.loop().execute(task);
+  }
+
   /** Says how far jobs are confined, for the worker's log. */
   public String describeConfinement() {
     return machine.confinement().describe();

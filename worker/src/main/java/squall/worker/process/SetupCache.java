@@ -108,6 +108,7 @@ final class SetupCache {
     private final List<User> users = new ArrayList<>();
     private Files files;
     private @Nullable ProcessTree script;
+    private volatile Supervisor.@Nullable Start start;
     private @Nullable Manifest manifest;
 
     /** Those who wait for a check of the folder that has not begun. */
@@ -168,6 +169,10 @@ final class SetupCache {
           });
     }
 
+    boolean hasToldWorkerToStop() {
+      return start != null && start.hasToldWorkerToStop();
+    }
+
     String tail() {
       return output.tail();
     }
@@ -199,13 +204,14 @@ final class SetupCache {
         workspace.restore();
         ShippedFiles.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
-        supervisor.start(
-            () -> confinement.apply(command, List.of(folder)),
-            BOUNDS,
-            output,
-            this::onEnd,
-            this::onStarted,
-            this::onNotStarted);
+        start =
+            supervisor.start(
+                () -> confinement.apply(command, List.of(folder)),
+                BOUNDS,
+                output,
+                this::onEnd,
+                this::onStarted,
+                this::onNotStarted);
       } catch (IOException | IllegalArgumentException e) {
         supervisor.loop.execute(() -> onNotStarted(e));
       }

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -53,6 +55,7 @@ final class Supervisor {
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
   private final Errands starters;
+  private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
   private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
@@ -206,6 +209,13 @@ final class Supervisor {
     }
   }
 
+  /** Any thread may call this. */
+  void noteStopFrom(long mark) {
+    if (marks.isOurs(mark)) {
+      stopSenders.add(mark);
+    }
+  }
+
   List<ProcessTree> trees() {
     return List.copyOf(trees.values());
   }
@@ -243,7 +253,7 @@ final class Supervisor {
 
   /** The start of one command. A process that appears after it was given up is killed. */
   final class Start {
-    final long mark = marks.next();
+    private final long mark = marks.next();
     private final Consumer<Exception> onFailed;
     private final EventLoop.Timer limit;
     private volatile boolean over;
@@ -251,6 +261,11 @@ final class Supervisor {
     private Start(Consumer<Exception> onFailed) {
       this.onFailed = onFailed;
       limit = giveUpIn(LONGEST_START.toMillis());
+    }
+
+    /** Any thread may ask. */
+    boolean hasToldWorkerToStop() {
+      return stopSenders.contains(mark);
     }
 
     /** Gives it up unless it ends soon. */

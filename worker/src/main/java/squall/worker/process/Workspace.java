@@ -23,6 +23,7 @@ import squall.worker.linux.Child;
 import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Disk;
+import squall.worker.linux.EventLoop;
 import squall.worker.linux.Hardware;
 import squall.worker.linux.Self;
 import squall.worker.linux.Spawner;
@@ -34,6 +35,9 @@ import squall.worker.linux.Spawner;
  * worker ends, the pipe closes; the shell then kills every process with one of the worker's marks
  * and removes the folder, with {@link FileTrees}, as rm would go into mounts. If it was killed too,
  * the next worker to start finds the folder unlocked and does the same.
+ *
+ * <p>Until then it writes a line for each TERM that it gets, which only something that signals all
+ * the worker's descendants would send it. Its name keeps it from those who end all shells.
  *
  * <p>The folders of one user's workers lie in one shared folder, so that hiding it from a job also
  * hides those of workers that start later.
@@ -51,8 +55,14 @@ final class Workspace {
   /** Killed processes that nobody has reaped stay listed, so it stops when the list is steady. */
   private static final String WATCHDOG =
       """
-      trap '' HUP INT TERM PIPE
-      read -r _
+      trap '' PIPE
+      exec 2> /dev/null
+      trap 'waiting=1; echo' HUP INT TERM
+      printf squall-watchdog > /proc/$$/comm
+      waiting=1
+      while [ "$waiting" ]; do waiting=; read -r _; done
+      trap '' HUP INT TERM
+      exec > /dev/null
       killed=
       while marked=$(grep -lsE "^Max file locks +$2[0-9]{10} " /proc/[0-9]*/limits)
         [ "$marked" != "$killed" ]
@@ -205,6 +215,21 @@ final class Workspace {
     return folder.resolve(kind + "-" + ++made);
   }
 
+  /** Tells whenever the watchdog gets TERM, INT or HUP. Call it on the loop. */
+  void onWatchdogSignalled(EventLoop loop, Runnable listener) {
+    Descriptor voice = watchdog.voice();
+    loop.watch(
+        voice,
+        () -> {
+          int count = voice.read(new byte[64]);
+          if (count > 0) {
+            listener.run();
+          } else if (count == 0) {
+            voice.close();
+          }
+        });
+  }
+
   /** Kills whatever still runs, and removes the folder. */
   void close() throws InterruptedException {
     folder.resolve(SEAL).toFile().delete();
@@ -232,7 +257,7 @@ final class Workspace {
     return name.startsWith(namePrefix) && name.matches(namePrefix + Marks.PREFIX_PATTERN);
   }
 
-  private record Watchdog(Child shell, Descriptor leash) {
+  private record Watchdog(Child shell, Descriptor leash, Descriptor voice) {
     static Watchdog start(Path folder) throws IOException {
       String name = String.valueOf(folder.getFileName());
       String prefix = name.substring(name.lastIndexOf('-') + 1);
@@ -240,10 +265,13 @@ final class Workspace {
           Command.chore(
               WATCHDOG, folder.toString(), prefix, java(), classPath(), FileTrees.class.getName());
       Descriptor.Pipe leash = Descriptor.Pipe.open();
+      Descriptor.Pipe voice = Descriptor.Pipe.open();
       try (Descriptor input = leash.reader();
-          Descriptor nowhere = Descriptor.open(Path.of("/dev/null"))) {
+          Descriptor output = voice.writer()) {
         return new Watchdog(
-            Spawner.spawn(command, Spawner.UNMARKED, input, nowhere), leash.writer());
+            Spawner.spawn(command, Spawner.UNMARKED, input, output),
+            leash.writer(),
+            voice.reader());
       }
     }
 
@@ -263,6 +291,7 @@ final class Workspace {
         return;
       }
       leash.close();
+      voice.close();
       var _ = shell.await(CLEAR_UP_MS);
     }
   }

@@ -1,0 +1,17 @@
+Open. A bare rename of a checkpoint from `/tmp` still fails. The other two parts are mended.
+
+**`shutil.move` lost its last save.** From another mount it copies in place, closes, and only then sets the file's times and mode. That last step
+shows that the writer outlived its close, so such a copy now counts as a rename. Shown by `CheckpointFileTest.aCopyThatGetsItsModeAfterTheClose...`.
+
+**A test that a shutdown cut short passed,** if the worker got its own TERM over a second later. The watchdog is a descendant of the worker like any job,
+so it now reports each TERM that it gets. The exits of the jobs that ran then are no verdicts. The worker does not leave on it, since an operator may
+have meant only the jobs. A job may send that TERM itself, so its fifth such attempt counts. Shown by `StraySignalsTest` and
+`faults/test_worker_signals.py`. Cost: a job that lived through the TERM unharmed runs again too.
+
+**`os.replace` from `/tmp` fails the job,** with EXDEV. The kernel renames only within one mount, and a mount is what hides a job's neighbours. The
+job's output now says what to do, and `faults/test_worker_saves.py` has the failing test. These were weighed again:
+
+| Way | Why not |
+|---|---|
+| A `TMPDIR` inside the job's folder | Jobs that share a board through a lock file in the temporary folder would silently stop sharing it. That gives wrong verdicts, where this fails loudly at the first save. |
+| Cover each neighbour and leave the job's own path bare | A cover goes when a cleaner removes the empty folder under it, and workers that start later would show until they are covered. It weakens confinement. |
