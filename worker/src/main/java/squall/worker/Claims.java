@@ -160,7 +160,7 @@ final class Claims {
     if (old != null) {
       replace(old, claim);
     }
-    String accusation = losses.accusation(lease);
+    String accusation = losses.accusation(lease) + claim.signals.accusation();
     if (lease.hasProvisional()) {
       finish(claim, claim.completion(lease.getProvisional()));
     } else if (leaving) {
@@ -222,18 +222,37 @@ final class Claims {
   /** Voids the verdicts that the same shutdown may have caused. */
   void onShutdown() {
     shuttingDown = true;
+    for (Claim claim : byJob.values()) {
+      if (claim.run != null && claim.run.hasToldWorkerToStop()) {
+        claim.signals.onStoppedWorker();
+      }
+    }
     voidFreshVerdicts();
   }
 
-  private boolean mayComeOfLeaving(Ending exit) {
+  /** The same for a shutdown that has reached only the jobs so far. */
+  void onJobsSignalled() {
+    for (Claim claim : byJob.values()) {
+      if (claim.commandAtMs <= scheduler.nowMs()) {
+        claim.signals.onSweep();
+      }
+    }
+    voidFreshVerdicts();
+  }
+
+  private boolean mayComeOfLeaving(Claim claim, Ending exit) {
     return exit.outcome() == Outcome.OUTCOME_UNSPECIFIED
-        && (shuttingDown || (leaving && exit.exitCode() == KILLED_BY_TERM));
+        && (shuttingDown
+            || claim.signals.voidsExit()
+            || (leaving && exit.exitCode() == KILLED_BY_TERM));
   }
 
   private void voidFreshVerdicts() {
     for (Claim claim : all()) {
       Ending exit = claim.verdict;
-      if (exit != null && scheduler.nowMs() < claim.verdictStandsAtMs() && mayComeOfLeaving(exit)) {
+      if (exit != null
+          && scheduler.nowMs() < claim.verdictStandsAtMs()
+          && mayComeOfLeaving(claim, exit)) {
         claim.voidExit(exit);
         if (claim.run == null) {
           release(claim, exit);
@@ -295,6 +314,7 @@ final class Claims {
   private void release(Claim claim, Ending usage) {
     Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
     claim.releaseMark.accept(report.getReleaseBuilder());
+    report.getReleaseBuilder().setDetail(claim.signals.detail(report.getRelease().getDetail()));
     finish(claim, report.build());
   }
 
@@ -413,7 +433,7 @@ final class Claims {
     @Override
     public void decided(Ending soFar) {
       if (claim.verdict == null) {
-        if (mayComeOfLeaving(soFar)) {
+        if (mayComeOfLeaving(claim, soFar)) {
           claim.voidExit(soFar);
           return;
         }

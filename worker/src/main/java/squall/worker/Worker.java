@@ -97,6 +97,11 @@ public final class Worker {
     leave(Duration.ZERO);
   }
 
+  /** Something has sent TERM to all the jobs, as a shutdown may long before it tells the worker. */
+  public void onJobsSignalled() {
+    claims.onJobsSignalled();
+  }
+
   /** Falls silent for good, as if the machine had vanished. It closes and stops nothing. */
   public void vanish() {
     gone = true;

@@ -75,6 +75,7 @@ final class WorkerProcess implements Observer {
               : rehearsing(rehearsal, link, runner);
       scheduler.execute(worker::start);
       StopSignals.listen(senderMark -> onSignal(worker, runner, senderMark));
+      runner.onJobsSignalled(worker::onJobsSignalled);
       new StallWatch(scheduler, runner::onJobsThread, () -> onStall(worker)).start();
       greet(runner);
       if (notices != null) {

@@ -1,0 +1,78 @@
+"""TERM from where it is not expected, or when the worker can ill afford it."""
+
+import os
+import signal
+from pathlib import Path
+
+from faults.processes import until
+from faults.workers import WorkerTest
+
+HOG = """
+import os, signal, sys, time
+path = os.environ["SQUALL_CHECKPOINT"]
+if os.environ["SQUALL_ATTEMPT"] != "1":
+    sys.exit(print(open(path).read(), end=""))
+def save(*_):
+    with open(path + ".new", "w") as file:
+        file.write("saved")
+    os.replace(path + ".new", path)
+    os._exit(0)
+try:
+    while os.fork():
+        pass
+except BlockingIOError:
+    signal.signal(signal.SIGUSR1, save)
+    open(sys.argv[1], "w").close()
+time.sleep(600)
+"""
+
+
+class SignalsTest(WorkerTest):
+    def test_a_worker_that_can_start_no_thread_still_lets_its_jobs_save(self) -> None:
+        uid = 60_000 + self.host.folder.stat().st_ino % 5_000
+        user = ("setpriv", "--reuid", uid, "--regid", uid, "--clear-groups")
+        worker = self.worker(
+            *("--work-dir", self.host.folder),
+            under=("prlimit", "--nproc=120", *user),
+            env={"HOME": str(self.host.folder), "SQUALL_JAVA_OPTS": "-Xmx256m"},
+        )
+        program = ("/usr/bin/python3", "-c", HOG, self.host.folder / "ready")
+        job = self.one.submitted("--checkpoint-signal=USR1", "--", *program)
+        self.await_file("ready")
+        worker.send(signal.SIGTERM)
+        self.assertEqual(worker.wait(within_s=60), 0, worker.log)
+        self.worker()
+        self.assertEqual(self.output(job), "saved")
+
+    def test_a_job_that_stops_every_worker_fails_and_its_neighbour_does_not(self) -> None:
+        neighbour = self.script('echo >> "$T/neighbour"; await end')
+        culprit = self.script("""
+            until [ "$(wc -l < "$T/neighbour")" = "$SQUALL_ATTEMPT" ]; do sleep 0.1; done
+            kill $PPID; sleep 600""")
+        for _ in range(6):
+            self.assertEqual(self.worker("--slots", 2).wait(), 0)
+        (self.host.folder / "end").touch()
+        self.worker("--slots", 2)
+        self.assertIn("told its worker to stop 6 times", self.output(culprit, "failed"))
+        self.output(neighbour)
+
+    def test_a_shutdown_that_reaches_the_jobs_long_before_their_worker_passes_none(self) -> None:
+        worker = self.worker()
+        job = self.script("""
+            [ "$SQUALL_ATTEMPT" = 1 ] || exit 1
+            trap 'exit 0' TERM; touch "$T/ready"; await never""")
+        self.await_file("ready")
+        for pid in self.children(worker):
+            os.kill(pid, signal.SIGTERM)
+        self.output(job, "failed")
+
+    def test_the_watchdog_outlives_that_term_and_still_clears_up(self) -> None:
+        worker = self.worker("--slots", 2)
+        self.script("""trap '' TERM; echo $$ >> "$T/pid"; await never""")
+        (pid,) = until(lambda: self.host.lines("pid"), 60, "the job starts")
+        for child in self.children(worker):
+            os.kill(child, signal.SIGTERM)
+        self.output(self.script("true"))
+        self.assertTrue(Path(f"/proc/{pid}/exe").exists())
+        worker.stop()
+        until(lambda: not Path(f"/proc/{pid}/exe").exists(), 60, "the job is killed")

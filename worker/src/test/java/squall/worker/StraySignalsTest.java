@@ -1,0 +1,69 @@
+package squall.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_QUEUED;
+import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
+import static squall.api.Outcome.OUTCOME_RELEASED;
+import static squall.api.Outcome.OUTCOME_SUCCEEDED;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A TERM that was not meant for one job gives it no verdict, and keeps none from it for ever. */
+class StraySignalsTest {
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeTime time = cluster.time;
+
+  @Test
+  void aJobThatStopsSixWorkersFailsAndItsNeighbourDoesNot() {
+    FakeJob culprit = cluster.submit(60_000);
+    FakeJob neighbour = cluster.submit(60_000);
+    for (int i = 0; i < 10; i++) {
+      FakeMachine machine = machine();
+      machine.copies.forEach(it -> it.toldWorkerToStop = it.lease.getJobId().equals(culprit.id));
+      machine.worker.shutDown();
+      time.advance(1_000);
+    }
+
+    assertThat(culprit.executions).isEqualTo(6);
+    assertThat(culprit.outcomes()).last().isEqualTo(OUTCOME_KILLS_MACHINES);
+    assertThat(neighbour.executions).isEqualTo(10);
+    assertThat(neighbour.state).isEqualTo(JOB_STATE_QUEUED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "30000, 0", "0, 900"})
+  void anExitAfterTermWentToAllJobsIsNoVerdict(long exitInMs, long heardInMs) {
+    FakeMachine machine = machine();
+    FakeJob job = cluster.submit(60_000);
+    time.advance(1_000);
+    machine.copies.getFirst().endIn(exitInMs, Ending.exited(0, ""));
+    time.advance(heardInMs);
+    machine.worker.onJobsSignalled();
+    time.advance(100_000);
+
+    assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED, OUTCOME_SUCCEEDED);
+    assertThat(job.attempts.getFirst().getDetail()).contains("exited with code 0 after TERM");
+    assertThat(machine.exit).isNull();
+  }
+
+  @Test
+  void aJobThatSendsThatTermEachTimeStillEnds() {
+    FakeMachine machine = machine();
+    FakeJob job = cluster.submit(10_000);
+    for (int i = 0; i < 100; i++) {
+      time.advance(1_000);
+      machine.worker.onJobsSignalled();
+    }
+
+    assertThat(job.outcomes()).hasSize(5).last().isEqualTo(OUTCOME_SUCCEEDED);
+  }
+
+  private FakeMachine machine() {
+    FakeMachine machine = new FakeMachine(cluster, 2);
+    machine.realProcesses = true;
+    time.advance(1_000);
+    return machine;
+  }
+}
