@@ -153,9 +153,14 @@ final class LogsCommand extends ClientCommand {
   }
 
   private void printNews(OutputFollower output, LogsReply look) throws IOException {
-    String news = output.news(look.getOutput());
+    boolean wasUnsure = output.unsure();
+    String news =
+        look.getLive() ? output.liveNews(look.getOutput()) : output.news(look.getOutput());
     if (output.skipped()) {
       terminal.note("Some output is missing here: only its end is kept.");
+    } else if (output.unsure() && !wasUnsure) {
+      terminal.note(
+          "Some output may be missing from here on: it repeats itself, and only its end is kept.");
     }
     if (!news.isEmpty()) {
       print(look.toBuilder().setOutput(news).build());

@@ -1,20 +1,54 @@
 package squall.cli.inspect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import squall.api.Limits;
+import squall.cli.output.Text;
+
 /** Finds what is new in each look at the end of a growing output. */
 final class OutputFollower {
   /** Less than this in common is chance, such as the end of a line. */
   private static final int LEAST_OVERLAP = 32;
 
+  /** Less than this may be a line that comes again and again. */
+  private static final int SURE_OVERLAP = 1_024;
+
+  /** A write may end inside a character, or between the two of a line's end. */
+  private static final CharMatcher UNFINISHED = CharMatcher.anyOf(Text.UNDECODABLE + "\r");
+
+  /** A cut between characters leaves a little less than the limit. */
+  private static final int FULL_BYTES = Limits.OUTPUT_BYTES - 16;
+
   private String seen = "";
   private boolean skipped;
+  private boolean unsure;
+
+  /** The same for a job that is running, which keeps back an end that the next look may mend. */
+  String liveNews(String tail) {
+    return news(UNFINISHED.trimTrailingFrom(tail), isCut(tail));
+  }
 
   /** What follows the longest end of the last look that this one starts with. */
   String news(String tail) {
-    int overlap = overlap(seen, tail);
+    return news(tail, isCut(tail));
+  }
+
+  /** By the method of Knuth, Morris and Pratt, since outputs repeat themselves. */
+  private String news(String tail, boolean cut) {
+    int[] fallback = new int[tail.length()];
+    for (int at = 1; at < tail.length(); at++) {
+      fallback[at] = extend(tail, fallback, fallback[at - 1], tail.charAt(at));
+    }
+    int overlap = 0;
+    for (int at = 0; at < seen.length() && !tail.isEmpty(); at++) {
+      overlap = extend(tail, fallback, overlap, seen.charAt(at));
+    }
     if (overlap < Math.min(LEAST_OVERLAP, Math.min(seen.length(), tail.length()))) {
       overlap = 0;
     }
     skipped = overlap == 0 && !seen.isEmpty() && !tail.isEmpty();
+    unsure = cut && overlap > 0 && (overlap < SURE_OVERLAP || fallback[overlap - 1] >= overlap / 2);
     seen = tail.isEmpty() ? seen : tail;
     return tail.substring(overlap);
   }
@@ -24,17 +58,15 @@ final class OutputFollower {
     return skipped;
   }
 
-  /** By the method of Knuth, Morris and Pratt, since outputs repeat themselves. */
-  private static int overlap(String before, String after) {
-    int[] fallback = new int[after.length()];
-    for (int at = 1; at < after.length(); at++) {
-      fallback[at] = extend(after, fallback, fallback[at - 1], after.charAt(at));
-    }
-    int matched = 0;
-    for (int at = 0; at < before.length() && !after.isEmpty(); at++) {
-      matched = extend(after, fallback, matched, before.charAt(at));
-    }
-    return matched;
+  /**
+   * Whether the last two looks fit together in other ways too, so that more may lie between them.
+   */
+  boolean unsure() {
+    return unsure;
+  }
+
+  private static boolean isCut(String tail) {
+    return tail.getBytes(UTF_8).length >= FULL_BYTES;
   }
 
   private static int extend(String text, int[] fallback, int matched, char next) {
