@@ -9,3 +9,5 @@ sweep was deleted. So an export refuses to replace a file that was written while
 
 Tests: `ExportTest.aSlowExportLeavesTheFileOfOneThatOvertookIt`, `linksPermissionsAndOtherFilesAreKept` and `aPipeIsNotReplaced`. Cost: of two overlapping
 exports the later exits with 2, and a `kill -9` leaves a `squall-*.partial` behind.
+
+The case for `--out` exports a job that has not ended and accepts only exit codes 0 and 2, so since [gates-1](gates-1.md) it needs `--allow-unfinished`.

@@ -259,4 +259,9 @@ class ResultsTest {
     assertThat(run.err()).contains("exit code 3");
     assertThat(dir.resolve("work/seen")).hasContent("'; x`a`it's $(id)DSC");
   }
+
+  @Test
+  void aRangeWithThousandsSelectsNothing() {
+    assertThat(desk.run("results", "s1:1-3,000").err()).contains("does not mark thousands");
+  }
 }

@@ -54,6 +54,7 @@ public final class Filter {
       int colon = id.indexOf(':');
       selector.setId(id.substring(0, colon)).setIndexes(id.substring(colon + 1));
     }
+    Ranges.checkCommas(selector.getIndexes());
     List<String> conditions = new ArrayList<>();
     for (String condition : where.stream().map(Filter::lowerKey).toList()) {
       Matcher not = UNEQUAL.matcher(condition);
