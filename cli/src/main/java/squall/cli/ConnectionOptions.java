@@ -97,7 +97,8 @@ public final class ConnectionOptions {
     return new ClusterFinder(terminal.environment(), servers, secret, caFile, clusterDir);
   }
 
-  private @Nullable String givenToken() {
+  /** The token of --token or --token-file. */
+  public @Nullable String givenToken() {
     if (tokenFile == null) {
       return token;
     }

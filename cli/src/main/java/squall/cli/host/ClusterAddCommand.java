@@ -1,5 +1,6 @@
 package squall.cli.host;
 
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,19 +62,32 @@ final class ClusterAddCommand extends ClientCommand {
     super(terminal);
   }
 
-  /** With no cluster named, the folder says where it is and lends its admin's token. */
+  /**
+   * With no cluster named, the folder says where it is and unless an option gives a token, lends
+   * its admin's.
+   */
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (connection().namesCluster()) {
       return super.call();
     }
     ClusterFolder folder = new ClusterFolder(dir);
+    String urls = folder.config().urls();
+    String given = connection().givenToken();
     ConnectionSettings settings =
-        ConnectionSettings.of(folder.config().urls(), Files.readString(folder.adminToken()))
+        ConnectionSettings.of(urls, given != null ? given : Files.readString(folder.adminToken()))
             .withCaFile(folder.hasOutsideAuthority() ? folder.authority() : null);
     try (SquallClient client =
         SquallClient.connect(settings, ClientOptions.defaults().withGiveUpAfter(PATIENCE))) {
       return run(client);
+    } catch (SquallException e) {
+      if (given != null || e.code() != Status.Code.UNAUTHENTICATED) {
+        throw e;
+      }
+      throw new CliException(
+          ExitCode.UNAVAILABLE,
+          "The servers refuse the token in %s. Put its successor there, or give --token-file."
+              .formatted(folder.adminToken()));
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import squall.client.ConnectionSettings;
 import squall.server.host.config.PrivateFiles;
@@ -47,11 +48,54 @@ public record LocalCluster(
     Path file = dir.resolve(FILE);
     try {
       return Files.exists(file)
-          ? Optional.of(JSON.readValue(file.toFile(), LocalCluster.class))
+          ? Optional.of(JSON.readValue(file.toFile(), LocalCluster.class).in(dir))
           : Optional.empty();
     } catch (JacksonException e) {
       throw new IOException(file + " is garbled. Delete it, and 'squall up' writes it again.", e);
     }
+  }
+
+  /**
+   * The file in a copy of a folder names the original's parts, which are not the copy's to stop.
+   */
+  private LocalCluster in(Path dir) throws IOException {
+    if (servers.isEmpty()) {
+      return this;
+    }
+    Path origin = Path.of(servers.getFirst().data()).resolveSibling("").resolveSibling("");
+    if (!origin.isAbsolute() || !Files.exists(origin) || Files.isSameFile(origin, dir)) {
+      return this;
+    }
+    String here = dir.toRealPath().toString();
+    UnaryOperator<String> moved =
+        text ->
+            text.startsWith(origin + "/")
+                ? here + text.substring(origin.toString().length())
+                : text;
+    return new LocalCluster(
+        token,
+        workerToken,
+        servers.stream()
+            .map(
+                it ->
+                    new Server(
+                        it.name,
+                        it.url,
+                        it.pid,
+                        moved.apply(it.data),
+                        moved.apply(it.log),
+                        it.command.stream().map(moved).toList()))
+            .toList(),
+        workers.stream()
+            .map(
+                it ->
+                    new Worker(
+                        it.name,
+                        it.pid,
+                        it.slots,
+                        moved.apply(it.log),
+                        it.command.stream().map(moved).toList()))
+            .toList());
   }
 
   void write(Path dir) throws IOException {

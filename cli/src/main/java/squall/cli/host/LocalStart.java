@@ -2,9 +2,11 @@ package squall.cli.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import io.grpc.Status;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.client.SquallException;
 import squall.replication.Server;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.ClusterFolder;
@@ -56,17 +59,40 @@ final class LocalStart {
       serverParts.add(plan(server, launch(plan(server, 0))));
     }
     // Written at each step, so that `down` finds what an interrupted `up` leaves.
-    LocalCluster cluster = save(serverParts, earlier);
+    String own = Files.readString(files.adminToken()).strip();
+    String last = LocalCluster.read(files.root()).map(LocalCluster::token).orElse(own);
+    LocalCluster cluster = save(last, serverParts, earlier);
     Readiness readiness = new Readiness(terminal, this::checkNoneEnded);
-    readiness.awaitServers(cluster);
+    String token = awaitServers(readiness, cluster, own);
 
     List<LocalCluster.Worker> workerParts = new ArrayList<>();
     for (int number = 1; number <= workers; number++) {
       workerParts.add(plan(number, slots, urls, launch(plan(number, slots, urls, 0))));
     }
-    cluster = save(serverParts, workerParts);
+    cluster = save(token, serverParts, workerParts);
     readiness.awaitWorkers(cluster);
     return cluster;
+  }
+
+  /** Returns the first token that they accept. The folder's own may have been revoked. */
+  private String awaitServers(Readiness readiness, LocalCluster cluster, String own)
+      throws IOException, InterruptedException {
+    String given = terminal.variable("SQUALL_TOKEN").map(String::strip).orElse(own);
+    for (String token : ImmutableSet.of(own, given, cluster.token())) {
+      try {
+        readiness.awaitServers(
+            new LocalCluster(token, cluster.workerToken(), cluster.servers(), cluster.workers()));
+        return token;
+      } catch (SquallException e) {
+        if (e.code() != Status.Code.UNAUTHENTICATED) {
+          throw e;
+        }
+      }
+    }
+    throw new CliException(
+        ExitCode.UNAVAILABLE,
+        "The servers are up, but refuse the token in %s. Put its successor there, and run this again."
+            .formatted(files.adminToken()));
   }
 
   static void checkPortsFree(List<Server> servers) {
@@ -138,14 +164,11 @@ final class LocalStart {
     return process.pid();
   }
 
-  private LocalCluster save(List<LocalCluster.Server> servers, List<LocalCluster.Worker> workers)
+  private LocalCluster save(
+      String token, List<LocalCluster.Server> servers, List<LocalCluster.Worker> workers)
       throws IOException {
     LocalCluster cluster =
-        new LocalCluster(
-            Files.readString(files.adminToken()).strip(),
-            Files.readString(files.workerToken()).strip(),
-            servers,
-            workers);
+        new LocalCluster(token, Files.readString(files.workerToken()).strip(), servers, workers);
     cluster.write(files.root());
     return cluster;
   }

@@ -14,6 +14,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import squall.cli.Main;
 import squall.server.host.config.Settings;
 
@@ -24,6 +26,8 @@ import squall.server.host.config.Settings;
 public final class Processes {
   private static final long POLL_MS = 25;
   private static final Duration KILL_TAKES = Duration.ofSeconds(30);
+
+  private static final Pattern CONFIG = Pattern.compile("\0--config[=\0]([^\0]+)");
 
   /** These may be meant for another cluster. */
   private static final Set<String> NOT_INHERITED =
@@ -53,9 +57,7 @@ public final class Processes {
 
   /** The processes that run a part's command, whoever started them. */
   public static List<ProcessHandle> running(LocalCluster.Part part) {
-    return ProcessHandle.allProcesses()
-        .filter(process -> runs(commandLine(process), part.command()))
-        .toList();
+    return ProcessHandle.allProcesses().filter(process -> runs(process, part)).toList();
   }
 
   /** Asks parts to end, kills those that take longer than the grace, and says how many ran. */
@@ -107,14 +109,38 @@ public final class Processes {
     return true;
   }
 
-  /** The launcher is first a shell running its script, and then a JVM running the main class. */
-  private static boolean runs(List<String> line, List<String> command) {
-    int at = Collections.indexOfSubList(line, command.subList(1, command.size()));
-    return at > 0
-        && (line.get(at - 1).equals(Main.class.getName())
-            || (at == 2
-                && line.getFirst().endsWith("bash")
-                && line.get(1).equals(command.getFirst())));
+  private static boolean runs(ProcessHandle process, LocalCluster.Part part) {
+    List<String> command = part.command();
+    List<String> arguments = arguments(commandLine(process), command.getFirst());
+    if (Collections.indexOfSubList(arguments, command.subList(1, command.size())) == 0) {
+      return true;
+    }
+    return part instanceof LocalCluster.Server
+        && arguments.indexOf("server") == 0
+        && namesConfig(process, arguments, Path.of(command.getLast()));
+  }
+
+  /**
+   * Empty unless it is Squall. The launcher is first a shell running its script, and then a JVM
+   * running the main class.
+   */
+  private static List<String> arguments(List<String> line, String launcher) {
+    boolean script =
+        line.size() > 1 && line.getFirst().endsWith("bash") && line.get(1).equals(launcher);
+    int last = script ? 1 : line.indexOf(Main.class.getName());
+    return last < 0 ? List.of() : line.subList(last + 1, line.size());
+  }
+
+  /** A server that was started by hand may spell its file in any way. */
+  private static boolean namesConfig(ProcessHandle process, List<String> arguments, Path config) {
+    Matcher named = CONFIG.matcher(String.join("\0", arguments));
+    try {
+      Path folder = Path.of("/proc/" + process.pid(), "cwd");
+      return named.find()
+          && folder.resolve(named.group(1)).toRealPath().equals(config.toRealPath());
+    } catch (IOException _) {
+      return false; // It has ended, is another user's, or names a file that is not there.
+    }
   }
 
   private static List<String> commandLine(ProcessHandle process) {

@@ -34,8 +34,14 @@ public record ClusterFolder(Path root) {
   /** The authority's first certificate, which tokens pin, once {@link #CA} is a later one. */
   private static final String CA_PINNED = "ca-pinned.pem";
 
+  /**
+   * Each server's own certificate, for tools that cannot read the authority's limits on addresses.
+   */
+  private static final String SERVERS = "servers.pem";
+
   private static final Set<String> OWN_FILES =
-      Set.of(CLUSTER, CA, CA_KEY, CA_PINNED, "admin.token", "worker.token", "cluster.json");
+      Set.of(
+          CLUSTER, CA, CA_KEY, CA_PINNED, SERVERS, "admin.token", "worker.token", "cluster.json");
 
   public ClusterFolder {
     root = root.toAbsolutePath().normalize();
@@ -241,6 +247,9 @@ public record ClusterFolder(Path root) {
       Authority.Issued issued = authorityFor(hosts(server)).issue(server.name(), hosts(server));
       PrivateFiles.write(folder.resolve("server.pem"), Pem.write(issued.chain()));
       PrivateFiles.write(folder.resolve("server.key"), Pem.write(issued.key()));
+      Path all = root.resolve(SERVERS);
+      String earlier = Files.exists(all) ? Files.readString(all) : "";
+      PrivateFiles.write(all, earlier + Pem.write(List.of(issued.chain().getFirst())));
     }
     PrivateFiles.write(folder.resolve(CA), Files.readString(authority()));
   }

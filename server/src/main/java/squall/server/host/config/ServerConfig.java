@@ -51,7 +51,7 @@ public record ServerConfig(
         new ServerConfig(
             self,
             cluster,
-            settings.path("data").orElseThrow(() -> missing("data")),
+            settings.path("data").orElse(settings.besideFile("data")),
             listen,
             listen(settings, "peer_listen", Addresses.hostAndPort(self.peerAddress())),
             readTls(settings, cluster),

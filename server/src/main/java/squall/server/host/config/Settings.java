@@ -89,6 +89,10 @@ public final class Settings {
     return take(key, value -> value.base().resolve(text(value)).normalize());
   }
 
+  Path besideFile(String name) {
+    return file.toAbsolutePath().resolveSibling(name).normalize();
+  }
+
   /** The tables of an array, each read in full. */
   <T> List<T> tables(String key, Function<Settings, T> reader) {
     List<T> items = new ArrayList<>();

@@ -13,8 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.server.host.security.Pem;
 
-/** Making a cluster replaces no file that was in its folder. */
+/** What making a cluster writes, and what it leaves alone. */
 class ClusterFolderTest {
   private static void found(Path root, @Nullable Path authority) throws IOException {
     var servers = List.of(Addresses.server("a=127.0.0.1:7400", null, true));
@@ -46,5 +47,26 @@ class ClusterFolderTest {
 
     assertThat(authority).hasContent(own);
     assertThat(root.resolve("a/ca.pem")).hasContent(own);
+  }
+
+  @Test
+  void aServersDataIsBesideItsFileByDefault(@TempDir Path root) throws IOException {
+    found(root, null);
+    Path file = root.resolve("a/server.toml");
+    Files.writeString(file, Files.readString(file).replace("data = \"data\"\n", ""));
+
+    assertThat(ServerConfig.read(Settings.read(file)).data()).isEqualTo(root.resolve("a/data"));
+  }
+
+  @Test
+  void toolsCanTrustEveryServerWithoutTheAuthority(@TempDir Path root) throws IOException {
+    found(root, null);
+    ClusterFolder folder = new ClusterFolder(root);
+    folder.issue(folder.config(), Addresses.server("b=10.0.1.6:7400", null, true));
+
+    assertThat(Pem.certificates(root.resolve("servers.pem")))
+        .containsExactly(
+            Pem.certificates(root.resolve("a/server.pem")).getFirst(),
+            Pem.certificates(root.resolve("b/server.pem")).getFirst());
   }
 }
