@@ -11,7 +11,7 @@ most servers goes on, since they pass on newer settings with or without a leader
 
 Refusing whenever the directory has no leader was rejected: its election would then stop submissions to every partition.
 
-**Test.** `RevocationTest`.
+**Test.** `RevocationTest`, and `AdminOnceTest.aTokenThatWasRevokedSinceItWasLetInMakesAndRevokesNone`.
 
 **Cost.** Four reads of the directory a second from each server. A change waits up to 1 s more while the directory has no leader. A server that hears no majority of the
 servers takes no change, even for a partition whose replicas it can reach.

@@ -138,6 +138,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void createToken(Token request, StreamObserver<Token> caller) {
     String by = callerName();
+    Tokens.Pass editor = Tokens.CALLER.get();
     String secret = request.getSecret().isEmpty() ? TokenTable.newSecret() : request.getSecret();
     Token token = request.toBuilder().setCreatedMs(loop.wallMs()).setSecret(secret).build();
     Calls.answerOnLoop(
@@ -146,6 +147,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         () ->
             tokens
                 .change(
+                    editor,
                     Stamp.of("create token", secret, request.toBuilder().clearSecret().build()),
                     table -> table.with(token))
                 .thenApply(table -> created(table, secret, by)));
@@ -163,12 +165,13 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void revokeToken(RevokeTokenRequest request, StreamObserver<Done> caller) {
     String by = callerName();
+    Tokens.Pass editor = Tokens.CALLER.get();
     Calls.answerOnLoop(
         loop,
         caller,
         () ->
             tokens
-                .change(table -> table.without(request.getName()))
+                .change(editor, Stamp.NONE, table -> table.without(request.getName()))
                 .thenApply(_ -> logged(by, "revoked token " + request.getName())));
   }
 

@@ -66,4 +66,15 @@ class AdminOnceTest {
     assertThat(codeOf("CreateToken", ci)).isEqualTo(Status.Code.FAILED_PRECONDITION);
     assertThat(names()).containsExactly("tester", "admin");
   }
+
+  @Test
+  void aTokenThatWasRevokedSinceItWasLetInMakesAndRevokesNone() {
+    server.call("CreateToken", token("ci"), Token.class);
+    server.call("RevokeToken", RevokeTokenRequest.newBuilder().setName("tester"), Done.class);
+
+    assertThat(codeOf("CreateToken", token("back"))).isEqualTo(Status.Code.UNAUTHENTICATED);
+    assertThat(codeOf("RevokeToken", RevokeTokenRequest.newBuilder().setName("ci")))
+        .isEqualTo(Status.Code.UNAUTHENTICATED);
+    assertThat(names()).containsExactly("admin", "ci");
+  }
 }

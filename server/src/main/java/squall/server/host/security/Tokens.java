@@ -121,17 +121,10 @@ public final class Tokens implements TokenCheck {
     return refresh.get().thenApply(Parsed::table);
   }
 
-  /** Edits the latest table, and tries again if another admin got there first. On the loop. */
-  public CompletableFuture<TokenTable> change(UnaryOperator<TokenTable> edit) {
-    return change(Stamp.NONE, edit);
-  }
-
-  /** The same, but a repeat of a change that was made edits nothing. */
-  public CompletableFuture<TokenTable> change(Stamp stamp, UnaryOperator<TokenTable> edit) {
-    return change(stamp, edit, CHANGE_ATTEMPTS);
-  }
-
-  /** The same, only if the table that it replaces still holds the editor's token. */
+  /**
+   * Edits the latest table, if that still holds the editor's token, and tries again if another
+   * admin got there first. A repeat of a change that was made edits nothing. On the loop.
+   */
   public CompletableFuture<TokenTable> change(
       Pass editor, Stamp stamp, UnaryOperator<TokenTable> edit) {
     return change(
