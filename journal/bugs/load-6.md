@@ -4,8 +4,9 @@
 
 **Cause.** Grants for a stream had no limit in bytes, so the server itself made a backlog larger than its room for unsent replies.
 
-**Fix.** A stream asks for about 4 MiB of leases at a time, and for none while over 1 MiB waits to be sent to it. The transport says when that has drained.
+**Fix.** A stream asks for about 4 MiB of leases at a time, and for none while over 1 MiB waits to be sent to it. Nor does any stream of an event loop ask while all of them together
+fill half its room. The transport says when that has drained, and closes a worker that holds the others up by taking nothing for 15 s.
 
 **Test.** `SlowLinkTest`, and `FramesTest.theServiceLearnsWhenAStreamBacksUpAndWhenItHasDrained`.
 
-**Cost.** Large leases take more rounds of grants. The pace is each worker's own: dozens of slow workers on one event loop that all resume large checkpoints at once can still pass the room, and every grant gives at least one lease.
+**Cost.** Large leases take more rounds of grants. Many slow workers can delay grants to the others on their loop. Grants that are already on their way are still sent, so on a small heap they can pass the room.

@@ -34,6 +34,7 @@ final class CallLoop {
   final EventLoop thread;
   final CallGuard guard;
   final UnsentReplies unsent;
+  final StreamBacklog backlog;
 
   /** Of connections that have shown no valid token, and of those that have. */
   final UnchargedMemory ofStrangers;
@@ -54,6 +55,7 @@ final class CallLoop {
     this.guard = guard;
     this.serviceLoops = serviceLoops;
     unsent = new UnsentReplies(unsentBytes);
+    backlog = new StreamBacklog(this, unsentBytes / 2);
     long strangersBytes = Math.max(LEAST_UNCHARGED_BYTES, unsentBytes / 8);
     ofStrangers = new UnchargedMemory(strangersBytes);
     ofKnown = new UnchargedMemory(4 * strangersBytes);

@@ -121,6 +121,9 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   /** Called now and then. Ends a call whose message has made no progress since the last time. */
   abstract void checkStuck();
 
+  /** Tells a stream's service if it may send more. */
+  void tellIfReady() {}
+
   /** Whether anyone still waits for the answer. */
   final boolean isWanted() {
     if (!connection.channel.isActive()) {

@@ -146,22 +146,29 @@ final class StreamCall extends IncomingCall {
   private void send(Message message) {
     long bytes = OVERHEAD_BYTES + message.getSerializedSize();
     loop.unsent.add(connection, bytes);
+    loop.backlog.add(bytes);
     unsentBytes.addAndGet(bytes);
     exchange.send(message, () -> sent(bytes));
   }
 
   private void sent(long bytes) {
     loop.unsent.sent(connection, bytes);
-    boolean wasReady = isReady();
-    unsentBytes.addAndGet(-bytes);
-    if (!wasReady && isReady() && !ended && service != null) {
+    loop.backlog.sent(bytes);
+    if (unsentBytes.getAndAdd(-bytes) >= BACKED_UP_BYTES) {
+      tellIfReady();
+    }
+  }
+
+  @Override
+  void tellIfReady() {
+    if (isReady() && !ended && service != null) {
       service.onReady();
     }
   }
 
   @Override
   public boolean isReady() {
-    return unsentBytes.get() < BACKED_UP_BYTES;
+    return unsentBytes.get() < BACKED_UP_BYTES && !loop.backlog.isFull();
   }
 
   @Override

@@ -51,13 +51,19 @@ final class UnsentReplies {
 
   /** Whether a read's reply may be sent. One of any size may, when nothing else is waiting. */
   boolean hasRoomForRead(ClientConnection connection, long bytes) {
-    long stalledMs = CallLoop.nowMs() - STALLED_MS;
-    while (totalBytes + bytes > readsLimitBytes
-        && !behind.isEmpty()
-        && behind.getFirst().tookReplyMs < stalledMs) {
+    while (totalBytes + bytes > readsLimitBytes && dropIfStalled(STALLED_MS)) {}
+    return behind.isEmpty() || connection.unsentBytes + bytes <= readsLimitBytes - totalBytes;
+  }
+
+  /**
+   * Closes the slowest connection if it has taken nothing for this long, and says whether it did.
+   */
+  boolean dropIfStalled(long ms) {
+    boolean stalled = !behind.isEmpty() && CallLoop.nowMs() - behind.getFirst().tookReplyMs > ms;
+    if (stalled) {
       dropSlowest();
     }
-    return behind.isEmpty() || connection.unsentBytes + bytes <= readsLimitBytes - totalBytes;
+    return stalled;
   }
 
   void add(ClientConnection connection, long bytes) {

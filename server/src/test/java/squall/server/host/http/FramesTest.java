@@ -109,6 +109,23 @@ class FramesTest {
   }
 
   @Test
+  void noStreamIsReadyWhileAllTogetherHaveMuchUnsent() throws IOException {
+    var offer = WorkerMessage.newBuilder().setOffer(Offer.newBuilder().setSlots(30)).build();
+    var patiently = await().atMost(Duration.ofMinutes(1));
+    try (FrameClient idle = new FrameClient(server, WORKER_PROTOCOL, WORKER);
+        FrameClient stalled = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
+      var _ = idle.call(LeasesGrpc.getWorkMethod(), WorkerMessage.getDefaultInstance());
+      var _ = stalled.open(LeasesGrpc.getWorkMethod(), offer);
+      stalled.flush();
+
+      patiently.until(() -> !server.streams.getFirst().isReady());
+
+      patiently.until(() -> server.api.workers() == 1 && server.events.contains("ready"));
+      assertThat(server.streams.getFirst().isReady()).isTrue();
+    }
+  }
+
+  @Test
   void theServiceHearsOfACancelAndOfAClosedConnection() throws IOException {
     try (FrameClient worker = new FrameClient(server, WORKER_PROTOCOL, WORKER)) {
       int pull = worker.open(LeasesGrpc.getAcquireMethod(), LeaseRequest.getDefaultInstance());
