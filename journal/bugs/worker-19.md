@@ -5,7 +5,7 @@ shows that the writer outlived its close, so such a copy now counts as a rename.
 
 **A test that a shutdown cut short passed,** if the worker got its own TERM over a second later. The watchdog is a descendant of the worker like any job,
 so it now reports each TERM that it gets. The exits of the jobs that ran then are no verdicts. The worker does not leave on it, since an operator may
-have meant only the jobs. A job may send that TERM itself, so its fifth such attempt counts. Shown by `StraySignalsTest` and
+have meant only the jobs. A job may send that TERM itself, so its fifth such attempt on one machine counts, or its 16th in all. Shown by `StraySignalsTest` and
 `faults/test_worker_signals.py`. Cost: a job that lived through the TERM unharmed runs again too.
 
 **`os.replace` from `/tmp` fails the job,** with EXDEV. The kernel renames only within one mount, and a mount is what hides a job's neighbours. The

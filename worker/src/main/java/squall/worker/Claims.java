@@ -234,7 +234,7 @@ final class Claims {
   void onJobsSignalled() {
     for (Claim claim : byJob.values()) {
       if (claim.commandAtMs <= scheduler.nowMs()) {
-        claim.signals.onSweep();
+        claim.signals.onSweep(worker);
       }
     }
     voidFreshVerdicts();

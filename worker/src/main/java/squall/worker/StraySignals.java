@@ -1,5 +1,7 @@
 package squall.worker;
 
+import java.util.Collections;
+import java.util.List;
 import squall.api.Attempt;
 import squall.api.Lease;
 import squall.api.Limits;
@@ -12,25 +14,26 @@ final class StraySignals {
   private static final String STOPPED_WORKER = "it told its worker to stop";
   private static final String AFTER_SWEEP = " after TERM went to all of its worker's processes";
 
-  /** A job may send that TERM itself, and would then do so on every machine. */
-  private static final int MOST_SWEEPS = 4;
+  /** A job may send that TERM itself. A real shutdown seldom meets it on one machine again. */
+  private static final int MOST_SWEEPS_HERE = 4;
 
   private final int earlierStops;
-  private final int earlierSweeps;
+  private final List<String> sweptOn;
   private boolean stoppedWorker;
   private boolean swept;
 
   StraySignals(Lease lease) {
-    earlierStops = count(lease, STOPPED_WORKER);
-    earlierSweeps = count(lease, AFTER_SWEEP);
+    earlierStops = workers(lease, STOPPED_WORKER).size();
+    sweptOn = workers(lease, AFTER_SWEEP);
   }
 
-  private static int count(Lease lease, String detail) {
-    int count = 0;
-    for (Attempt attempt : lease.getAttemptsList()) {
-      count += attempt.getDetail().endsWith(detail) ? 1 : 0;
-    }
-    return count;
+  private static List<String> workers(Lease lease, String detail) {
+    return lease.getAttemptsCount() == 0
+        ? List.of()
+        : lease.getAttemptsList().stream()
+            .filter(it -> it.getDetail().endsWith(detail))
+            .map(Attempt::getWorker)
+            .toList();
   }
 
   /** Why the job is to be failed without being run, or "". */
@@ -46,8 +49,10 @@ final class StraySignals {
   }
 
   /** Something has sent TERM to all of the worker's descendants while the command ran. */
-  void onSweep() {
-    swept = earlierSweeps < MOST_SWEEPS;
+  void onSweep(String worker) {
+    swept =
+        Collections.frequency(sweptOn, worker) < MOST_SWEEPS_HERE
+            && sweptOn.size() < Judge.MOST_DOUBTS;
   }
 
   /** The job may have been cut short, and can then exit with any code. */

@@ -6,6 +6,7 @@ import static squall.api.Outcome.OUTCOME_KILLS_MACHINES;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,20 @@ class StraySignalsTest {
     }
 
     assertThat(job.outcomes()).hasSize(5).last().isEqualTo(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void tenSuchShutdownsOfDifferentMachinesPassNothing() {
+    FakeJob job = cluster.submit(60_000);
+    for (int i = 0; i < 10; i++) {
+      FakeMachine machine = machine();
+      machine.worker.onJobsSignalled();
+      machine.copies.getFirst().endIn(0, Ending.exited(0, ""));
+      machine.worker.leave(Duration.ofMinutes(2));
+      time.advance(5_000);
+    }
+
+    assertThat(job.outcomes()).hasSize(10).containsOnly(OUTCOME_RELEASED);
   }
 
   private FakeMachine machine() {

@@ -29,15 +29,19 @@ final class Manifest {
 
   private Manifest() {}
 
-  /** Leaves out the folders that it may not or cannot list. */
+  /** Leaves out the folders that it may not or cannot list, and other file systems. */
   static Manifest of(Path root) throws IOException {
     Manifest manifest = new Manifest();
+    Object device = Files.getAttribute(root, "unix:dev");
     Files.walkFileTree(
         root,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes facts)
               throws IOException {
+            if (!device.equals(Files.getAttribute(path, "unix:dev"))) {
+              return FileVisitResult.SKIP_SUBTREE;
+            }
             manifest.folders.add(new Folder(path, namesIn(path)));
             return FileVisitResult.CONTINUE;
           }

@@ -82,6 +82,19 @@ class CleanUpTest extends Bench {
   }
 
   @Test
+  void whatIsMountedInASetupFolderMayChange() throws Exception {
+    Path setup = Files.createDirectories(dir.resolve("setup/data")).resolveSibling("");
+    assumeTrue(shell("mount -t tmpfs none setup/data") == 0, "Only root can mount.");
+    shell("touch setup/own setup/data/passing");
+    Manifest manifest = Manifest.of(setup);
+
+    Files.delete(setup.resolve("data/passing"));
+    assertThat(manifest.isWhole()).isTrue();
+    Files.delete(setup.resolve("own"));
+    assertThat(manifest.isWhole()).isFalse();
+  }
+
+  @Test
   void linksAreNotFollowed() throws Exception {
     run(script("ln -s $DIR/share in; cd ..; mv work old; ln -s $DIR/share work"));
     assertShareIsWhole();
