@@ -117,8 +117,7 @@ final class Trial {
     if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
       deleteWhileOthersRun(nemesis);
     }
-    // Its steps wait side by side, and would fill a small memory for waiting jobs.
-    if (plan.setup().backlogLimit() == 0 && plan.setup().hasRoomForLanes() && stage.oneIn(4)) {
+    if (plan.setup().backlogLimit() == 0 && stage.oneIn(4)) {
       runPipelinesUnderFaults(nemesis);
     }
   }

@@ -29,10 +29,6 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
     return front.thresholds().smallQueueSlices() == 0;
   }
 
-  public boolean hasRoomForLanes() {
-    return front.thresholds().lanesShare() >= Thresholds.DEFAULT.lanesShare();
-  }
-
   public Setup withServers(int count) {
     return new Setup(count, replicas, partitions, front, tuning);
   }
