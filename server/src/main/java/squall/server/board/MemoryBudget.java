@@ -3,7 +3,9 @@ package squall.server.board;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.core.model.Footprints;
 import squall.core.proto.LaneRoom;
 import squall.core.proto.MemoryUse;
 import squall.server.Thresholds;
@@ -24,6 +26,9 @@ public final class MemoryBudget {
 
   /** Less, so that what queues with settings always take cannot keep such a sweep out for ever. */
   private static final double FOR_ONE_SWEEP = 0.6;
+
+  /** Queues with jobs get settings, however short the room, until settings take this part of it. */
+  private static final double FOR_FEW_SETTINGS = 0.1;
 
   private static final int WAIT_MS = 3_000;
 
@@ -153,9 +158,30 @@ public final class MemoryBudget {
     checkRoom(1);
   }
 
-  /** Settings stay when all jobs have ended, so they must never take the last of the room. */
-  public void checkRoomForSettings() {
-    checkRoom(FOR_MANY_LANES);
+  /**
+   * For a call that gives settings to a queue or a pool, which is null if the board lacks it.
+   * Settings take memory in every partition, and stay when all jobs have ended, so they must never
+   * take the last of the room. Yet a few always fit, so that a queue that floods can be stopped.
+   */
+  public void checkRoomForSettings(@Nullable QueueView queue) {
+    if (queue == null
+        || (!queue.hasSettings() && laneRoom != LaneRoom.LANE_ROOM_FOR_ALL && hasManySettings())) {
+      checkRoom(FOR_MANY_LANES);
+    }
+  }
+
+  private boolean hasManySettings() {
+    long count =
+        Stream.concat(board.queues().stream(), board.pools().stream())
+            .filter(QueueView::hasSettings)
+            .count();
+    long bytesInPartition = count * Footprints.QUEUE;
+    return bytesInPartition > FOR_FEW_SETTINGS * PARTITION_LANES_BYTES
+        || heaps.values().stream()
+            .anyMatch(
+                heap ->
+                    bytesInPartition * (partitions + heap.getPartitionsCount())
+                        > FOR_FEW_SETTINGS * thresholds.lanesShare() * heap.getBytes());
   }
 
   private void checkRoom(double part) {

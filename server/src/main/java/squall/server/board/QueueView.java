@@ -140,6 +140,10 @@ public final class QueueView {
     return policy;
   }
 
+  boolean hasSettings() {
+    return !policy.getName().isEmpty();
+  }
+
   public int weight() {
     return Math.max(1, policy.getWeight());
   }

@@ -163,8 +163,9 @@ public final class QueueSettings {
   /** A pool, or a queue with settings, takes memory in every partition, even with no jobs. */
   private CompletableFuture<?> announceSettings(
       @Nullable QueueView known, Order.Builder order, Token token) {
-    if (known == null) {
-      parts.memory().checkRoomForSettings();
+    SetQueueRequest settings = order.getSetPolicy().getSettings();
+    if (settings.getWeight() > 1 || settings.getMaxRunning() > 0) {
+      parts.memory().checkRoomForSettings(known);
     }
     return announce(order, token);
   }

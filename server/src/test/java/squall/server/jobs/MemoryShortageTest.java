@@ -10,8 +10,11 @@ import static squall.server.jobs.Desk.queue;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
@@ -151,6 +154,36 @@ final class MemoryShortageTest {
         .contains("so many queues");
 
     assertThat(desk.submit(job("plain"))).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settingsOnQueuesThatHaveJobsLeaveRoomTooAndCanAlwaysBeChanged(boolean hold) {
+    SubmitRequest.Builder each = SubmitRequest.newBuilder();
+    String build = desk.submit(job("build"));
+    IntStream.range(0, 400)
+        .forEach(i -> each.addJobs(job("test").setQueue("q" + i).setAfter(build)));
+    List<String> jobs = desk.submit(each);
+    desk.cluster.advance(100);
+    IntConsumer set = hold ? i -> desk.act(Verb.VERB_HOLD, queue("q" + i)) : this::setWeight;
+
+    assertRefused(429, () -> IntStream.range(0, 400).forEach(set)).contains("so many queues");
+
+    set.accept(0);
+    jobs.forEach(job -> desk.act(Verb.VERB_CANCEL, id(job)));
+    desk.cluster.advance(100);
+    assertThat(desk.submit(job("plain"))).isNotEmpty();
+  }
+
+  @Test
+  void aQueueThatFloodsTheMemoryCanStillBeHeld() {
+    for (int round = 0; round < 2; round++) {
+      desk.submit(priorities(round * 110, 110));
+      desk.cluster.advance(100);
+    }
+    assertRefused(429, () -> desk.submit(priorities(220, 1)));
+
+    assertThat(desk.act(Verb.VERB_HOLD, queue("flood"))).isEqualTo(220);
   }
 
   static FrontConfig small() {

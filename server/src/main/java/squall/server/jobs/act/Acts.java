@@ -68,8 +68,8 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   private CompletableFuture<Long> onQueue(Deed deed) {
     String queue = deed.target().scope().getQueue();
     Rights.checkQueue(deed.token(), queue);
-    if (deed.act().getVerb() == Verb.VERB_HOLD && parts.board().queue(queue) == null) {
-      parts.memory().checkRoomForLane();
+    if (deed.act().getVerb() == Verb.VERB_HOLD && deed.target().isWhole()) {
+      parts.memory().checkRoomForSettings(parts.board().queue(queue));
     }
     return Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run());
   }
