@@ -3,6 +3,7 @@ package squall.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.Shard.spec;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
@@ -10,6 +11,7 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.core.model.JobId;
 import squall.core.proto.Commands;
+import squall.core.proto.RollCall;
 import squall.core.proto.Verdict;
 
 class RunTimeTest {
@@ -23,6 +25,35 @@ class RunTimeTest {
     assertThat(wholeMs).isPositive();
     assertThat(late.getEndedMs() - late.getStartedMs())
         .isEqualTo(Math.max(0, wholeMs - Integer.toUnsignedLong(withheldMs)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3600000", "0, -3600000", "1, 3600000", "1, -3600000"})
+  void aStepOfTheWallClockIsNotRunTime(int retries, long stepMs) {
+    Shard shard = new Shard();
+    shard.stepWallClock(10 * 3_600_000);
+    JobId job = shard.submitOne(spec().setRetries(retries));
+    Lease lease = shard.lease();
+    shard.advance(6_000);
+    shard.stepWallClock(6_000 + stepMs);
+    shard.complete(lease, 1, "");
+
+    Attempt attempt = shard.job(job).getAttempts(0);
+    assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isEqualTo(6_000);
+  }
+
+  @Test
+  void anOutageOfTheServersIsRunTime() {
+    Shard shard = new Shard();
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.advance(1_000);
+    shard.stepWallClock(600_000);
+    shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
+    shard.complete(lease, 0, "");
+
+    Attempt attempt = shard.job(job).getAttempts(0);
+    assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(600_000L, 601_000L);
   }
 
   private static Attempt attempt(int retries, int withheldMs) {

@@ -123,7 +123,7 @@ public final class Leases {
     } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
-      long endedMs = now.wallMs() - ledger.withheldMs(job, verdict);
+      long endedMs = ledger.wallMsFor(job) - ledger.withheldMs(job, verdict);
       ledger.requeue(job, attempt(job, verdict).setEndedMs(endedMs), pauseMs(job));
     } else {
       ledger.finish(job, verdict);

@@ -226,7 +226,7 @@ public final class Ledger {
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
     if (attempt.getEndedMs() == 0) {
-      attempt.setEndedMs(now.wallMs);
+      attempt.setEndedMs(wallMsFor(job));
     }
     attempts.add(job, attempt.build());
     halt(job);
@@ -243,7 +243,7 @@ public final class Ledger {
 
   /** The same at the end of a slice, but it goes behind the jobs that have run less. */
   public void endSlice(Started job, Attempt.Builder attempt) {
-    attempts.add(job, attempt.setEndedMs(now.wallMs).build());
+    attempts.add(job, attempt.setEndedMs(wallMsFor(job)).build());
     job.noteSliced();
     resume(job);
   }
@@ -347,7 +347,7 @@ public final class Ledger {
           .setVerdict(verdict)
           .setWorker(job.worker())
           .setStartedMs(job.startedWallMs())
-          .setTookMs(now.wallMs - job.startedWallMs() - withheldMs(job, verdict));
+          .setTookMs(wallMsFor(job) - job.startedWallMs() - withheldMs(job, verdict));
     }
     if (keepCheckpoint && job.checkpointSequence() != 0) {
       checkpoints.keep(job);
@@ -360,10 +360,15 @@ public final class Ledger {
     batches.started().remove(job);
   }
 
+  /** The time by the wall clock that a running job's attempt began with, had that run evenly. */
+  public long wallMsFor(Started job) {
+    return job.startedWallMs() + now.elapsedSince(job.startedWallMs(), job.startedClockMs());
+  }
+
   /** The time between an attempt's end and its report, which is at most the whole attempt. */
   public long withheldMs(Started job, Verdict verdict) {
     return Math.clamp(
-        now.wallMs - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
+        wallMsFor(job) - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
   }
 
   private void countEnded(Batch batch, int jobs) {

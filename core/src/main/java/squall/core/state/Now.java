@@ -10,6 +10,9 @@ public final class Now {
   /** How often a leader advances the lease clock. */
   public static final int TICK_MS = 200;
 
+  /** The wall clock is believed while it is this close to the lease clock. */
+  private static final int CLOCKS_AGREE_MS = 2_000;
+
   public final int partition;
   public final int partitions;
 
@@ -27,6 +30,9 @@ public final class Now {
 
   /** The lease clock, which moves only by ticks. */
   long clockMs;
+
+  /** What it showed at the last election, before which it may have stood still for any time. */
+  long electedClockMs;
 
   Branch branch = Branch.getDefaultInstance();
 
@@ -46,6 +52,24 @@ public final class Now {
     wallMs = decoded.commands().getWallMs();
     leaseMs = decoded.commands().getLeaseMs();
     shipment = decoded.commands().getShipment();
+    if (format >= 4 && decoded.commands().getRollCall().hasSeed()) {
+      electedClockMs = clockMs;
+    }
+  }
+
+  /**
+   * The time since both clocks showed these. Wall clocks are exact, but may be stepped, and differ
+   * between servers. The lease clock is coarse, and stops in an outage, but never runs ahead.
+   */
+  long elapsedSince(long thenWallMs, long thenClockMs) {
+    long byWall = wallMs - thenWallMs;
+    if (format < 4) {
+      return byWall;
+    }
+    long byLeases = clockMs - thenClockMs;
+    boolean tooShort = byWall < Math.max(0, byLeases - CLOCKS_AGREE_MS);
+    boolean tooLong = byWall > byLeases + CLOCKS_AGREE_MS && electedClockMs <= thenClockMs;
+    return tooShort || tooLong ? byLeases : byWall;
   }
 
   void endEntry() {
