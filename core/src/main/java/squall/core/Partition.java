@@ -124,6 +124,7 @@ public final class Partition {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
     state.beginEntry(state.now.index(), ByteString.EMPTY, new Entry(Entry.FORMAT, nothing, 0));
     leases.endAll();
+    Branches.noteRestore(state.now);
     state.policies.sendPermits();
     state.endEntry();
   }
@@ -206,6 +207,7 @@ public final class Partition {
     return state.ledger.hasTimers()
         || !state.decrees.pending().isEmpty()
         || state.pruner.isBehind()
+        || state.repairs.isBehind()
         || orders.isBehind();
   }
 

@@ -7,8 +7,10 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +164,29 @@ public final class Shard {
     restless.fidget();
     follower.fidget();
     return replies;
+  }
+
+  public void stepWallClock(long ms) {
+    wallMs += ms;
+  }
+
+  /** Gives a way to take every replica back to this moment. */
+  public Runnable copy() {
+    long then = index;
+    Map<Long, ByteString> log = new TreeMap<>(steady.store.log);
+    return () -> {
+      for (Replica replica : List.of(steady, restless, follower)) {
+        replica.store.keys.clear();
+        replica.store.log.clear();
+        replica.reopen();
+        log.forEach(
+            (at, entry) -> {
+              index = at;
+              var _ = replica.apply(entry, false);
+            });
+      }
+      index = then;
+    };
   }
 
   /** Whether each replica that could compare its hash with the steady one's found it equal. */

@@ -1,6 +1,5 @@
 package squall.core.command;
 
-import java.util.List;
 import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.Delivered;
@@ -8,12 +7,14 @@ import squall.core.proto.Filter;
 import squall.core.proto.Notice;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.core.proto.Parcel;
 import squall.core.proto.Ruling;
 import squall.core.proto.Watch;
 import squall.core.query.Family;
 import squall.core.query.RowFilters;
 import squall.core.query.Selection;
 import squall.core.state.Batch;
+import squall.core.state.Branches;
 import squall.core.state.Prerequisites;
 import squall.core.state.State;
 
@@ -57,6 +58,7 @@ public final class Orders {
     }
     if (inTick) {
       state.watches.take().forEach(this::convert);
+      state.repairs.doSome();
     }
     state.dependants.settleSome(inTick, this::settle);
     state.dependants.ask();
@@ -108,9 +110,9 @@ public final class Orders {
         reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
       }
       case DELETE_SWEEPS -> reply = actions.deleteSweeps(order.getDeleteSweeps().getSweepsList());
-      case DELIVER -> reply.setChanged(state.outbox.hear(List.of(order.getDeliver()), this::heed));
-      case PARCEL ->
-          reply.setChanged(state.outbox.hear(order.getParcel().getNoticesList(), this::heed));
+      case DELIVER ->
+          reply.setChanged(hear(Parcel.newBuilder().addNotices(order.getDeliver()).build()));
+      case PARCEL -> reply.setChanged(hear(order.getParcel()));
       case DELIVERED -> delivered(order.getDelivered());
       case RECALL -> leases.recall(order.getRecall());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
@@ -118,6 +120,10 @@ public final class Orders {
       case KIND_NOT_SET -> {}
     }
     return reply;
+  }
+
+  private long hear(Parcel parcel) {
+    return state.outbox.hear(parcel, this::heed, state.repairs::announceLoss);
   }
 
   /** Returns the figure that the notice's sender adds up. */
@@ -135,10 +141,15 @@ public final class Orders {
       case AWAIT ->
           state.prerequisites.await(
               notice.getSweep(), Codecs.bitmap(notice.getAwait()), notice.getFrom(), gate);
-      case ENDINGS -> state.dependants.hear(notice.getSweep(), notice.getEndings());
+      case ENDINGS ->
+          state.dependants.hear(notice.getSweep(), notice.getEndings(), notice.getFrom());
       case FAILURES ->
           state.failureLimits.hear(notice.getSweep(), notice.getFailures(), notice.getFrom());
       case RECOUNT -> state.failureLimits.enforce(notice.getSweep());
+      case GREETING -> Branches.hearGreeting(notice, state);
+      case WELCOME -> Branches.hearWelcome(notice, state.now);
+      case LOSS -> state.repairs.begin();
+      case ASK_POLICY -> state.policies.tellIfUnknown(notice.getAskPolicy());
       case KIND_NOT_SET -> {}
     }
     return 0;

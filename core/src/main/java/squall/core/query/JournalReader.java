@@ -12,6 +12,7 @@ import squall.core.model.BatchIds;
 import squall.core.proto.Branch;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.JournalRun;
+import squall.core.proto.PastBranch;
 import squall.core.proto.PlacedRun;
 import squall.core.proto.Scope;
 import squall.core.state.Batch;
@@ -83,14 +84,15 @@ final class JournalReader extends Read {
     reply.setBranchTag(Branches.tag(state.now().branch()));
   }
 
-  /** What a cursor of another branch has passed since this one began was in a lost history. */
+  /** What a cursor of another branch has passed since the two parted was in a lost history. */
   private static FollowQuery onBranch(FollowQuery query, Branch branch) {
     if (query.getBranchTag() == Branches.tag(branch) || query.getPosition() == Long.MAX_VALUE) {
       return query;
     }
+    PastBranch parting = Branches.parting(branch, query.getBranchTag());
     return query.toBuilder()
-        .setPosition(Math.min(query.getPosition(), branch.getJournalStart()))
-        .setEndedAfter(Math.min(query.getEndedAfter(), branch.getIndex()))
+        .setPosition(Math.min(query.getPosition(), parting.getJournalEnd()))
+        .setEndedAfter(Math.min(query.getEndedAfter(), parting.getEndIndex()))
         .clearRunsEnd()
         .build();
   }

@@ -1,9 +1,14 @@
 package squall.core.state;
 
+import com.google.common.collect.Iterables;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import squall.core.model.BatchIds;
 import squall.core.proto.Branch;
+import squall.core.proto.Notice;
+import squall.core.proto.PastBranch;
 import squall.core.proto.RollCall;
 
 /**
@@ -21,6 +26,8 @@ public final class Branches {
   /** A skip takes at most one part in this many of the numbers that are left. */
   private static final int SKIP_DIVISOR = 16;
 
+  private static final int EARLIER_KEPT = 64;
+
   private Branches() {}
 
   public static void hear(RollCall call, State state) {
@@ -33,12 +40,41 @@ public final class Branches {
     state.now.branch = state.now.branch.toBuilder().clearVoters().putAllVoters(ids).build();
   }
 
+  /** Notes that what followed this state in its old cluster is a lost history here. */
+  public static void noteRestore(Now now) {
+    now.branch = now.branch.toBuilder().setRestored(true).build();
+  }
+
+  /** Answers another partition's new branch. That one may have lost this one's greeting. */
+  public static void hearGreeting(Notice greeting, State state) {
+    int from = greeting.getFrom();
+    state.outbox.post(Notice.newBuilder().setTo(from).setWelcome(greeting.getBranch()));
+    if (!greeting.hasTo() && state.now.branch.getUnwelcomedList().contains(from)) {
+      state.outbox.post(Notice.newBuilder().setTo(from).setGreeting(true));
+    }
+  }
+
+  public static void hearWelcome(Notice welcome, Now now) {
+    if (welcome.getWelcome() == now.branch.getSeed()) {
+      List<Integer> rest =
+          now.branch.getUnwelcomedList().stream()
+              .filter(other -> other != welcome.getFrom())
+              .toList();
+      now.branch = now.branch.toBuilder().clearUnwelcomed().addAllUnwelcomed(rest).build();
+    }
+  }
+
   /**
    * The branch in which a new batch's epochs start at 1. A lost history may have had a part of a
-   * sweep that is older than this branch, however late it arrives here.
+   * sweep that is older than this branch, however late it arrives here. Notices come in order, so a
+   * sweep is newer if its home has welcomed the branch.
    */
   public static int ofNewBatch(long id, long submittedMs, Now now) {
-    return now.isHomeOf(id) || submittedMs > now.branch.getBeganMs() ? now.branch.getNumber() : 0;
+    boolean isNewer =
+        now.branch.getGreeted()
+            ? !now.branch.getUnwelcomedList().contains(BatchIds.home(id))
+            : submittedMs > now.branch.getBeganMs();
+    return now.isHomeOf(id) || isNewer ? now.branch.getNumber() : 0;
   }
 
   /** Raises a job's epoch for a grant. Its first in a branch later than its own skips ahead. */
@@ -62,6 +98,36 @@ public final class Branches {
     return branch.getNumber() == 0 ? 0 : 1 + (int) (branch.getSeed() >>> 40);
   }
 
+  /** Stays the same through all later branches, and so in a cluster that is restored. */
+  public static long origin(Branch branch) {
+    return branch.getOrigin() != 0 ? branch.getOrigin() : branch.getSeed();
+  }
+
+  /**
+   * The last point that another branch is sure to share with this one. One that is not known here
+   * parted in a lost history: at the last restore, or else at any time since the first branch.
+   */
+  public static PastBranch parting(Branch branch, int tag) {
+    List<PastBranch> earlier = earlier(branch);
+    return earlier.stream()
+        .filter(past -> past.hasTag() && past.getTag() == tag)
+        .findFirst()
+        .or(() -> earlier.reversed().stream().filter(PastBranch::getRestored).findFirst())
+        .orElseGet(() -> earlier.isEmpty() ? PastBranch.getDefaultInstance() : earlier.getFirst());
+  }
+
+  /** Of a branch that was begun in a format up to 3, only its own start is known. */
+  private static List<PastBranch> earlier(Branch branch) {
+    if (branch.getEarlierCount() > 0 || branch.getNumber() == 0) {
+      return branch.getEarlierList();
+    }
+    return List.of(
+        PastBranch.newBuilder()
+            .setEndIndex(branch.getIndex())
+            .setJournalEnd(branch.getJournalStart())
+            .build());
+  }
+
   /** Such a majority shares a replica with every one that has committed an entry since. */
   private static boolean hasRunUnbroken(Map<String, Long> before, Map<String, Long> now) {
     long unbroken =
@@ -83,6 +149,7 @@ public final class Branches {
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
     state.outbox.skipAhead();
+    Branch before = now.branch;
     now.branch =
         Branch.newBuilder()
             .setNumber(number)
@@ -91,5 +158,34 @@ public final class Branches {
             .setIndex(now.index)
             .setJournalStart(state.journal.end())
             .build();
+    if (!first && now.format >= 4) {
+      descend(before, now);
+      greet(state);
+    }
+  }
+
+  private static void descend(Branch parent, Now now) {
+    List<PastBranch> earlier = earlier(parent);
+    now.branch =
+        now.branch.toBuilder()
+            .setOrigin(origin(parent))
+            .addAllEarlier(Iterables.skip(earlier, Math.max(0, earlier.size() - EARLIER_KEPT)))
+            .addEarlier(
+                PastBranch.newBuilder()
+                    .setTag(tag(parent))
+                    .setEndIndex(now.index)
+                    .setJournalEnd(now.branch.getJournalStart())
+                    .setRestored(parent.getRestored()))
+            .build();
+  }
+
+  private static void greet(State state) {
+    Now now = state.now;
+    List<Integer> others =
+        IntStream.range(0, now.partitions).filter(other -> other != now.partition).boxed().toList();
+    now.branch = now.branch.toBuilder().setGreeted(true).addAllUnwelcomed(others).build();
+    if (!others.isEmpty()) {
+      state.outbox.post(Notice.newBuilder().setGreeting(true));
+    }
   }
 }

@@ -2,12 +2,19 @@ package squall.core.state;
 
 import static squall.core.state.Prerequisites.ALL;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
@@ -114,8 +121,39 @@ public final class Dependants {
     questions.send();
   }
 
-  public void hear(long batch, Endings endings) {
-    for (DueEvents events : questions.hear(batch, endings)) {
+  /** Repeats the questions of some dependants, from a key on, and returns the key to go on from. */
+  Optional<ByteString> askAgain(ByteString from, int limit) {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(
+        from.toByteArray(),
+        Keys.after(Keys.DEPENDANTS),
+        (key, _) -> keys.add(key.clone()) && keys.size() <= limit);
+    Map<Long, RoaringBitmap> jobs = new TreeMap<>();
+    Set<Long> sweeps = new TreeSet<>();
+    for (byte[] key : Iterables.limit(keys, limit)) {
+      long prerequisite = Keys.dependantsPrerequisite(key);
+      int event = Keys.dependantsEvent(key);
+      if (event == ALL) {
+        sweeps.add(prerequisite);
+      } else if (prerequisite != ROOM) {
+        jobs.computeIfAbsent(prerequisite, _ -> new RoaringBitmap())
+            .or(event == EACH ? awaitingJobs(Keys.lastNumber(key)) : RoaringBitmap.bitmapOf(event));
+      }
+    }
+    jobs.forEach(questions::askAboutJobs);
+    sweeps.forEach(questions::askAgainAboutAll);
+    return keys.size() > limit
+        ? Optional.of(ByteString.copyFrom(keys.getLast()))
+        : Optional.empty();
+  }
+
+  private RoaringBitmap awaitingJobs(long sweep) {
+    Batch part = batches.find(sweep);
+    return part == null ? new RoaringBitmap() : part.awaitingAmong(part.all());
+  }
+
+  public void hear(long batch, Endings endings, int from) {
+    for (DueEvents events : questions.hear(batch, endings, from)) {
       due.add(events);
       if (BatchIds.isSweep(batch) && Codecs.bitmap(events.getEvents()).first() != ALL) {
         makeDue(events.toBuilder().setJobs(events.getEvents()), RoaringBitmap.bitmapOf(EACH));

@@ -10,6 +10,7 @@ import java.util.Arrays;
 final class Keys {
   static final byte[] IMAGE = {'I'};
   static final byte[] BATCHES = {'P'};
+  static final byte[] DEPENDANTS = {'D'};
   static final byte[] WATCHES = {'W'};
   static final byte[] ACTIONS = {'A'};
   static final byte[] JOURNAL = {'J'};
@@ -105,6 +106,11 @@ final class Keys {
     return table('D', 20).putLong(prerequisite).putInt(event).putLong(batch).array();
   }
 
+  /** The prerequisite in such a key. */
+  static long dependantsPrerequisite(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
   /** The event in such a key. */
   static int dependantsEvent(byte[] key) {
     return ByteBuffer.wrap(key).getInt(1 + Long.BYTES);
@@ -149,6 +155,11 @@ final class Keys {
   /** What a notice changed in the partitions that have had it. */
   static byte[] noticeChanged(long sequence) {
     return numbered('Z', sequence);
+  }
+
+  /** The last notice heard from a partition in one of its earlier branches. */
+  static byte[] heard(int from, long branch) {
+    return table('h', 12).putInt(from).putLong(branch).array();
   }
 
   static byte[] action(long position) {

@@ -21,7 +21,7 @@ import squall.core.proto.WaitingNotices;
 /**
  * How one partition's commit takes effect in others. Each addressee gets its notices in order, at
  * its own pace, so one that is down holds up no other. A notice may arrive any number of times, and
- * is heeded only if its number is new.
+ * is heeded only if its number is new in its sender's branch.
  */
 public final class Outbox {
   private static final int NOTICES_IN_PARCEL = 256;
@@ -29,6 +29,8 @@ public final class Outbox {
 
   private static final long NUMBERS_IN_MS = 1 << 10;
   private static final long LEAST_SKIPPED = 1 << 20;
+
+  private static final long UNKNOWN = -1;
 
   private final Store store;
   private final Now now;
@@ -39,6 +41,13 @@ public final class Outbox {
 
   private final long[] heard;
   private final long[] heardChanged;
+
+  /** By sender: the branch that {@link #heard} is of. The numbers of its others are stored. */
+  private final long[] heardBranch;
+
+  /** By addressee: the number of the last notice that it is known to have had. */
+  private final long[] lastDelivered;
+
   private long last;
 
   Outbox(Store store, Now now, Queues queues, StoredOutbox stored) {
@@ -48,6 +57,11 @@ public final class Outbox {
     last = stored.getLast();
     heard = byPartition(stored.getHeardList());
     heardChanged = byPartition(stored.getHeardChangedList());
+    heardBranch = byPartition(stored.getHeardBranchesList());
+    lastDelivered = byPartition(stored.getLastDeliveredList());
+    if (stored.getLastDeliveredCount() == 0 && last > 0) {
+      Arrays.fill(lastDelivered, UNKNOWN);
+    }
     waiting = IntStream.range(0, now.partitions).mapToObj(_ -> new ArrayDeque<Long>(0)).toList();
     for (int to = 0; to < stored.getWaitingCount(); to++) {
       waiting.get(to).addAll(stored.getWaiting(to).getSequencesList());
@@ -72,6 +86,8 @@ public final class Outbox {
         StoredOutbox.newBuilder()
             .setLast(last)
             .addAllHeard(Longs.asList(heard))
+            .addAllHeardBranches(Longs.asList(heardBranch))
+            .addAllLastDelivered(Longs.asList(lastDelivered))
             .addAllHeardChanged(Longs.asList(heardChanged));
     waiting.forEach(line -> stored.addWaiting(WaitingNotices.newBuilder().addAllSequences(line)));
     return stored.build();
@@ -83,8 +99,8 @@ public final class Outbox {
   }
 
   /**
-   * Addressees may have heard notices of a lost history, and heed only higher numbers. A random
-   * number could be lower than those, so this one comes from the time.
+   * Keeps numbers, and so the generations of caps, apart from those of a lost history. Whether a
+   * notice is heeded does not rest on this, nor on the time.
    */
   void skipAhead() {
     last = Math.max(last, now.wallMs * NUMBERS_IN_MS) + LEAST_SKIPPED;
@@ -101,6 +117,7 @@ public final class Outbox {
 
   /** Returns the notice's number. It may be addressed to this partition itself. */
   public long post(Notice.Builder draft) {
+    draft.setBranch(now.format >= 4 ? now.branch.getSeed() : 0);
     Notice notice = draft.setFrom(now.partition).setSequence(++last).build();
     store.put(Keys.notice(last), notice.toByteArray());
     enqueue(notice);
@@ -119,9 +136,11 @@ public final class Outbox {
     }
     boolean isNews = lines.stream().anyMatch(line -> startsBy(line, sequence));
     Notice complete = null;
-    for (ArrayDeque<Long> line : lines) {
+    for (int i = 0; i < lines.size(); i++) {
+      ArrayDeque<Long> line = lines.get(i);
       while (startsBy(line, sequence)) {
         Notice notice = notice(line.remove());
+        lastDelivered[delivered.hasTo() ? delivered.getTo() : i] = notice.getSequence();
         if (notice.hasTo() || !othersLack(notice.getSequence())) {
           store.delete(Keys.notice(notice.getSequence()));
           var totals = queues.changeTotals();
@@ -143,18 +162,48 @@ public final class Outbox {
     return stored == null ? 0 : Longs.fromByteArray(stored);
   }
 
-  /** Heeds each notice once, and gives every copy of the parcel the figure of its last. */
-  public long hear(List<Notice> parcel, ToLongFunction<Notice> heed) {
+  /**
+   * Heeds each notice once, and gives every copy of the parcel the figure of its last.
+   *
+   * @param onLoss is run if the two partitions disagree on the notice before a new one, as only
+   *     happens when one of them has gone back to an old copy of its log
+   */
+  public long hear(Parcel parcel, ToLongFunction<Notice> heed, Runnable onLoss) {
     long changed = 0;
-    for (Notice notice : parcel) {
+    long before = parcel.hasAfter() ? parcel.getAfter() : UNKNOWN;
+    for (Notice notice : parcel.getNoticesList()) {
       int from = notice.getFrom();
-      if (notice.getSequence() > heard[from] && (notice.hasTo() || from != now.partition)) {
+      if (notice.getSequence() > heardIn(from, notice.getBranch())
+          && (notice.hasTo() || from != now.partition)) {
+        if (now.format >= 4
+            && before != UNKNOWN
+            && before != heard[from]
+            && from != now.partition) {
+          onLoss.run();
+        }
+        turnTo(from, notice.getBranch());
         heard[from] = notice.getSequence();
         heardChanged[from] = heed.applyAsLong(notice);
       }
+      before = notice.getSequence();
       changed = notice.getSequence() == heard[from] ? heardChanged[from] : 0;
     }
     return changed;
+  }
+
+  private long heardIn(int from, long branch) {
+    if (branch == heardBranch[from]) {
+      return heard[from];
+    }
+    byte[] stored = store.get(Keys.heard(from, branch));
+    return stored == null ? 0 : Longs.fromByteArray(stored);
+  }
+
+  private void turnTo(int from, long branch) {
+    if (branch != heardBranch[from]) {
+      store.put(Keys.heard(from, heardBranch[from]), Longs.toByteArray(heard[from]));
+      heardBranch[from] = branch;
+    }
   }
 
   OutboxState state(OutboxQuery query) {
@@ -167,6 +216,9 @@ public final class Outbox {
 
   private Parcel.Builder parcel(int to) {
     Parcel.Builder parcel = Parcel.newBuilder();
+    if (lastDelivered[to] != UNKNOWN) {
+      parcel.setAfter(lastDelivered[to]);
+    }
     long bytes = 0;
     for (long sequence : waiting.get(to)) {
       Notice notice = notice(sequence);

@@ -1,5 +1,9 @@
 package squall.core.state;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import squall.api.SetQueueRequest;
 import squall.core.proto.LendPermits;
@@ -39,6 +43,33 @@ public final class Policies {
     }
     adopt(policy.build());
     return outbox.post(Notice.newBuilder().setPolicy(policy));
+  }
+
+  /** The first few queues and pools after a name that have a policy here. */
+  List<String> namesAfter(String name, int limit) {
+    return Streams.stream(queues.all())
+        .filter(queue -> queue.policy != null && queue.name.compareTo(name) > 0)
+        .map(queue -> queue.name)
+        .collect(Comparators.least(limit, Comparator.naturalOrder()));
+  }
+
+  /** Has partition 0 issue a policy again, with new permits. That one may have lost it. */
+  void renew(String name) {
+    if (now.partition != Permits.BANK) {
+      outbox.post(Notice.newBuilder().setTo(Permits.BANK).setAskPolicy(name));
+      return;
+    }
+    QueuePolicy policy =
+        policyOf(name).toBuilder().setName(name).setGeneration(outbox.nextSequence()).build();
+    adopt(policy);
+    outbox.post(Notice.newBuilder().setPolicy(policy));
+  }
+
+  /** At partition 0, which renews the policies that it knows without being asked. */
+  public void tellIfUnknown(String name) {
+    if (policyOf(name).getName().isEmpty()) {
+      renew(name);
+    }
   }
 
   /** Returns how many of the queue's jobs are running here. */

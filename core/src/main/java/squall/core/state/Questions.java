@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
@@ -68,8 +69,18 @@ final class Questions {
     }
   }
 
+  /** The same, but gives up the round that is under way, whose answers may never come. */
+  void askAgainAboutAll(long sweep) {
+    store.delete(Keys.round(sweep));
+    askAboutAll(sweep);
+  }
+
   private void beginRound(long sweep) {
-    store.put(Keys.round(sweep), Round.newBuilder().setAsked(next()).build().toByteArray());
+    Round.Builder round = Round.newBuilder().setAsked(next());
+    if (now.format >= 4) {
+      IntStream.range(0, now.partitions).forEach(round::addSilent);
+    }
+    store.put(Keys.round(sweep), round.build().toByteArray());
     for (int partition = 0; partition < now.partitions; partition++) {
       ask(partition, sweep, RoaringBitmap.bitmapOf(ALL));
     }
@@ -99,7 +110,7 @@ final class Questions {
   }
 
   /** Returns the events that an answer decides. */
-  List<DueEvents> hear(long batch, Endings endings) {
+  List<DueEvents> hear(long batch, Endings endings, int from) {
     RoaringBitmap good = Codecs.bitmap(endings.getSucceeded());
     RoaringBitmap bad = Codecs.bitmap(endings.getUnsuccessful());
     String problem = endings.getForgotten() ? "was deleted" : "did not succeed";
@@ -107,7 +118,7 @@ final class Questions {
     if (BatchIds.isSpread(batch)) {
       boolean partFailed = bad.checkedRemove(ALL);
       if (partFailed || good.checkedRemove(ALL)) {
-        hearPart(batch, partFailed ? problem : "", endings.getWaited(), decided);
+        hearPart(batch, partFailed ? problem : "", endings, from, decided);
       }
     }
     decide(batch, good, "", endings.getHeard(), decided);
@@ -115,13 +126,22 @@ final class Questions {
     return decided;
   }
 
-  /** Each partition answers a round once. */
-  private void hearPart(long sweep, String problem, boolean waited, List<DueEvents> decided) {
+  /** A round counts each partition once, and no answer that was given before its question came. */
+  private void hearPart(
+      long sweep, String problem, Endings endings, int from, List<DueEvents> decided) {
     byte[] stored = store.get(Keys.round(sweep));
     if (stored == null) {
       return;
     }
     Round.Builder round = Codecs.parse(Round.parser(), stored).toBuilder();
+    if (round.getSilentCount() > 0) {
+      List<Integer> silent = new ArrayList<>(round.getSilentList());
+      if (endings.getHeard() < round.getAsked() || !silent.remove(Integer.valueOf(from))) {
+        return;
+      }
+      round.clearSilent().addAllSilent(silent);
+    }
+    boolean waited = endings.getWaited();
     round.setAnswers(round.getAnswers() + 1).setWaited(round.getWaited() || waited);
     if (!problem.isEmpty()) {
       round.setProblem(problem);

@@ -46,6 +46,7 @@ public final class State {
   public final Dependants dependants;
   public final FailureLimits failureLimits;
   public final Policies policies;
+  public final Repairs repairs;
   final Attempts attempts;
   final ProvisionalResults provisionalResults;
   public final StartedImage started;
@@ -64,6 +65,7 @@ public final class State {
     now = new Now(partition, partitions);
     now.index = image.getAppliedIndex();
     now.clockMs = image.getClockMs();
+    now.electedClockMs = image.getElectedClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
     now.branch = image.getBranch();
@@ -107,6 +109,7 @@ public final class State {
     watches = new Watches(store, now, queues);
 
     policies = new Policies(now, queues, outbox);
+    repairs = new Repairs(now, queues, outbox, policies, dependants, image.getRepairs());
     started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
     started.restore(ledger);
     if (image.getFormat() > 0 && image.getFormat() < 4) {
@@ -159,8 +162,10 @@ public final class State {
             .addAllDue(dependants.due())
             .setUnlisted(queues.totals().getEnded() - journal.end())
             .setPruning(pruner.encode())
+            .setRepairs(repairs.encode())
             .setAppliedIndex(now.index)
             .setClockMs(now.clockMs)
+            .setElectedClockMs(now.electedClockMs)
             .setLastBatch(lastBatch)
             .setActions(actions)
             .setChunks(started.chunks())

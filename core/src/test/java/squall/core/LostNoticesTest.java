@@ -1,0 +1,248 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Job;
+import squall.api.Lease;
+import squall.api.SetQueueRequest;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
+import squall.core.proto.Commands;
+import squall.core.proto.FollowQuery;
+import squall.core.proto.LendPermits;
+import squall.core.proto.Order;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.QueueHint;
+import squall.core.proto.RollCall;
+import squall.core.proto.SetPolicy;
+import squall.core.proto.SweepDefinition;
+
+/** One partition of three goes back to an old copy of its log, and the others do not. */
+class LostNoticesTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  private final Random random = new Random(1);
+  private final List<Shard> shards =
+      IntStream.range(0, 3).mapToObj(number -> new Shard(number, 3)).toList();
+  private final Shard first = shards.get(0);
+  private final Shard second = shards.get(1);
+
+  LostNoticesTest() {
+    shards.forEach(this::reboot);
+  }
+
+  @Test
+  void aPartThatWasOnItsWaySkipsEpochsThoughItsHomesClockIsAhead() {
+    first.stepWallClock(HOUR_MS);
+    spread(first);
+    reboot(second);
+
+    settle();
+
+    assertThat(second.lease().getEpoch()).isGreaterThan(1_000);
+  }
+
+  @Test
+  void aLaterSweepCountsEpochsFromOneThoughItsHomesClockIsBehind() {
+    second.stepWallClock(HOUR_MS);
+    reboot(second);
+    settle();
+
+    spread(first);
+    settle();
+
+    assertThat(second.lease().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void noticesAreHeededThoughALostHistorySentHigherNumbers() {
+    Runnable back = first.copy();
+    first.stepWallClock(HOUR_MS);
+    reboot(first);
+    settle();
+    first.stepWallClock(-HOUR_MS);
+    goBack(first, back);
+
+    long sweep = spread(first);
+    settle();
+
+    assertThat(second.counts(sweep).getQueued()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void permitsThatWereOnTheMoveAddUpToTheCapAgain(int loser) {
+    cap(2);
+    Runnable back = shards.get(loser).copy();
+    first.order(
+        Order.newBuilder()
+            .setLend(LendPermits.newBuilder().setQueue("default").setTo(1).setCount(2)));
+    settle();
+
+    goBack(shards.get(loser), back);
+
+    assertThat(queues().stream().mapToInt(QueueHint::getSparePermits).sum()).isEqualTo(2);
+  }
+
+  @Test
+  void aCapAndABrakeThatPartitionZeroHasLostAreLiftedEverywhere() {
+    Runnable back = first.copy();
+    first.order(Order.newBuilder().setSetBraked(true));
+    cap(2);
+
+    goBack(first, back);
+
+    second.submit(Shard.jobs(spec(), 3));
+    assertThat(second.lease(9)).hasSize(3);
+  }
+
+  @Test
+  void aRebootThatLosesNothingLeavesPermitsAlone() {
+    cap(2);
+    List<QueueHint> before = queues();
+
+    shards.forEach(this::reboot);
+    settle();
+
+    assertThat(queues()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "sweep", "each"})
+  void aDependantStartsThoughItsQuestionWasLost(String kind) {
+    long build = spread(first);
+    settle();
+    Runnable back = first.copy();
+    JobId test = dependant(kind, build);
+    settle();
+
+    goBack(first, back);
+    assertThat(second.job(test).getAttemptsList()).isEmpty();
+    runAll();
+
+    assertThat(second.lease(9)).map(second::id).containsExactly(test);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "sweep", "each"})
+  void aDependantStartsThoughItsAnswerWasLost(String kind) {
+    long build = first.submit(Shard.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1")));
+    JobId test = dependant(kind, build);
+    settle();
+    Runnable back = second.copy();
+    runAll();
+
+    goBack(second, back);
+
+    assertThat(second.lease(9)).map(second::id).containsExactly(test);
+  }
+
+  @Test
+  void aRoundThatIsBegunAgainStillWaitsForEveryPart() {
+    long build = spread(first);
+    settle();
+    JobId test = dependant("sweep", build);
+    Lease last = shards.get(2).lease();
+    runAll();
+    Runnable back = first.copy();
+    cap(0);
+
+    goBack(first, back);
+
+    assertThat(second.lease(9)).isEmpty();
+    shards.get(2).complete(last, 0, "");
+    settle();
+    assertThat(second.lease(9)).map(second::id).containsExactly(test);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCursorMissesNothingAndRepeatsNothingThroughALossAndReboots(boolean rebootWasLostToo) {
+    endJobs(1);
+    Runnable back = first.copy();
+    endJobs(2);
+    if (rebootWasLostToo) {
+      reboot(first);
+    }
+    QueryReply cursor = follow(QueryReply.getDefaultInstance());
+    goBack(first, back);
+    List<String> ended = endJobs(3);
+    reboot(first);
+
+    QueryReply news = follow(cursor);
+
+    assertThat(news.getJobsList()).map(Job::getId).isEqualTo(ended);
+    reboot(first);
+    reboot(first);
+    assertThat(follow(news).getJobsList()).isEmpty();
+  }
+
+  private List<String> endJobs(int count) {
+    first.submit(Shard.jobs(spec(), count));
+    List<Lease> leases = first.lease(count);
+    leases.forEach(lease -> first.complete(lease, 0, ""));
+    return leases.stream().map(Lease::getJobId).toList();
+  }
+
+  private QueryReply follow(QueryReply last) {
+    FollowQuery.Builder query = FollowQuery.newBuilder().setPosition(last.getPosition());
+    return first.query(Query.newBuilder().setFollow(query.setBranchTag(last.getBranchTag())));
+  }
+
+  private JobId dependant(String kind, long sweep) {
+    String id = BatchIds.sweepText(sweep);
+    if (kind.equals("each")) {
+      var one = SweepDefinition.newBuilder().setIndexes("1");
+      return new JobId(second.submit(Shard.sweep(spec().setAfterEach(id), one)), 1);
+    }
+    return second.submitOne(spec().setAfter(kind.equals("job") ? id + ":1" : id));
+  }
+
+  /** It has one job in each partition. */
+  private static long spread(Shard home) {
+    return home.submit(
+        Shard.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true)));
+  }
+
+  private void cap(int jobs) {
+    var settings = SetQueueRequest.newBuilder().setName("default").setMaxRunning(jobs);
+    first.order(Order.newBuilder().setSetPolicy(SetPolicy.newBuilder().setSettings(settings)));
+    settle();
+  }
+
+  private List<QueueHint> queues() {
+    return shards.stream().flatMap(shard -> shard.hints().getQueuesList().stream()).toList();
+  }
+
+  private void runAll() {
+    shards.forEach(shard -> shard.lease(9).forEach(lease -> shard.complete(lease, 0, "")));
+    settle();
+  }
+
+  private void goBack(Shard shard, Runnable back) {
+    back.run();
+    reboot(shard);
+    settle();
+  }
+
+  private void reboot(Shard shard) {
+    RollCall.Builder call = RollCall.newBuilder().putAllVoters(Map.of("a", random.nextLong()));
+    shard.apply(Commands.newBuilder().setRollCall(call.setSeed(random.nextLong())));
+  }
+
+  private void settle() {
+    do {
+      shards.forEach(from -> shards.forEach(from::deliverParcel));
+      shards.forEach(shard -> shard.advance(1));
+    } while (shards.stream().anyMatch(shard -> shard.hints().getTotals().getOutbox() > 0));
+  }
+}
