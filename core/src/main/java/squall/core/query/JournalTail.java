@@ -26,6 +26,7 @@ final class JournalTail extends Read {
     end = state.journalEnd();
     position = query.getBranchTag() == branchTag ? Math.min(end, query.getPosition()) : end;
     runs = state.journalRuns(position);
+    reply.setOrigin(Branches.origin(state.now().branch()));
     reply.setBranchTag(branchTag).addAllUnlistedQueues(state.cancelledQueues());
   }
 

@@ -25,6 +25,7 @@ import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Selector;
+import squall.server.TestCluster;
 
 class FollowTest {
   private final Desk desk = new Desk();
@@ -158,6 +159,38 @@ class FollowTest {
     desk.cluster.advance(500);
 
     assertThat(desk.cluster.partition(1).queries() - before).isBetween(1, 40);
+  }
+
+  @Test
+  void aCursorOfAnotherClusterIsRefused() {
+    Desk other = new Desk(new TestCluster(2, 3, 4, TestCluster.DEFAULTS));
+    FollowRequest.Builder request = FollowRequest.newBuilder().setSelector(queue("a"));
+
+    request.setCursor(other.call(JobsService::follow, request.build()).getCursor());
+
+    assertRefused(400, () -> desk.call(JobsService::follow, request.build()))
+        .contains("another cluster");
+  }
+
+  @Test
+  void aCursorOfAnotherSelectorIsRefused() {
+    FollowRequest.Builder request =
+        FollowRequest.newBuilder().setSelector(queue("a").putWhere("state", "failed"));
+    request.setCursor(desk.call(JobsService::follow, request.build()).getCursor());
+
+    for (Selector.Builder other : List.of(queue("a"), queue("b").putWhere("state", "failed"))) {
+      assertRefused(400, () -> desk.call(JobsService::follow, request.setSelector(other).build()))
+          .contains("another job, sweep, queue or filter");
+    }
+  }
+
+  @Test
+  void aCursorOfAnEarlierReleaseIsTaken() {
+    desk.submit(jobs(3, "a"));
+    desk.act(VERB_CANCEL, queue("a"));
+    FollowRequest.Builder request = FollowRequest.newBuilder().setCursor("f1.0.0.0.0");
+
+    assertThat(desk.call(JobsService::follow, request.build()).getJobsList()).hasSize(3);
   }
 
   private List<CompletableFuture<FollowReply>> sleepers(int count) {

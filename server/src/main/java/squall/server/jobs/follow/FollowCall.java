@@ -39,6 +39,7 @@ final class FollowCall {
   private final Loop loop;
   private final Target target;
   private final Topic topic;
+  private final Source given;
   private final List<Place> cursor;
 
   /** Those in the target's partitions. */
@@ -47,6 +48,9 @@ final class FollowCall {
   private final int pageSize;
   private final boolean brief;
   private final long waitUntilMs;
+
+  /** Its cluster is known once the call has started. */
+  private Source source;
 
   /** The journals' readers have read since the call began. */
   private boolean refreshed;
@@ -64,7 +68,9 @@ final class FollowCall {
     loop = shared.loop;
     target = Target.of(request.getSelector(), shared.finder.partitionCount());
     topic = Topic.of(target.scope());
-    cursor = Place.decode(request.getCursor(), shared.finder.partitionCount());
+    given = Source.in(request.getCursor());
+    source = Source.of(0, target.scope());
+    cursor = Place.decode(Source.placesIn(request.getCursor()), shared.finder.partitionCount());
     places = target.partitions().stream().map(cursor::get).toList();
     if (request.getFromNow() && request.getCursor().isEmpty()) {
       places.forEach(place -> place.position = Long.MAX_VALUE);
@@ -79,6 +85,12 @@ final class FollowCall {
     return shared
         .finder
         .check(target)
+        .thenCompose(_ -> shared.origin(places.getFirst().partition))
+        .thenAccept(
+            origin -> {
+              source = Source.of(origin, target.scope());
+              given.checkIs(source);
+            })
         .thenCompose(_ -> isNearEnd() && knownJobs() < pageSize ? refreshAndRead() : read());
   }
 
@@ -258,7 +270,7 @@ final class FollowCall {
   private FollowReply answer(List<Job> jobs, boolean behind) {
     return FollowReply.newBuilder()
         .addAllJobs(jobs)
-        .setCursor(Place.encode(cursor))
+        .setCursor(source.cursor(Place.encode(cursor)))
         .setBehind(behind)
         .build();
   }

@@ -6,6 +6,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.core.proto.Query;
+import squall.core.proto.TailQuery;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.jobs.find.Finder;
@@ -34,6 +36,9 @@ public final class Following {
   final ReadLimit fetches;
   final ReadLimit searches;
 
+  /** By partition, or 0 until it has been read. It never changes. */
+  private final long[] origins;
+
   /** The time, in queries, up to which the rate has been spent. */
   private long spentUntil;
 
@@ -41,6 +46,7 @@ public final class Following {
     this.finder = finder;
     loop = parts.loop();
     sleepers = new Sleepers(loop);
+    origins = new long[finder.partitionCount()];
     readers =
         IntStream.range(0, finder.partitionCount())
             .mapToObj(partition -> new JournalReader(parts, partition, sleepers))
@@ -53,6 +59,19 @@ public final class Following {
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<FollowReply>> follow(FollowRequest request) {
     return new FollowCall(this, request)::start;
+  }
+
+  /** What tells a partition from that of another cluster. */
+  CompletableFuture<Long> origin(int partition) {
+    if (origins[partition] != 0) {
+      return CompletableFuture.completedFuture(origins[partition]);
+    }
+    Query end =
+        Query.newBuilder().setTail(TailQuery.newBuilder().setPosition(Long.MAX_VALUE)).build();
+    return finder
+        .partitions()
+        .query(partition, end)
+        .thenApply(reply -> origins[partition] = reply.getOrigin());
   }
 
   /** How long a call must wait before it sends this many queries. Beyond its patience, -1. */

@@ -20,6 +20,7 @@ public enum Cursor {
   QUEUES("q1"),
   ENDED("f1"),
   ENDED_AFTER("f2"),
+  SOURCE("f3"),
   ACTIONS("a1");
 
   private final String prefix;
