@@ -100,11 +100,18 @@ public final class Orders {
                   ? Ruling.RULING_ACCEPTED
                   : Ruling.RULING_KEY_CONFLICT);
       case ACT_ON_BATCH -> reply = actions.onBatch(order.getActOnBatch());
-      case ACT_ON_QUEUE -> reply = actions.onQueue(order.getActOnQueue());
-      case SET_POLICY ->
-          reply
-              .setNotice(state.policies.set(order.getSetPolicy()))
-              .setChanged(order.getSetPolicy().getChanged());
+      case ACT_ON_QUEUE -> {
+        reply = actions.onQueue(order.getActOnQueue());
+        state.noteActionsReached(
+            reply.getNextBatch() == 0 && !order.getProvisional() ? order.getActions() : 0);
+      }
+      case SET_POLICY -> {
+        long recorded = order.hasAudit() ? state.actionsWithNext() : 0;
+        state.noteActionsReached(recorded);
+        reply
+            .setNotice(state.policies.set(order.getSetPolicy(), recorded))
+            .setChanged(order.getSetPolicy().getChanged());
+      }
       case SET_BRAKED -> {
         state.queues.changeTotals().setBraked(order.getSetBraked());
         reply.setNotice(state.outbox.post(Notice.newBuilder().setBraked(order.getSetBraked())));
@@ -117,7 +124,7 @@ public final class Orders {
       case RECALL -> leases.recall(order.getRecall());
       case LANE_ROOM -> state.dependants.setRoom(order.getLaneRoom());
       case LEND -> state.policies.lend(order.getLend());
-      case KIND_NOT_SET -> {}
+      case KIND_NOT_SET -> reply.setActions(order.hasAudit() ? state.actionsWithNext() : 0);
     }
     return reply;
   }
@@ -133,6 +140,7 @@ public final class Orders {
         return actions.onPart(notice.getSweep(), notice.getAct());
       }
       case POLICY -> {
+        state.noteActionsReached(notice.getActions());
         return state.policies.adopt(notice.getPolicy());
       }
       case INSTALL -> submissions.install(notice.getSweep(), notice.getInstall());

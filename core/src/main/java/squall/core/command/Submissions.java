@@ -38,12 +38,7 @@ final class Submissions {
   OrderReply.Builder submit(Order order) {
     OrderReply.Builder reply = OrderReply.newBuilder();
     for (NewBatch submitted : order.getSubmit().getBatchesList()) {
-      BatchHeader header =
-          submitted.getHeader().toBuilder()
-              .setSubmittedMs(now.wallMs())
-              .setSubmittedBy(order.getBy())
-              .setKey(order.getKey())
-              .build();
+      BatchHeader header = stamp(submitted.getHeader(), order);
       SweepDefinition sweep = header.getSweep();
       if (sweep.getRerunOf() != 0 && state.batches.find(sweep.getRerunOf()) == null) {
         return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
@@ -63,6 +58,15 @@ final class Submissions {
       reply.addBatches(id);
     }
     return reply;
+  }
+
+  private BatchHeader stamp(BatchHeader given, Order order) {
+    BatchHeader.Builder header =
+        given.toBuilder().setSubmittedMs(now.wallMs()).setSubmittedBy(order.getBy());
+    if (now.format() >= 4) {
+      header.setActionsBefore(state.actionsReached());
+    }
+    return header.setKey(order.getKey()).build();
   }
 
   /**

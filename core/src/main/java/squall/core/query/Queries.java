@@ -117,7 +117,7 @@ public final class Queries {
             reply.addActions(Codecs.parse(Action.parser(), action)).getActionsCount()
                     < ACTIONS_IN_REPLY
                 && bytes.addAndGet(action.length) < ACTION_BYTES_IN_REPLY);
-    reply.setPosition(from + reply.getActionsCount());
+    reply.setPosition(from + reply.getActionsCount()).setOldActions(state.oldActionCount());
     reply.setCaughtUp(reply.getPosition() >= state.actionCount());
   }
 

@@ -177,6 +177,10 @@ public final class PartitionView {
     return state.actions;
   }
 
+  public long oldActionCount() {
+    return state.oldActions;
+  }
+
   public void scanActions(long from, BiPredicate<byte[], byte[]> visitor) {
     state.store.scan(Keys.action(from), Keys.after(Keys.ACTIONS), visitor);
   }

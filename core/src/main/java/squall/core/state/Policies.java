@@ -27,8 +27,8 @@ public final class Policies {
     this.outbox = outbox;
   }
 
-  /** Returns the notice that tells the others. */
-  public long set(SetPolicy change) {
+  /** Returns the notice that tells the others, also of its place in the record of actions. */
+  public long set(SetPolicy change, long actions) {
     SetQueueRequest settings = change.getSettings();
     QueuePolicy before = policyOf(settings.getName());
     QueuePolicy.Builder policy = before.toBuilder().setName(settings.getName());
@@ -42,7 +42,7 @@ public final class Policies {
       policy.setMaxRunning(settings.getMaxRunning()).setGeneration(outbox.nextSequence());
     }
     adopt(policy.build());
-    return outbox.post(Notice.newBuilder().setPolicy(policy));
+    return outbox.post(Notice.newBuilder().setPolicy(policy).setActions(actions));
   }
 
   /** The first few queues and pools after a name that have a policy here. */

@@ -57,6 +57,12 @@ public final class State {
   /** The length of the record of actions. */
   long actions;
 
+  /** How many of those came in entries of formats up to 3. */
+  long oldActions;
+
+  /** The length of partition 0's record, up to the last action on a queue that has reached here. */
+  private long actionsReached;
+
   private int imageBytes;
 
   public State(int partition, int partitions, Store store) {
@@ -68,6 +74,8 @@ public final class State {
     now.electedClockMs = image.getElectedClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
+    oldActions = image.getFormat() < 5 ? actions : image.getOldActions();
+    actionsReached = image.getActionsReached();
     now.branch = image.getBranch();
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
     decrees = new Decrees(now, image.getDecreesList());
@@ -129,6 +137,20 @@ public final class State {
 
   public void record(Action action) {
     store.put(Keys.action(actions++), action.toByteArray());
+    oldActions = now.format < 4 ? actions : oldActions;
+  }
+
+  /** The length of the record once it has the action in hand, or 0 in an entry of an old format. */
+  public long actionsWithNext() {
+    return now.format < 4 ? 0 : actions + 1;
+  }
+
+  public void noteActionsReached(long count) {
+    actionsReached = Math.max(actionsReached, count);
+  }
+
+  public long actionsReached() {
+    return actionsReached;
   }
 
   public boolean wantsSave() {
@@ -168,6 +190,8 @@ public final class State {
             .setElectedClockMs(now.electedClockMs)
             .setLastBatch(lastBatch)
             .setActions(actions)
+            .setOldActions(oldActions)
+            .setActionsReached(actionsReached)
             .setChunks(started.chunks())
             .setBranch(now.branch)
             .setTallied(tallies.areComplete())

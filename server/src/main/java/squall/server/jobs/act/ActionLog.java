@@ -29,7 +29,14 @@ public record ActionLog(Finder finder) {
   private static final int PAGE_BYTES = Limits.REPLY_BYTES / 4;
 
   /** What one partition gave and is not yet merged. {@code more} says that it has others. */
-  private record Source(int partition, ArrayDeque<Action> actions, boolean more) {}
+  private record Source(int partition, ArrayDeque<Action> actions, boolean more, long oldActions) {}
+
+  /**
+   * An action, and its place in its partition's record.
+   *
+   * @param old it was recorded before batches noted how long that was
+   */
+  private record Placed(Action action, long position, boolean old) {}
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ListActionsReply>> list(ListActionsRequest request) {
@@ -48,12 +55,15 @@ public record ActionLog(Finder finder) {
         .thenApply(
             reply ->
                 new Source(
-                    partition, new ArrayDeque<>(reply.getActionsList()), !reply.getCaughtUp()));
+                    partition,
+                    new ArrayDeque<>(reply.getActionsList()),
+                    !reply.getCaughtUp(),
+                    reply.getOldActions()));
   }
 
   /** A page ends where a partition that has more runs dry, as what it has may be the earliest. */
   private static ListActionsReply merge(
-      List<Source> sources, long[] positions, Predicate<Action> wanted) {
+      List<Source> sources, long[] positions, Predicate<Placed> wanted) {
     PriorityQueue<Source> earliest =
         new PriorityQueue<>(comparingLong(source -> source.actions.getFirst().getAtMs()));
     sources.stream().filter(source -> !source.actions.isEmpty()).forEach(earliest::add);
@@ -62,8 +72,8 @@ public record ActionLog(Finder finder) {
     while (!earliest.isEmpty()) {
       Source source = earliest.remove();
       Action action = source.actions.removeFirst();
-      positions[source.partition]++;
-      if (wanted.test(action)) {
+      long position = positions[source.partition]++;
+      if (wanted.test(new Placed(action, position, position < source.oldActions))) {
         page.addActions(action);
         bytes += action.getSerializedSize();
       }
@@ -78,19 +88,19 @@ public record ActionLog(Finder finder) {
   }
 
   /** The record outlives the jobs, so a sweep that was deleted still has its actions listed. */
-  private CompletableFuture<Predicate<Action>> concerns(Target target) {
+  private CompletableFuture<Predicate<Placed>> concerns(Target target) {
     String queue = target.scope().getQueue();
     if (target.batch() == 0) {
       return completedFuture(
-          action ->
+          placed ->
               queue.isEmpty()
-                  || queue.equals(action.getQueue())
-                  || queue.equals(action.getSelector().getQueue()));
+                  || queue.equals(placed.action.getQueue())
+                  || queue.equals(placed.action.getSelector().getQueue()));
     }
-    Predicate<Action> byId = action -> names(action.getSelector().getId(), target);
+    Predicate<Placed> byId = placed -> names(placed.action.getSelector().getId(), target);
     return finder
         .header(target)
-        .thenApply(header -> byId.or(action -> isOnQueueOf(action, header)))
+        .thenApply(header -> byId.or(placed -> isOnQueueOf(placed, header)))
         .exceptionallyCompose(
             failure ->
                 Refusal.Kind.NOT_FOUND.explains(failure)
@@ -105,8 +115,12 @@ public record ActionLog(Finder finder) {
         || id.startsWith(target.id() + ":");
   }
 
-  private static boolean isOnQueueOf(Action action, BatchHeader batch) {
-    return action.getSelector().getQueue().equals(batch.getSpec().getQueue())
-        && action.getAtMs() >= batch.getSubmittedMs();
+  /** Only for what earlier releases recorded do the servers' clocks say which came first. */
+  private static boolean isOnQueueOf(Placed placed, BatchHeader batch) {
+    boolean isLater =
+        placed.old
+            ? !batch.hasActionsBefore() && placed.action.getAtMs() >= batch.getSubmittedMs()
+            : placed.position >= batch.getActionsBefore();
+    return isLater && placed.action.getSelector().getQueue().equals(batch.getSpec().getQueue());
   }
 }

@@ -85,6 +85,12 @@ record Deed(Target target, int named, Act act, Action audit, Order stamp, Token 
     return new Deed(target, named, act, audit, stamp.toBuilder().setKey(key).build(), token);
   }
 
+  /** Once it is the last of this many in the record of actions. */
+  Deed recorded(long actions) {
+    return new Deed(
+        target, named, act, audit, stamp.toBuilder().setActions(actions).build(), token);
+  }
+
   /** The start of the order for one of many steps, each of which a repeat must skip. */
   Order.Builder step(String name, long number) {
     ByteString key = new Digest().add(stamp.getKey().toByteArray()).add(name).add(number).finish();

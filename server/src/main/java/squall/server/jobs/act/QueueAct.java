@@ -41,7 +41,10 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
     if (deed.target().isWhole() && verb == Verb.VERB_RELEASE) {
       return setHeld(false).thenCompose(freed -> slices().thenApply(own -> Math.max(freed, own)));
     }
-    return audit().thenCompose(_ -> slices());
+    return audit()
+        .thenCompose(
+            reply ->
+                new QueueAct(parts, finder, courier, deed.recorded(reply.getActions())).slices());
   }
 
   /** Gives the number of queued jobs, or 0 if the queue was that way already. */

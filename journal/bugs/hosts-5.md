@@ -1,0 +1,11 @@
+# hosts-5: wall clocks decided which actions an export lists
+
+An action on a queue was listed for a sweep if its time was later than the submission's, by the clocks of two servers. With those
+a minute apart, an export lacked its sweep's cancel, or had one that never touched it.
+
+Such actions are recorded in partition 0. Each now takes its place in that record to every partition, in its last slice or its
+policy's notice, and a new batch notes how far its home has got. So the order of the home's log decides. See
+`ActionOrderTest`.
+
+It costs the entry format 4, and a few bytes for each batch. Clocks still decide if both the action and the batch are of an
+earlier release, and still order the actions of different partitions within the list.
