@@ -47,7 +47,7 @@ class UnreadableTest(FaultTest):
         cluster.stop("abc", signal.SIGTERM)
         self.spoil_stores(cluster, "abc")
         until(
-            lambda: all("Most copies" in str(cluster.call(n, "/v1/cluster").body) for n in "abc"),
+            lambda: all("are gone" in str(cluster.call(n, "/v1/cluster").body) for n in "abc"),
             90,
             "the status says that copies are gone",
         )

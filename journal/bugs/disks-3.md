@@ -8,3 +8,7 @@ trimmed. One short limit on any step would have made every server unfit during l
 Tests: `HungStoreTest` and `DiskTest.anIdleServerWhoseStoreHangsHandsOverAndIsNamed`, with `SimDisk.setHungLoop`.
 
 Cost: such a server is handed nothing for 10 s after it recovers.
+
+A read that hangs on a replica loop also left calls to that server unanswered, since their time limits run on that loop. After 5 s new calls
+are now refused and the status names the server (`DiskTest.aServerWhoseReplicasHangRefusesCallsAndIsNamed`). Calls that came in those first
+seconds still wait for the caller's own deadline.

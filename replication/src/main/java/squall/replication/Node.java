@@ -148,9 +148,21 @@ public final class Node implements Cluster {
     return caughtUp;
   }
 
-  /** Whether a write has failed for lack of room, and is being tried again. */
+  /** Whether a write has failed, usually for lack of room, and is being tried again. */
   public boolean diskFull() {
     return site.diskFull();
+  }
+
+  /** What keeps the disk from working, unless that is only a lack of room. */
+  public Optional<String> diskFault() {
+    return site.diskFault()
+        .or(
+            () ->
+                groups.anyHung()
+                    ? Optional.of(
+                        "a read seems to hang, since some of its replicas have stood still for"
+                            + " seconds")
+                    : Optional.empty());
   }
 
   /** With less free disk than this, it leaves leading to voters that have room. */
@@ -376,6 +388,7 @@ public final class Node implements Cluster {
           .setMoved(marks.moved())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
+          .setDiskFault(diskFault().orElse(""))
           .setBelowReserve(freeDiskBytes() < reserveBytes)
           .setFreeDiskBytes(freeDiskBytes());
     }

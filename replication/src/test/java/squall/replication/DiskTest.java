@@ -203,6 +203,53 @@ class DiskTest {
   }
 
   @Test
+  void anIdleServerWhoseStoreHangsHandsOverAndIsNamed() {
+    cluster.write(a, 20);
+    b.host.disk().setHungLoop("store");
+
+    cluster.world.runFor(25_000);
+
+    assertThat(b.node().counters().leaders()).isZero();
+    assertThat(a.view().healthy()).isFalse();
+    assertThat(a.view().problems())
+        .singleElement()
+        .asString()
+        .contains("server b", "has not ended");
+    b.host.disk().setHungLoop(null);
+    cluster.settle();
+  }
+
+  @Test
+  void aFailingDiskIsNotCalledFull() {
+    disk.setFailsSyncs(true);
+    cluster.propose(a, 0);
+
+    cluster.world.runFor(5000);
+
+    assertThat(a.view().problems())
+        .singleElement()
+        .asString()
+        .contains("server b", "Input/output error")
+        .doesNotContain("full");
+    assertThat(b.node().counters().leaders()).isZero();
+    disk.setFailsSyncs(false);
+    cluster.settle();
+  }
+
+  @Test
+  void aServerWhoseReplicasHangRefusesCallsAndIsNamed() {
+    disk.setHungLoop("replicas-0");
+
+    cluster.world.runFor(8000);
+
+    assertThat(cluster.propose(b, 0)).isInstanceOf(Answer.Refused.class);
+    assertThat(a.view().problems()).singleElement().asString().contains("server b", "hang");
+    cluster.write(a, 1);
+    disk.setHungLoop(null);
+    cluster.settle();
+  }
+
+  @Test
   void aFollowerWithAFullDiskIsSentOneWindowHoweverOftenTheLeaderTrims() {
     var busy = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(1000, 1 << 30));
     Box leader = busy.leader(0);

@@ -62,6 +62,8 @@ final class Storm {
             this::backUp,
             this::move,
             this::damage,
+            this::failReads,
+            this::hangStore,
             this::isolate,
             this::cutOneWay,
             this::garble,
@@ -174,6 +176,21 @@ final class Storm {
       }
       later(() -> start(box));
     }
+  }
+
+  /** The data is whole, so this may strike any number of servers at once. */
+  private void failReads() {
+    for (Box box : random.nextBoolean() ? cluster.boxes() : List.of(any())) {
+      note(box + " will fail a read");
+      box.host.disk().failReads(1);
+    }
+  }
+
+  private void hangStore() {
+    Box box = any();
+    note(box + "'s store hangs");
+    box.host.disk().setHungLoop("store");
+    later(() -> box.host.disk().setHungLoop(null));
   }
 
   /** It stays down until the cluster is whole without it, and may then be added again. */
@@ -336,6 +353,8 @@ final class Storm {
     ungarble();
     for (Box box : cluster.boxes()) {
       box.host.disk().setStalled(false);
+      box.host.disk().setHungLoop(null);
+      box.host.disk().failReads(0);
       box.host.disk().setLatency(0.2, 3);
       box.host.disk().setCapacity(ROOMY);
       box.host.resume();
@@ -349,7 +368,10 @@ final class Storm {
     note(halt.host() + " halted: " + halt.reason());
     Box box = cluster.box(halt.host().address());
     boolean damaged = halt.reason().contains("is damaged") && tainted.contains(box);
-    if (!damaged && !(halt.reason().contains("of main") && halt.reason().contains("No space"))) {
+    boolean unread = halt.reason().contains("A read of this server's data failed");
+    if (!damaged
+        && !unread
+        && !(halt.reason().contains("of main") && halt.reason().contains("No space"))) {
       throw new AssertionError(halt.reason(), halt.cause());
     }
     later(() -> start(box));

@@ -66,7 +66,9 @@ public final class Health {
             && roster.names().stream().noneMatch(roster::lost)
             && whole()
             && reports().noneMatch(Report::getOutvoted)
-            && roster.names().stream().noneMatch(name -> roster.pulse(name).getDiskFull());
+            && roster.names().stream()
+                .map(roster::pulse)
+                .noneMatch(pulse -> pulse.getDiskFull() || !pulse.getDiskFault().isEmpty());
     return new ClusterView(
         clusterId,
         roster.directory().getServersList().stream().map(this::server).toList(),
@@ -157,6 +159,10 @@ public final class Health {
     for (String name : roster.names()) {
       if (!roster.reachable(name) && !roster.lost(name)) {
         problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));
+      } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
+        problems.add(
+            "The disk of server %s is failing: %s. Mend the disk; or stop the server, and start it on an empty one if the others are up."
+                .formatted(name, roster.pulse(name).getDiskFault()));
       } else if (roster.pulse(name).getDiskFull()) {
         problems.add(
             "The disk of server %s is full. It carries on once there is room.".formatted(name));

@@ -20,6 +20,7 @@ final class SnapshotReceiver {
 
   private final Seat seat;
   private final Participant.Owner replica;
+  private final Pieces pieces = new Pieces();
 
   // The newest transfer seen, and whether it is still being received.
   private int term;
@@ -35,6 +36,10 @@ final class SnapshotReceiver {
 
   /** The sender leads in the current term. */
   void receive(String from, Envelope message) {
+    if (seat.site.storeStopped()) {
+      // The leader sends it again, or begins anew.
+      return;
+    }
     Chunk chunk = message.getChunk();
     if (chunk.getSequence() == 0 && (message.getTerm() > term || chunk.getTransfer() > transfer)) {
       abandon();
@@ -54,7 +59,7 @@ final class SnapshotReceiver {
     idleMs = 0;
     boolean next = chunk.getSequence() == expected;
     if (next) {
-      stage(chunk);
+      stage(pieces.join(chunk));
     }
     if (next && chunk.hasSaved()) {
       ack.setOver(true);
@@ -77,6 +82,7 @@ final class SnapshotReceiver {
   void abandon() {
     if (receiving) {
       receiving = false;
+      pieces.clear();
       Change delete = replica.staging().deleteAll();
       seat.site.store.write(() -> List.of(delete));
     }

@@ -28,6 +28,10 @@ final class SnapshotSender {
   private final int transfer;
   private final Snapshot snapshot;
   private final Queue<Chunk> unacknowledged = new ArrayDeque<>();
+
+  /** What has been read and not yet sent. It is the reader's loop that owns it. */
+  private final Queue<Chunk.Builder> pieces = new ArrayDeque<>();
+
   private KeyValueStore.@Nullable Snapshot view;
 
   /** False during a read and the pause after it, and after the last. */
@@ -119,7 +123,13 @@ final class SnapshotSender {
 
   /** On the reader's loop, where the view is also closed. */
   private void read(KeyValueStore.Snapshot from) {
-    Chunk.Builder chunk = snapshot.read(from, Math.min(CHUNK_BYTES, site.tuning.saveBytes()));
+    if (pieces.isEmpty()) {
+      Chunk.Builder whole = snapshot.read(from, Math.min(CHUNK_BYTES, site.tuning.saveBytes()));
+      if (whole != null) {
+        pieces.addAll(Pieces.split(whole));
+      }
+    }
+    Chunk.Builder chunk = pieces.poll();
     seat.loop.execute(chunk == null ? this::giveUp : () -> ship(chunk));
   }
 

@@ -58,7 +58,11 @@ public final class Groups {
     return reports;
   }
 
-  /** The callback runs on the group's loop. */
+  public boolean anyHung() {
+    return shards.stream().anyMatch(Shard::hung);
+  }
+
+  /** The callback runs on the group's loop, or at once if that is hung. */
   public void call(
       int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
     checkElementIndex(group, replicas.size(), "partition");

@@ -36,6 +36,10 @@ final class Shard {
   private final Roster roster;
   private final Map<Integer, Group> groups = new TreeMap<>();
   private volatile long tickedAtMs;
+
+  /** The same, on a clock that stands still while the whole process does. */
+  private volatile long tickedAtAwakeMs = Long.MAX_VALUE;
+
   private long clockAtTickMs;
 
   Shard(Loop loop, Network network, Roster roster) {
@@ -71,7 +75,17 @@ final class Shard {
     return loop.nowMs() - tickedAtMs > STUCK_MS;
   }
 
+  /** It has run, and is now stuck while the rest of the process is not. */
+  boolean hung() {
+    return stuck() && roster.awakeMs(loop.nowMs()) - STUCK_MS > tickedAtAwakeMs;
+  }
+
   void call(int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
+    if (hung()) {
+      // The call's own time limit would be on this loop too.
+      callback.accept(new Answer.Refused("Server " + roster.self() + " is stuck. Try another."));
+      return;
+    }
     long deadlineMs = loop.nowMs() + Math.min(timeoutMs, Integer.MAX_VALUE);
     loop.execute(() -> group(group).route().call(query, body, deadlineMs, callback));
   }
@@ -119,6 +133,7 @@ final class Shard {
   private void tick() {
     clockAtTickMs = clockMs();
     tickedAtMs = loop.nowMs();
+    tickedAtAwakeMs = roster.awakeMs(tickedAtMs);
     for (Group group : groups.values()) {
       group.replica().tick();
       group.route().tick();

@@ -264,7 +264,14 @@ public final class Storage {
       failedReads.requireLasting(e);
       quarantine.setAside(String.valueOf(e.getMessage()));
     }
-    return open(identity);
+    try {
+      return open(identity);
+    } catch (UnreadableException e) {
+      throw new IOException(
+          "A read of this server's data failed in its new store. Check the disk, and start it"
+              + " again.",
+          e);
+    }
   }
 
   private Opened open(Identity as) throws IOException {

@@ -141,9 +141,10 @@ public final class SquallServer {
     long free = platform.disk().freeBytes();
     boolean low = node.diskFull() || free < config.diskReserveBytes();
     if (low && !diskLow) {
-      LOG.warn("Only {} MiB is free in {}: refusing submissions", free >> 20, config.data());
+      String why = node.diskFault().orElse("only %d MiB is free".formatted(free >> 20));
+      LOG.warn("Refusing submissions, because of the disk of {}: {}", config.data(), why);
     } else if (diskLow && !low) {
-      LOG.info("There is room on the disk again");
+      LOG.info("The disk has room, and can be written");
     }
     diskLow = low;
   }
