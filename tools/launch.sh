@@ -172,6 +172,10 @@ launch() {
   # Any command that reads an export passes all its jobs.
   [[ $like =~ ^(status|failures)$ && $* == *' --from'* ]] && like=results
   choose_flags "$build" "$like"
+  # Each of a worker's jobs may have one checkpoint of 1 MiB waiting, and another being sent or read.
+  if [[ $like == worker && " $*" =~ \ --slots[=\ ]\+?0*([0-9]{3,5})(\ |$) ]]; then
+    flags+=("-Xmx$((1024 + 3 * BASH_REMATCH[1]))m")
+  fi
   [[ -t 1 ]] && flags+=(-Dsquall.stdout.terminal=true)
   [[ -t 2 ]] && flags+=(-Dsquall.stderr.terminal=true)
   # Under any other locale Java would garble accents in arguments, variables and file names.

@@ -1,6 +1,13 @@
 package squall.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,17 +19,29 @@ public final class Main {
   /** Where the launcher moves the value of --token, after its position and a colon. */
   public static final String TOKEN_ARGUMENT = "SQUALL_TOKEN_ARGUMENT";
 
+  private static final Duration LOG_PATIENCE = Duration.ofMillis(500);
+
   private Main() {}
 
   public static void main(String[] args) {
-    switch (args.length == 0 ? "" : args[0]) {
+    String command = args.length == 0 ? "" : args[0];
+    switch (command) {
       case "", "server" -> {}
       case "worker" -> Libraries.prepareForWorker();
       default -> Libraries.prepare();
     }
     Invocation.restoreToken(args);
     Invocation.restoreTimeZone();
-    System.exit(run(Terminal.system(), args));
+    System.exit(run(Terminal.system(standardError(command)), args));
+  }
+
+  private static PrintStream standardError(String command) {
+    OutputStream file = new FileOutputStream(FileDescriptor.err);
+    if (!command.equals("server") && !command.equals("worker")) {
+      return new PrintStream(file, true, UTF_8);
+    }
+    System.setErr(new PrintStream(new ImpatientStream(file, LOG_PATIENCE), true, UTF_8));
+    return System.err;
   }
 
   /** Runs one command line, and returns its exit code. */

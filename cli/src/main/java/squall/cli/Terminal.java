@@ -35,13 +35,13 @@ public record Terminal(
     boolean interactive,
     boolean colorful) {
 
-  static Terminal system() {
+  static Terminal system(PrintStream err) {
     Map<String, String> environment = Invocation.environment();
     boolean capable = !"dumb".equals(environment.get("TERM"));
     return new Terminal(
         System.in,
         new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16),
-        new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8),
+        err,
         environment,
         capable && Boolean.getBoolean("squall.stderr.terminal"),
         capable

@@ -3,6 +3,7 @@ package squall.cli.worker;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +24,7 @@ import squall.api.Limits;
 import squall.api.Sizes;
 import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
+import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.select.Pairs;
 import squall.client.ConnectionSettings;
@@ -45,6 +48,12 @@ import squall.worker.process.RunnerSettings;
     })
 public final class WorkerCommand implements Callable<Integer> {
   static final String TOKEN_VARIABLE = "SQUALL_TOKEN";
+
+  /** Java gives only the words of such errors. The launcher's locale keeps them English. */
+  private static final Pattern PASSING_TROUBLE =
+      Pattern.compile(
+          "No space left|quota exceeded|Too many open files|Cannot allocate memory"
+              + "|Resource temporarily unavailable|Input/output error|Stale file handle");
 
   private final Terminal terminal;
 
@@ -157,6 +166,19 @@ public final class WorkerCommand implements Callable<Integer> {
     if (!"Linux".equals(System.getProperty("os.name"))) {
       throw CliException.usage("A worker needs Linux. Run it in a container or a virtual machine.");
     }
+    try {
+      return work();
+    } catch (IOException | UncheckedIOException e) {
+      // A supervisor gives up on a worker that exits as for bad options.
+      if (PASSING_TROUBLE.matcher(String.valueOf(e.getMessage())).find()) {
+        throw new CliException(
+            ExitCode.FAILED, "The worker cannot start for now: " + e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private int work() throws IOException, InterruptedException {
     Settings settings = settings();
     RunnerSettings running = runnerSettings(settings.name());
     WorkerProcess.Notices notices = notices();

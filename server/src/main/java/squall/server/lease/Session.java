@@ -201,7 +201,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
       EncodedLeases.decode(leases).forEach(sessions.reports::handBack);
       return;
     }
-    answers.add(leases);
+    answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);
   }
 
   @Override
