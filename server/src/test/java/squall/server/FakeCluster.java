@@ -109,8 +109,10 @@ final class FakeCluster implements Cluster {
 
   @Override
   public void refreshSettings(long timeoutMs, Executor on, Consumer<Answer> callback) {
-    once(timeoutMs, on, callback)
-        .accept(all.directoryDown ? new Answer.Unknown("no leader") : DONE);
+    Consumer<Answer> answer = once(timeoutMs, on, callback);
+    if (!all.directoryDown) {
+      answer.accept(DONE);
+    }
   }
 
   @Override

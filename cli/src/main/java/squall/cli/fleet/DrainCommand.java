@@ -1,15 +1,13 @@
 package squall.cli.fleet;
 
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import squall.api.Fleet;
-import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
-import squall.api.Limits;
-import squall.api.Machine;
 import squall.api.SetFleetRequest;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
@@ -35,6 +33,7 @@ final class DrainCommand extends ClientCommand {
   private boolean waits;
 
   private final Set<String> silentServers = new HashSet<>();
+  private boolean notedAbsence;
 
   DrainCommand(Terminal terminal) {
     super(terminal);
@@ -43,23 +42,19 @@ final class DrainCommand extends ClientCommand {
   @Override
   protected int run(SquallClient client) throws InterruptedException {
     var request = SetFleetRequest.newBuilder().setDrain(machines.drain().setNow(now)).build();
-    int matching = read(client, 0).getTotal().getMachines();
+    Optional<Integer> matching = machines.tryRead(client, 0).map(it -> it.getTotal().getMachines());
     client.call(FleetsGrpc.getSetFleetMethod(), request);
-    if (matching == 0) {
+    if (matching.equals(Optional.of(0))) {
       terminal.warn("no connected machine matches " + machines + ".");
     }
-    terminal.println("Draining " + Text.count(matching, "machine") + ".");
+    String drained =
+        matching.map(n -> Text.count(n, "machine")).orElse(Text.line(machines.toString()));
+    terminal.println("Draining " + drained + ".");
     if (waits) {
-      new Outages(terminal)
-          .readUntil(() -> noteSilence(read(client, Limits.ITEMS_IN_CALL)), this::allSafe);
+      new Outages(terminal).readUntil(() -> noteSilence(machines.read(client, 0)), this::allSafe);
       terminal.println("Safe to stop.");
     }
     return ExitCode.OK;
-  }
-
-  private Fleet read(SquallClient client, int listed) {
-    var request = FleetRequest.newBuilder().putAllLabels(machines.labels()).setMachines(listed);
-    return client.call(FleetsGrpc.getGetFleetMethod(), request.build());
   }
 
   private Fleet noteSilence(Fleet fleet) {
@@ -71,13 +66,25 @@ final class DrainCommand extends ClientCommand {
                 .formatted(server, server));
       }
     }
+    if (!notedAbsence && countedAreSafe(fleet) && mayMissOne(fleet)) {
+      notedAbsence = true;
+      terminal.note(
+          "Waiting until leases would have run out, since such a machine may be out of touch with"
+              + " its jobs still running.");
+    }
     return fleet;
   }
 
-  /** A machine that is not listed may be busy behind a server that did not answer. */
+  /** A machine that is not counted may be busy behind a server that did not answer. */
   private boolean allSafe(Fleet fleet) {
-    return fleet.getSilentServersCount() == 0
-        && fleet.getMachinesCount() == fleet.getTotal().getMachines()
-        && fleet.getMachinesList().stream().allMatch(Machine::getSafeToStop);
+    return fleet.getSilentServersCount() == 0 && countedAreSafe(fleet) && !mayMissOne(fleet);
+  }
+
+  private static boolean countedAreSafe(Fleet fleet) {
+    return fleet.getTotal().getSafeToStop() == fleet.getTotal().getMachines();
+  }
+
+  private boolean mayMissOne(Fleet fleet) {
+    return fleet.getUnaccounted() && !(machines.isOne() && fleet.getTotal().getMachines() > 0);
   }
 }

@@ -48,6 +48,7 @@ public final class Dispatcher {
   private final SequencedSet<Line> newWork = new LinkedHashSet<>();
   private final int maxJobsInFlight;
   private boolean roundQueued;
+  private boolean held;
   private long jobsInFlight;
 
   /** {@code machines} counts those connected to this server. */
@@ -77,6 +78,15 @@ public final class Dispatcher {
     pull.openUntilMs = 0;
     parking.remove(pull);
     chooser.unreserve(pull);
+  }
+
+  /** While held it serves no pull. Each must be opened again afterwards. */
+  public void hold(boolean held) {
+    this.held = held;
+  }
+
+  public boolean isHeld() {
+    return held;
   }
 
   private void revisit(Pull pull) {
@@ -134,7 +144,7 @@ public final class Dispatcher {
   private void serve(Pull pull) {
     if (loop.nowMs() > pull.openUntilMs) {
       close(pull);
-    } else if (pull.taker.isBackedUp()) {
+    } else if (held || pull.taker.isBackedUp()) {
       parking.remove(pull);
     } else {
       long roomAtFirst = pull.slots;
@@ -167,7 +177,7 @@ public final class Dispatcher {
 
   /** Asks for jobs that will preempt others there. Returns how many, which may be fewer. */
   public int askBeyondRoom(Pull pull, Line line, long wanted) {
-    if (!hasRoom()) {
+    if (held || !hasRoom()) {
       return 0;
     }
     LaneView lane = picker.pick(line, false);

@@ -7,13 +7,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Done;
 import squall.api.Drain;
+import squall.api.Hello;
 import squall.api.Limits;
 import squall.api.Order;
 import squall.core.model.Codecs;
 import squall.server.FrontParts;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.call.SharedRead;
 import squall.server.jobs.input.Stamp;
@@ -30,11 +33,14 @@ final class Drains {
   /** For a server that missed the word of a change. */
   private static final int REVIEW_MS = 1_000;
 
+  private static final int RETRY_MS = 100;
+
   private final FrontParts parts;
   private final Sessions sessions;
   private final Survey<Done, Done> reviews;
   private final SharedRead<List<Drain>> latest;
   private Map<String, Drain> inForce = Map.of();
+  private boolean catchingUp;
 
   Drains(FrontParts parts, Sessions sessions) {
     this.parts = parts;
@@ -50,6 +56,7 @@ final class Drains {
               review();
               return completedFuture(done);
             });
+    catchUp();
     parts.loop().execute(this::keepReviewing);
   }
 
@@ -99,7 +106,40 @@ final class Drains {
 
   private void keepReviewing() {
     review();
+    if (!catchingUp && hearsNoPartition()) {
+      catchUp();
+    }
     parts.loop().schedule(REVIEW_MS, this::keepReviewing);
+  }
+
+  /**
+   * A server that was down or cut off may have missed a drain, so it grants nothing until it has
+   * asked. If only the directory is out of reach, the other servers' pulses have told it by then.
+   */
+  private void catchUp() {
+    if (!catchingUp) {
+      catchingUp = true;
+      sessions.holdGrants(true);
+    }
+    boolean wasCutOff = hearsNoPartition();
+    Calls.whenDone(
+        Settings.refresh(parts),
+        _ -> caughtUp(),
+        _ ->
+            parts
+                .loop()
+                .schedule(
+                    RETRY_MS, wasCutOff || hearsNoPartition() ? this::catchUp : this::caughtUp));
+  }
+
+  private void caughtUp() {
+    review();
+    catchingUp = false;
+    sessions.holdGrants(false);
+  }
+
+  private boolean hearsNoPartition() {
+    return IntStream.range(0, parts.partitions().count()).allMatch(parts.board()::isStalled);
   }
 
   private void review() {
@@ -116,16 +156,23 @@ final class Drains {
     if (!now.equals(inForce)) {
       inForce = now;
       sessions.all().forEach(this::apply);
+      sessions.setDrained(hello -> orderFor(hello) != Order.ORDER_RESUME);
     }
   }
 
   /** Gives a session the order that the drains call for. */
   void apply(Session session) {
-    Order order = stronger(Order.ORDER_RESUME, byName(session.hello().getWorker()));
-    for (var label : session.hello().getLabelsMap().entrySet()) {
+    session.order(orderFor(session.hello()));
+  }
+
+  /** The key "name" matches a machine's name, as it does where machines are counted. */
+  private Order orderFor(Hello hello) {
+    Order order = stronger(Order.ORDER_RESUME, byName(hello.getWorker()));
+    order = stronger(order, byLabel("name=" + hello.getWorker()));
+    for (var label : hello.getLabelsMap().entrySet()) {
       order = stronger(order, byLabel(label.getKey() + "=" + label.getValue()));
     }
-    session.order(order);
+    return order;
   }
 
   private Order stronger(Order order, String key) {

@@ -68,7 +68,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
         new Recent<>(
             parts.loop(),
             sessions,
-            request -> Headcount.of(parts.cluster().self(), sessions.alive(), request));
+            request -> Headcount.of(parts.cluster().self(), sessions, request));
     headcounts = new Survey<>(parts, "fleet", FleetRequest.parser(), Fleet.parser(), headcount);
     drains = new Drains(parts, sessions);
     groups = new Groups(parts, sessions);
@@ -232,7 +232,13 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
                     .mergeFrom(Headcount.merge(results.answers().values(), request).build())
                     .addAllSilentServers(results.silent())
                     .setMachineHours(historian.latest().getMachineHours())
+                    .setUnaccounted(
+                        fleet.getUnaccounted() && (fleet.getIncomplete() || anyJobRuns()))
                     .build());
+  }
+
+  private boolean anyJobRuns() {
+    return parts.board().queues().stream().anyMatch(queue -> queue.running() > 0);
   }
 
   /** Calls that share a scope have the same first step, so a conflict comes before any change. */

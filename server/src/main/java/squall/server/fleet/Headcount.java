@@ -16,6 +16,7 @@ import squall.api.Hello;
 import squall.api.Limits;
 import squall.api.Machine;
 import squall.server.lease.Session;
+import squall.server.lease.Sessions;
 
 /** Counts one server's machines, and adds up the counts of all. */
 final class Headcount {
@@ -32,8 +33,9 @@ final class Headcount {
 
   private Headcount() {}
 
-  static Fleet of(String server, Stream<Session> alive, FleetRequest request) {
-    List<Session> chosen = alive.filter(s -> matches(s.hello(), request.getLabelsMap())).toList();
+  static Fleet of(String server, Sessions sessions, FleetRequest request) {
+    List<Session> chosen =
+        sessions.alive().filter(s -> matches(s.hello(), request.getLabelsMap())).toList();
     Map<String, FleetCounts.Builder> byLabel = new TreeMap<>();
     Map<String, Integer> byVersion = new TreeMap<>();
     for (Session session : chosen) {
@@ -45,13 +47,16 @@ final class Headcount {
     }
     Stream<Machine> machines =
         request.getMachines() == 0 ? Stream.of() : chosen.stream().map(s -> machine(server, s));
-    FleetCounts.Builder total = total(chosen.stream()).toBuilder();
+    FleetCounts.Builder total =
+        total(chosen.stream()).toBuilder()
+            .setSafeToStop((int) chosen.stream().filter(Session::isSafeToStop).count());
     for (Session session : chosen) {
       addResources(
           total, session.hello().getResourcesMap(), session.status().getBusyResourcesMap());
     }
     return fleet(total.build(), byLabel, machines, request)
         .putAllByVersion(commonest(byVersion))
+        .setUnaccounted(sessions.mayMiss(hello -> matches(hello, request.getLabelsMap())))
         .build();
   }
 
@@ -70,7 +75,9 @@ final class Headcount {
     for (Fleet part : parts) {
       addResources(total, part.getTotal().getResourcesMap(), part.getTotal().getBusyResourcesMap());
     }
-    return fleet(total.build(), byLabel, machines, request).putAllByVersion(commonest(byVersion));
+    return fleet(total.build(), byLabel, machines, request)
+        .putAllByVersion(commonest(byVersion))
+        .setUnaccounted(parts.stream().anyMatch(Fleet::getUnaccounted));
   }
 
   private static Map<String, Integer> commonest(Map<String, Integer> machines) {
@@ -136,7 +143,8 @@ final class Headcount {
         .setSlots(sum.getSlots() + more.getSlots())
         .setBusySlots(sum.getBusySlots() + more.getBusySlots())
         .setQuarantined(sum.getQuarantined() + more.getQuarantined())
-        .setDraining(sum.getDraining() + more.getDraining());
+        .setDraining(sum.getDraining() + more.getDraining())
+        .setSafeToStop(sum.getSafeToStop() + more.getSafeToStop());
   }
 
   private static void addResources(

@@ -3,6 +3,7 @@ package squall.server.fleet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -15,6 +16,7 @@ import squall.api.RetireRequest;
 import squall.server.FrontParts;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
+import squall.server.proto.RetirePart;
 
 /**
  * Has idle workers exit, so that their machines can be removed. A grant may be on its way to one
@@ -34,7 +36,7 @@ final class Retirements {
   private final FrontParts parts;
   private final Sessions sessions;
   private final Consumer<Session> restore;
-  private final Survey<RetireRequest, RetireReply> survey;
+  private final Survey<RetireRequest, RetirePart> survey;
 
   /** Since when each has been drained or told to leave. */
   private final Map<Session, Long> retiring = new LinkedHashMap<>();
@@ -48,22 +50,22 @@ final class Retirements {
     this.sessions = sessions;
     this.restore = restore;
     survey =
-        new Survey<>(
-            parts, "retire", RetireRequest.parser(), RetireReply.parser(), this::retireOwn);
+        new Survey<>(parts, "retire", RetireRequest.parser(), RetirePart.parser(), this::retireOwn);
   }
 
   CompletableFuture<RetireReply> retire(RetireRequest request) {
-    return survey
-        .ask(request)
-        .thenApply(
-            results ->
-                RetireReply.newBuilder()
-                    .addAllLeft(
-                        results.answers().values().stream()
-                            .flatMap(answer -> answer.getLeftList().stream())
-                            .distinct()
-                            .toList())
-                    .build());
+    return survey.ask(request).thenApply(this::merge);
+  }
+
+  /** A name that left one server may be back at another, or at one that is slow to say so. */
+  private RetireReply merge(Survey.Results<RetirePart> results) {
+    Set<String> gone = new LinkedHashSet<>();
+    if (parts.cluster().members().stream()
+        .noneMatch(member -> member.reachable() && results.silent().contains(member.name()))) {
+      results.answers().values().forEach(part -> gone.addAll(part.getLeftList()));
+      results.answers().values().forEach(part -> part.getPresentList().forEach(gone::remove));
+    }
+    return RetireReply.newBuilder().addAllLeft(gone).build();
   }
 
   /** A worker that is back has not left. */
@@ -71,7 +73,7 @@ final class Retirements {
     left.remove(session.hello().getWorker());
   }
 
-  private CompletableFuture<RetireReply> retireOwn(RetireRequest request) {
+  private CompletableFuture<RetirePart> retireOwn(RetireRequest request) {
     Set<String> names = Set.copyOf(request.getMachinesList());
     boolean wasAtRest = retiring.isEmpty();
     sessions
@@ -89,7 +91,14 @@ final class Retirements {
     }
     forgetOld();
     List<String> gone = request.getMachinesList().stream().filter(left::containsKey).toList();
-    return completedFuture(RetireReply.newBuilder().addAllLeft(gone).build());
+    List<String> present =
+        sessions
+            .all()
+            .map(it -> it.hello().getWorker())
+            .filter(names::contains)
+            .distinct()
+            .toList();
+    return completedFuture(RetirePart.newBuilder().addAllLeft(gone).addAllPresent(present).build());
   }
 
   private void review() {

@@ -25,6 +25,8 @@ final class Acquisition implements Pull.Taker {
   private static final int MAX_BYTES = Limits.PAGE_BYTES - (64 << 10);
 
   private final FrontParts parts;
+  private final Sessions sessions;
+  private final Hello room;
   private final Dispatcher dispatcher;
   private final Reports reports;
   private final Pull pull;
@@ -34,10 +36,12 @@ final class Acquisition implements Pull.Taker {
   private boolean waitIsOver;
   private long bytes;
 
-  Acquisition(FrontParts parts, Dispatcher dispatcher, Reports reports, Hello room) {
+  Acquisition(FrontParts parts, Sessions sessions, Hello room) {
     this.parts = parts;
-    this.dispatcher = dispatcher;
-    this.reports = reports;
+    this.sessions = sessions;
+    this.room = room;
+    dispatcher = sessions.dispatcher;
+    reports = sessions.reports;
     pull = Pull.oneOff(room, this);
   }
 
@@ -82,7 +86,9 @@ final class Acquisition implements Pull.Taker {
     if (leases.getLeasesCount() == 0 && waitIsOver && shortage != null) {
       reply.completeExceptionally(parts.memory().refusal(shortage));
     }
-    if (leases.getLeasesCount() == 0 && waitIsOver && parts.board().anyStalled()) {
+    if (leases.getLeasesCount() == 0
+        && waitIsOver
+        && (parts.board().anyStalled() || dispatcher.isHeld())) {
       reply.completeExceptionally(
           Refusal.Kind.UNAVAILABLE.because(
               "No job was leased, but a partition that may have some did not answer. Ask again."));
@@ -97,13 +103,22 @@ final class Acquisition implements Pull.Taker {
     var _ = parts.hints().refresh().thenRun(this::look);
   }
 
-  private void look() {
-    if (!reply.isDone() && bytes < ENOUGH_BYTES) {
+  /** Asks for jobs, or stops asking, as drains now allow. */
+  void look() {
+    if (reply.isDone() || bytes >= ENOUGH_BYTES) {
+      return;
+    }
+    sessions.acquisitions.add(this);
+    if (!sessions.isDrained(room)) {
       dispatcher.open(pull, Long.MAX_VALUE);
+    } else {
+      dispatcher.close(pull);
+      settled();
     }
   }
 
   private void finish() {
+    sessions.acquisitions.remove(this);
     dispatcher.close(pull);
     if (timer != null) {
       timer.cancel();

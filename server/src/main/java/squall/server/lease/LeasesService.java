@@ -47,8 +47,7 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
           if (request.getSlots() == 0) {
             return () -> CompletableFuture.completedFuture(LeaseReply.getDefaultInstance());
           }
-          var call =
-              new Acquisition(parts, sessions.dispatcher, sessions.reports, Hellos.of(request));
+          var call = new Acquisition(parts, sessions, Hellos.of(request));
           if (caller instanceof ServerCallStreamObserver<LeaseReply> cancellable) {
             cancellable.setOnCancelHandler(() -> parts.loop().execute(call::abandon));
           }

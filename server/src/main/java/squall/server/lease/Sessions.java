@@ -1,16 +1,21 @@
 package squall.server.lease;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import squall.api.Hello;
 import squall.api.Order;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.Thresholds;
+import squall.server.board.Board;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Dispatcher;
 import squall.server.route.Partitions;
@@ -51,11 +56,17 @@ public final class Sessions {
   /** Of the statuses that sessions keep. They may take as much as the inbox. */
   long statusBytes;
 
+  /** The single calls that wait for jobs. */
+  final Set<Acquisition> acquisitions = new LinkedHashSet<>();
+
   private final Partitions partitions;
+  private final Board board;
+  private final Absentees absentees;
   private final int leaseMs;
   private final Thresholds thresholds;
   private final Map<Long, Session> open = new LinkedHashMap<>();
   private Consumer<Session> onJoin = _ -> {};
+  private Predicate<Hello> drained = _ -> false;
   private volatile int count;
   private int slowSweeps;
   private long overloadedUntilMs = Long.MIN_VALUE;
@@ -70,6 +81,8 @@ public final class Sessions {
     partitions = parts.partitions();
     mailbox = new Mailbox(loop, partitions);
     leaseMs = parts.config().leaseMs();
+    board = parts.board();
+    absentees = new Absentees(loop, leaseMs);
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size);
@@ -89,6 +102,33 @@ public final class Sessions {
   /** Is shown each session before it can be given any job. */
   public void onJoin(Consumer<Session> listener) {
     onJoin = listener;
+  }
+
+  /** Says which workers' single calls get no job. Streams are given orders instead. */
+  public void setDrained(Predicate<Hello> drained) {
+    this.drained = drained;
+    List.copyOf(acquisitions).forEach(Acquisition::look);
+  }
+
+  boolean isDrained(Hello hello) {
+    return drained.test(hello);
+  }
+
+  /** Gives no worker a job, for as long as this server cannot tell which are drained. */
+  public void holdGrants(boolean held) {
+    dispatcher.hold(held);
+    if (!held) {
+      open.values().forEach(Session::updatePull);
+      List.copyOf(acquisitions).forEach(Acquisition::look);
+    }
+  }
+
+  /** Whether such a worker may hold leases, though it is not among those {@link #alive}. */
+  public boolean mayMiss(Predicate<Hello> wanted) {
+    long nowMs = loop.nowMs();
+    return absentees.mayInclude(wanted)
+        || all()
+            .anyMatch(it -> !it.isAlive(nowMs) && !it.isSafeToStop() && wanted.test(it.hello()));
   }
 
   void add(Session session) {
@@ -111,6 +151,9 @@ public final class Sessions {
     count = open.size();
     slots -= session.hello().getSlots();
     noteGone(session);
+    if (!session.isSafeToStop()) {
+      absentees.add(session.hello(), session.heardMs);
+    }
   }
 
   private void noteGone(Session session) {
@@ -192,6 +235,10 @@ public final class Sessions {
     slowSweeps = partitions.wasBehindWithin(SWEEP_MS) ? slowSweeps + 1 : 0;
     if (slowSweeps >= SLOW_SWEEPS_IN_OVERLOAD) {
       overloadedUntilMs = loop.nowMs() + leaseMs;
+    }
+    absentees.forgetOld();
+    if (board.anyStalled()) {
+      absentees.suspectAnyone();
     }
     long silentSinceMs = loop.nowMs() - leaseMs;
     long nowMs = loop.nowMs();

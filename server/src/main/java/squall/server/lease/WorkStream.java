@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.api.Preemptible;
 import squall.api.Report;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
@@ -27,6 +28,9 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
 
   /** A running job's output, with room for bytes that were replaced as not being UTF-8. */
   private static final int TAIL_BYTES = 4 * Limits.OUTPUT_BYTES;
+
+  /** The priorities that a worker may offer for preemption. Weighing them takes their square. */
+  private static final int MAX_PREEMPTIBLE = 64;
 
   private final Sessions sessions;
   private final StreamObserver<ServerMessage> worker;
@@ -124,13 +128,14 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
             : null;
     List<Runnable> reports = new ArrayList<>(message.getReportsCount());
     message.getReportsList().forEach(report -> reports.add(check(report, to)));
+    WorkerMessage kept = withFewPreemptible(message);
     long weight = ITEM_BYTES * items(message) + message.getSerializedSize();
     boolean keepingUp = sessions.inboxBytes.addAndGet(weight) < sessions.inboxLimitBytes;
     sessions.mailbox.execute(
         () -> {
           sessions.inboxBytes.addAndGet(-weight);
           reports.forEach(Runnable::run);
-          to.hear(message, renewal);
+          to.hear(kept, renewal);
           if (!keepingUp) {
             readOn();
           }
@@ -138,6 +143,19 @@ final class WorkStream implements StreamObserver<WorkerMessage> {
     if (keepingUp) {
       readOn();
     }
+  }
+
+  private static WorkerMessage withFewPreemptible(WorkerMessage message) {
+    List<Preemptible> levels = message.getStatus().getPreemptibleList();
+    if (levels.size() <= MAX_PREEMPTIBLE) {
+      return message;
+    }
+    WorkerMessage.Builder fewer = message.toBuilder();
+    fewer
+        .getStatusBuilder()
+        .clearPreemptible()
+        .addAllPreemptible(levels.subList(0, MAX_PREEMPTIBLE));
+    return fewer.build();
   }
 
   /** Returns what the loop is to do with a report. */

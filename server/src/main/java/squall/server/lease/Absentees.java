@@ -1,0 +1,57 @@
+package squall.server.lease;
+
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+import squall.api.Hello;
+import squall.platform.Loop;
+
+/**
+ * The workers that may hold leases with no stream to show for them. A lease outlasts its stream, so
+ * a worker that is absent has not left until its leases would have run out. The front's loop owns
+ * it.
+ */
+final class Absentees {
+  private static final int MAX_BYTES = 1 << 20;
+
+  private record Absent(Hello hello, long untilMs) {}
+
+  private final Loop loop;
+  private final long lastsMs;
+  private final ArrayDeque<Absent> known = new ArrayDeque<>();
+  private long bytes;
+  private long anyoneUntilMs;
+
+  /** A server that starts knows nothing of the workers that it had before. */
+  Absentees(Loop loop, int leaseMs) {
+    this.loop = loop;
+    // The lease clock loses some time in an election.
+    lastsMs = leaseMs + Math.min(leaseMs / 2, 5_000L);
+    suspectAnyone();
+  }
+
+  /** Also for while leases do not run out, as when a partition has no leader. */
+  void suspectAnyone() {
+    anyoneUntilMs = loop.nowMs() + lastsMs;
+  }
+
+  void add(Hello hello, long heardMs) {
+    if (bytes + hello.getSerializedSize() > MAX_BYTES) {
+      suspectAnyone();
+    } else {
+      bytes += hello.getSerializedSize();
+      known.add(new Absent(hello, heardMs + lastsMs));
+    }
+  }
+
+  void forgetOld() {
+    while (!known.isEmpty() && known.getFirst().untilMs() < loop.nowMs()) {
+      bytes -= known.remove().hello().getSerializedSize();
+    }
+  }
+
+  boolean mayInclude(Predicate<Hello> wanted) {
+    long nowMs = loop.nowMs();
+    return nowMs <= anyoneUntilMs
+        || known.stream().anyMatch(it -> nowMs <= it.untilMs() && wanted.test(it.hello()));
+  }
+}
