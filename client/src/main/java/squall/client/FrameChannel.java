@@ -93,8 +93,12 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     onLoop(
         () -> {
           closed = true;
-          if (connection != null) {
-            connection.fail(Status.UNAVAILABLE.withDescription("The channel is closed."));
+          Connection open = connection;
+          if (open != null) {
+            if (open.flushDue) {
+              open.flush();
+            }
+            open.fail(Status.UNAVAILABLE.withDescription("The channel is closed."));
           }
         });
   }

@@ -148,6 +148,10 @@ public final class Worker {
     if (!claims.isEmpty()) {
       idle.clear();
     } else if (departure.isAnnounced() && (quiet || !connection.isOpen())) {
+      if (quiet) {
+        // Or its server could not tell this from a broken stream, whose leases live on.
+        connection.send(WorkerMessage.newBuilder().setStatus(status()).build(), 0);
+      }
       exit(new Exit.Left());
     } else if (settings.idleExit().isPositive() && !departure.isAnnounced()) {
       idle.setUnlessSet(settings.idleExit().toMillis());
