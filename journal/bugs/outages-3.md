@@ -5,8 +5,7 @@ secret. Revoke was told that there is none.
 
 The clients now draw the secret, and it serves as the key: the directory keeps a receipt with a hash of it. A repeat gets the same
 token, and a late copy brings no revoked token back, which comparing hashes in the table alone would allow. No secret is stored,
-and nothing is overwritten by name. Revoking a token and adding or removing a server take a `key`. `cluster add` keeps the new
-server's folder if the outcome is unknown.
+and nothing is overwritten by name. Revoking a token and adding or removing a server take a `key`.
 
 Test: `AdminOnceTest`. Cost: `CreateToken` used to ignore a `secret` in its request, and now uses it, so an admin who sends one
 must draw it at random.

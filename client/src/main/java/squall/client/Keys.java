@@ -3,7 +3,10 @@ package squall.client;
 import java.security.SecureRandom;
 import java.util.Base64;
 import squall.api.ActRequest;
+import squall.api.AddServerRequest;
+import squall.api.RemoveServerRequest;
 import squall.api.RerunRequest;
+import squall.api.RevokeTokenRequest;
 import squall.api.Secrets;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
@@ -51,6 +54,15 @@ public final class Keys {
     }
     if (request instanceof SetPoolRequest pool && pool.getKey().isEmpty()) {
       return (Q) pool.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof AddServerRequest add && add.getKey().isEmpty()) {
+      return (Q) add.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof RemoveServerRequest remove && remove.getKey().isEmpty()) {
+      return (Q) remove.toBuilder().setKey(random()).build();
+    }
+    if (request instanceof RevokeTokenRequest revoke && revoke.getKey().isEmpty()) {
+      return (Q) revoke.toBuilder().setKey(random()).build();
     }
     if (request instanceof Token token && token.getSecret().isEmpty()) {
       return (Q) token.toBuilder().setSecret(Secrets.draw()).build();

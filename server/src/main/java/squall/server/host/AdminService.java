@@ -26,6 +26,7 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.BackupAnswer;
 import squall.replication.Node;
+import squall.replication.Receipt;
 import squall.replication.Server;
 import squall.replication.Waiver;
 import squall.server.call.Caller;
@@ -73,8 +74,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         caller,
         () -> {
           Server server = checked(request);
+          Receipt receipt = Stamp.of("add server", request.getKey(), request).receipt();
           return () ->
-              changeServers(done -> node.addServer(server, loop, done))
+              changeServers(done -> node.addServer(server, receipt, loop, done))
                   .thenApply(_ -> logged(by, "added server " + server.name()));
         });
   }
@@ -84,13 +86,18 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     String by = callerName();
     String deed =
         (request.getLost() ? "declared lost server " : "removed server ") + request.getName();
-    Calls.answerOnLoop(
+    Calls.answer(
         loop,
         caller,
-        () ->
-            changeServers(
-                    done -> node.removeServer(request.getName(), request.getLost(), loop, done))
-                .thenApply(_ -> logged(by, deed)));
+        () -> {
+          Receipt receipt = Stamp.of("remove server", request.getKey(), request).receipt();
+          return () ->
+              changeServers(
+                      done ->
+                          node.removeServer(
+                              request.getName(), request.getLost(), receipt, loop, done))
+                  .thenApply(_ -> logged(by, deed));
+        });
   }
 
   @Override
@@ -171,7 +178,10 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         caller,
         () ->
             tokens
-                .change(editor, Stamp.NONE, table -> table.without(request.getName()))
+                .change(
+                    editor,
+                    Stamp.of("revoke token", request.getKey(), request),
+                    table -> table.without(request.getName()))
                 .thenApply(_ -> logged(by, "revoked token " + request.getName())));
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import squall.api.AddServerRequest;
 import squall.api.Done;
 import squall.api.ListTokensReply;
 import squall.api.ListTokensRequest;
@@ -76,5 +77,26 @@ class AdminOnceTest {
     assertThat(codeOf("RevokeToken", RevokeTokenRequest.newBuilder().setName("ci")))
         .isEqualTo(Status.Code.UNAUTHENTICATED);
     assertThat(names()).containsExactly("admin", "ci");
+  }
+
+  @Test
+  void aLateCopyOfRevokeSucceedsAndSparesANewTokenOfThatName() {
+    server.call("CreateToken", token("ci"), Token.class);
+    var revoke = RevokeTokenRequest.newBuilder().setName("ci").setKey("k");
+    server.call("RevokeToken", revoke, Done.class);
+    server.call("RevokeToken", revoke, Done.class);
+    server.call("CreateToken", token("ci"), Token.class);
+    server.call("RevokeToken", revoke, Done.class);
+
+    assertThat(names()).contains("ci");
+  }
+
+  @Test
+  void aRepeatOfAddServerGetsTheFirstAnswer() {
+    var add = AddServerRequest.newBuilder().setName("b").setUrl("http://b:2").setPeerAddress("b:1");
+    server.call("AddServer", add.setKey("k"), Done.class);
+
+    assertThat(codeOf("AddServer", add)).isEqualTo(Status.Code.OK);
+    assertThat(codeOf("AddServer", add.setKey("other"))).isEqualTo(Status.Code.FAILED_PRECONDITION);
   }
 }

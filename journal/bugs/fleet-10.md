@@ -1,0 +1,7 @@
+# fleet-10: `Retire` named a busy machine as having left
+
+A server forgot that a name had left only if it came back to that server. Each server now also names those that are connected to
+it, and the answer leaves them out. If a server within reach does not answer, none is named, and the caller repeats the call as
+usual.
+
+Test: `DrainsTest.aRetiredMachine…`. The new field between servers is part of peer protocol 4.
