@@ -21,9 +21,7 @@ final class FrameWriter {
   /** Appends and syncs one frame. After a failure the same records may be written again. */
   List<Place> write(Segment segment, List<LogRecord> records, long nowMs) throws IOException {
     int length = records.stream().mapToInt(LogRecord::sizeOnDisk).sum();
-    position = segment.length();
-    buffer.clear().putInt(Segment.FRAME_MAGIC).putInt(length);
-    buffer.putInt(segment.frameChecksum(position, length));
+    begin(segment, length);
     List<Place> places = new ArrayList<>(records.size());
     for (LogRecord record : records) {
       places.add(new Place(segment, position + buffer.position(), record.body().size()));
@@ -33,6 +31,18 @@ final class FrameWriter {
     segment.file.sync();
     segment.grow(Segment.FRAME_HEADER_BYTES + (long) length, records.size(), nowMs);
     return places;
+  }
+
+  /** Puts an empty frame after the last, with no sync. The next frame is written over it. */
+  void seal(Segment segment) throws IOException {
+    begin(segment, 0);
+    drain(segment);
+  }
+
+  private void begin(Segment segment, int length) {
+    position = segment.length();
+    buffer.clear().putInt(Segment.FRAME_MAGIC).putInt(length);
+    buffer.putInt(segment.frameChecksum(position, length));
   }
 
   private void put(Segment segment, LogRecord record) throws IOException {

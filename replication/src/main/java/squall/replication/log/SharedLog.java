@@ -54,6 +54,10 @@ public final class SharedLog {
 
   private volatile ImmutableList<Segment> segments = ImmutableList.of();
   private volatile @Nullable String failure;
+
+  /** An empty frame, or part of one, may lie beyond the last segment's length. */
+  private boolean sealed;
+
   private Disk.@Nullable File deleted;
 
   public SharedLog(Disk disk, Loop diskLoop, long segmentBytes) {
@@ -201,6 +205,18 @@ public final class SharedLog {
     scheduled.set(false);
     if (!queue.isEmpty()) {
       wake();
+    } else if (!records.isEmpty()) {
+      seal();
+    }
+  }
+
+  /** A bad last frame passes for a torn write, so one that is synced should not stay the last. */
+  private void seal() {
+    sealed = true;
+    try {
+      writer.seal(segments.getLast());
+    } catch (IOException e) {
+      LOG.debug("The log's last frame cannot be sealed.", e);
     }
   }
 
@@ -211,6 +227,7 @@ public final class SharedLog {
     Segment segment = segments.getLast();
     long before = segment.length();
     List<Place> places = writer.write(segment, records, loop.nowMs());
+    sealed = false;
     records.forEach(this::noteTerm);
     bytesWritten.add(segment.length() - before);
     syncs.increment();
@@ -220,6 +237,11 @@ public final class SharedLog {
   /** It gets its name only once its header is synced, so a bad header is always damage. */
   private void startSegment() throws IOException {
     List<Segment> before = segments;
+    if (sealed) {
+      // A finished segment must end with a whole frame, where the next one's header says.
+      writer.write(before.getLast(), List.of(), loop.nowMs());
+      sealed = false;
+    }
     long number = before.isEmpty() ? 1 : before.getLast().number() + 1;
     Segment segment = new Segment(number, loop.random().nextLong(), disk.open(UNFINISHED));
     try {

@@ -20,8 +20,6 @@ import squall.replication.log.Segment.Place;
 
 class SharedLogTest {
   private static final int BODY_BYTES = 40;
-  private static final int FRAME_BYTES =
-      Segment.FRAME_HEADER_BYTES + LogRecord.OVERHEAD_BYTES + BODY_BYTES;
 
   private final World world = new World(1);
   private final Host host = world.addHost("a");
@@ -57,7 +55,7 @@ class SharedLogTest {
   }
 
   @Test
-  void aFlippedBitAnywhereIsDamageExceptInTheLastFrameWhichIsTrimmed() throws IOException {
+  void aFlippedBitAnywhereIsDamageExceptInTheEmptyFrameThatFollowsTheLast() throws IOException {
     writeOneByOne(12);
     SimDisk.Backup whole = disk.backup();
     List<String> names = disk.fileNames();
@@ -66,9 +64,9 @@ class SharedLogTest {
       long size = disk.size(name);
       for (long at = 0; at < size; at++) {
         disk.flipBit(name, at);
-        if (name.equals(names.getLast()) && at >= size - FRAME_BYTES) {
+        if (name.equals(names.getLast()) && at >= size - Segment.FRAME_HEADER_BYTES) {
           reopen();
-          assertThat(found).hasSize(11);
+          assertThat(found).hasSize(12);
         } else {
           assertThatThrownBy(this::reopen)
               .isInstanceOf(DamageException.class)
