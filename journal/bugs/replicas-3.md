@@ -15,3 +15,5 @@ Tests: `OldDisksTest`, `SharedLogTest`. [The model's results](../restart-rule.md
 
 Cost: a deliberate restore of a data folder with no reboot needs the override. A log that goes idle makes one more write of 12 bytes. A damaged last frame now costs a rebuild, or with one copy a restore. A log file that is deleted
 whole, or most disks put back, still pass unseen if the machines reboot before the next start.
+
+The script that first showed it requires the last submission to be in the last frame, which the empty frame makes untrue. `SharedLogTest` flips every bit of the log in its place.
