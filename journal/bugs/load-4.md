@@ -9,4 +9,5 @@ connections, and at least 100 each. Only a connection that uses up its ration is
 
 **Test.** `LoadSheddingTest.aReaderThatWasPausedIsAnsweredOrRefusedThoughSubmissionsKeepWaiting`.
 
-**Cost.** Up to about 4,000 more refusals a second on each loop in a storm of reads, each about a third of a read.
+**Cost.** Up to about 4,000 more refusals a second on each loop in a storm of reads, each about a third of a read. A small `poll-storm.toml`, run twice beside the release on a crowded machine, answered about 16% fewer reads and refused about 9% more,
+with submissions' p99 at 195 and 116 ms against 177 and 100. No lease was lost. `release-day.toml` was not run again.
