@@ -1,0 +1,8 @@
+Open. Where the system refuses namespaces, a job of the worker's own user can read the worker's token file.
+
+It was shown with Docker's default capabilities, in `faults/test_worker_tokens.py`. The worker says so as it starts, and `docs/security.md` gives the way out:
+with `--job-user` the same job is denied, which that file also tests.
+
+Nothing but a namespace or another user keeps a process from its own user's file; [confinement.md](../confinement.md) says why Landlock does not serve.
+So the only fix is to refuse to start. That would stop every worker in a default container or on Ubuntu 24.04 that follows the manual, `squall up` included,
+on the day of an upgrade, and was not done.
