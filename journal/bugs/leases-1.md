@@ -4,9 +4,12 @@
 
 **Cause.** `Judge` hands quick failures back as `MACHINE_IN_DOUBT`, which uses no retry and marks nothing, even when the machine is never found bad.
 
-**Fix.** `Doubts` remembers what this process handed back. If such a job passes here, its failures count. Where `--retries` cover them, the result carries the new `failed_before`, and
+**Fix.** `Doubts` remembers what this process handed back. If such a job passes here, that counts as one failure. Where `--retries` cover it, the result carries the new `failed_before`, and
 the pass is flaky. Otherwise the worker reports the earlier failure as the result. The provisional result of a finally script follows the same rule. A machine that fails
 a job during its quarantine is shown to be bad, and forgets its doubts, so its victims pass cleanly once it is mended.
+
+**What failed.** The first version charged a retry for each hand-back. A machine whose mount came up 40 s late, on a full fleet, then failed 20 sound jobs even with three retries. Now they count as one. And if some job failed
+twice here with no success between, that is taken for an outage: the passes stand, and are flaky. After an outage that is over within one round, jobs with no retries do fail, as they would with no guard at all.
 
 **Tests.** `BadMachineTest.failuresCountAfterAll…` and `theVictimsOfAMachine…`; `LeasesTest.aPassIsFlakyIf…`.
 

@@ -9,4 +9,4 @@ Forgiving every loss that its holder outlived was ruled out, as a job that stall
 
 **Tests.** `LossesTest`.
 
-**Cost.** A job that kills a few machines with fixed names may kill each several times before one has seen six.
+**Cost.** A worker that is restarted under the same name after six stalls cannot tell that from six reboots, and fails the job. A job that kills a few machines with fixed names may kill each several times before one has seen six.

@@ -7,6 +7,8 @@
 **Fix.** `Probation`: a quarantined machine tries up to three jobs, 5 s apart. One of its victims' sweep that passes, or runs for 5 s, ends the quarantine. Trying all through the quarantine was ruled out, as a broken
 machine would then never be idle long enough to exit.
 
+A first version counted only tries that failed at once, so a quarantined machine ran other sweeps' jobs without end. Every try now counts.
+
 **Tests.** `BadMachineTest.aMachineWhoseTroubleIsOver…` and `aBrokenMachineTriesOnlyAFewJobs…`.
 
 **Cost.** A broken machine hands back three more jobs, and exits 10 s later.

@@ -31,6 +31,9 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
   /** What it says of itself, besides its load. */
   public final WorkerStatus.Builder status = WorkerStatus.newBuilder();
 
+  /** Its jobs stopped being movable just after it said that they were. */
+  public boolean lingers;
+
   private final Hello hello;
   private final Loop loop;
   private final StreamObserver<WorkerMessage> server;
@@ -97,7 +100,7 @@ public final class ToyMachine implements StreamObserver<ServerMessage> {
         send(WorkerMessage.newBuilder());
       }
     }
-    if (order == Order.ORDER_LEAVE) {
+    if (order == Order.ORDER_LEAVE && !(message.getWhenMovable() && lingers)) {
       leave();
     }
   }

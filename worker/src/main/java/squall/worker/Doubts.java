@@ -11,7 +11,7 @@ import squall.api.Outcome;
 
 /**
  * The failures that this machine has handed back in doubt of itself. If such a job comes back and
- * passes here, the machine was not at fault, and the failures count after all.
+ * passes here, the machine was not at fault, and the failure counts after all.
  */
 final class Doubts {
   private static final int REMEMBERED = 10_000;
@@ -24,33 +24,43 @@ final class Doubts {
    * What a pass of one lease is worth.
    *
    * @param failure how the job last failed here
-   * @param retried its retries cover its failures, so the pass stands and is flaky
+   * @param stands a pass stands, as a flaky one
    */
-  record Charge(Ending failure, boolean retried, List<Integer> skipOn) {
+  record Charge(Ending failure, boolean stands, List<Integer> skipOn) {
     /** What to record of an attempt that ended so. */
     Ending on(Ending ending) {
       boolean passed =
           ending.succeeded()
               || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
                   && skipOn.contains(ending.exitCode()));
-      return passed && !retried ? failure : ending;
+      return passed && !stands ? failure : ending;
     }
   }
 
   /** Of the last failure it keeps as much as the job's history does. */
-  private record Failures(int times, Ending last) {}
+  private record Doubt(Ending last, Spell spell) {}
 
-  private final SequencedMap<String, Failures> byJob = new LinkedHashMap<>();
+  /** The time between two successes. */
+  private static final class Spell {
+    /** A job failed twice in it, which points to an outage rather than to flaky tests. */
+    boolean lasting;
+  }
+
+  private final SequencedMap<String, Doubt> byJob = new LinkedHashMap<>();
+  private Spell spell = new Spell();
 
   void add(String jobId, Ending failure) {
     String output = Texts.detail(failure.output()) + NOTE;
-    Failures before = byJob.get(jobId);
-    int times = before == null ? 1 : before.times() + 1;
-    byJob.putLast(
-        jobId, new Failures(times, Ending.of(failure.outcome(), failure.exitCode(), output)));
+    Ending brief = Ending.of(failure.outcome(), failure.exitCode(), output);
+    Doubt before = byJob.putLast(jobId, new Doubt(brief, spell));
+    spell.lasting |= before != null && before.spell().equals(spell);
     if (byJob.size() > REMEMBERED) {
       byJob.pollFirstEntry();
     }
+  }
+
+  void onSuccess() {
+    spell = new Spell();
   }
 
   /** The machine has been shown to be at fault. */
@@ -59,15 +69,14 @@ final class Doubts {
   }
 
   @Nullable Charge chargeFor(Lease lease) {
-    Failures here = byJob.get(lease.getJobId());
+    Doubt here = byJob.get(lease.getJobId());
     if (here == null) {
       return null;
     }
     JobSpec spec = lease.getSpec();
-    long failures =
-        here.times() + lease.getAttemptsList().stream().filter(it -> usedARetry(it, spec)).count();
-    return new Charge(
-        here.last(), failures <= spec.getRetries(), List.copyOf(spec.getSkipOnList()));
+    long used = lease.getAttemptsList().stream().filter(it -> usedARetry(it, spec)).count();
+    boolean stands = used < spec.getRetries() || here.spell().lasting;
+    return new Charge(here.last(), stands, List.copyOf(spec.getSkipOnList()));
   }
 
   private static boolean usedARetry(Attempt attempt, JobSpec spec) {

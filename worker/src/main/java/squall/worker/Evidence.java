@@ -18,7 +18,7 @@ record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
   private static final int REACH = 4;
 
   /** Some jobs, counted by state. */
-  record Tally(long queued, long running, long passed, long failed) {
+  record Tally(long queued, long running, long passed, long failed, long cancelled) {
     /** So many jobs must agree before they are believed. */
     private static final int QUORUM = 3;
 
@@ -27,11 +27,17 @@ record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
           count(jobs, JobState.JOB_STATE_QUEUED),
           count(jobs, JobState.JOB_STATE_RUNNING),
           count(jobs, JobState.JOB_STATE_SUCCEEDED),
-          count(jobs, JobState.JOB_STATE_FAILED));
+          count(jobs, JobState.JOB_STATE_FAILED),
+          count(jobs, JobState.JOB_STATE_CANCELLED));
     }
 
     boolean mostlyPassed() {
       return passed >= QUORUM && passed > 2 * failed;
+    }
+
+    /** Nothing more can be learnt from them. */
+    boolean allHaveEnded() {
+      return queued + running == 0 && passed + failed + cancelled > 0;
     }
 
     boolean severalFailed() {

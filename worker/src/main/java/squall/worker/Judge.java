@@ -107,6 +107,7 @@ final class Judge {
 
   void onCommand(Claim claim, Failure.Background job) {
     if (state == State.QUARANTINED) {
+      probation.onTry();
       scheduler.schedule(
           QUICK_MS,
           () -> {
@@ -127,6 +128,7 @@ final class Judge {
 
   void onSuccess(Claim claim, Failure.Background job) {
     onGettingOn(claim, job);
+    doubts.onSuccess();
     provenUntilMs = scheduler.nowMs() + PROVEN_MS;
     pausesInARow = 0;
     reportHeld();
@@ -135,7 +137,6 @@ final class Judge {
   void onFailure(Failure failure) {
     if (state == State.QUARANTINED && probation.isTry(failure.claim()) && isQuick(failure)) {
       handBack(failure);
-      probation.onFailedTry();
       doubts.clear();
     } else if (!mayBeOurFault(failure)) {
       reportPlainly(failure);
@@ -259,7 +260,7 @@ final class Judge {
       excuse(victims);
       pausesInARow = 0;
       enter(State.WORKING);
-    } else if (pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
+    } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
     } else {
       alarm.setIn(HOLD_MS + pausedMs / 8);

@@ -53,7 +53,7 @@ final class Probation {
     return isTry(claim) && families.contains(job.family());
   }
 
-  void onFailedTry() {
+  void onTry() {
     triesLeft--;
     resting = true;
     nextTry.setIn(BETWEEN_TRIES_MS);

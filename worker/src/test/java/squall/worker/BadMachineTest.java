@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobState;
 
 class BadMachineTest {
   private final FakeCluster cluster = new FakeCluster(1);
@@ -113,7 +114,7 @@ class BadMachineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0, false", "1, 1, true", "2, 1, false", "2, 2, true"})
+  @CsvSource({"1, 0, false", "1, 1, true", "2, 0, true", "2, 1, true"})
   void failuresCountAfterAllIfTheJobPassesOnTheMachineThatDoubtedItself(
       int failures, int retries, boolean passes) {
     start(1);
@@ -200,6 +201,55 @@ class BadMachineTest {
 
     assertThat(isQuarantined(unlucky)).isFalse();
     assertThat(unlucky.running()).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 40_000})
+  void anOutageOnTheOnlyFreeMachineMakesJobsFlakyButFailsNone(long outageMs) {
+    start(1);
+    cluster.sweep(4, 3_600_000);
+    time.advance(100);
+    FakeMachine late = start(1).getFirst();
+    late.broken = true;
+    List<FakeJob> jobs = cluster.sweep(20, 1_000);
+    time.advance(outageMs);
+    late.broken = false;
+    time.advance(400_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && job.flaky);
+  }
+
+  @Test
+  void aMachineStopsWaitingForVictimsThatWereCancelled() {
+    start(1);
+    cluster.sweep(4, 3_600_000);
+    time.advance(100);
+    FakeMachine paused = start(1).getFirst();
+    List<FakeJob> victims = failing(10);
+    time.advance(12_000);
+    victims.forEach(job -> job.state = JobState.JOB_STATE_CANCELLED);
+    cluster.sweep(4, 60_000);
+    time.advance(2_000);
+
+    assertThat(paused.running()).isEqualTo(4);
+  }
+
+  @Test
+  void aQuarantinedMachineTriesOnlyAFewJobsOfAnotherSweep() {
+    FakeMachine bad = start(3).getFirst();
+    bad.broken = true;
+    List<FakeJob> first = cluster.sweep(1_000, 1_000);
+    while (!isQuarantined(bad) && time.nowMs() < 60_000) {
+      time.advance(1);
+    }
+    first.forEach(job -> job.state = JobState.JOB_STATE_CANCELLED);
+    time.advance(1_000);
+    bad.broken = false;
+    int before = bad.copies.size();
+    cluster.sweep(1_000, 6_000);
+    time.advance(400_000);
+
+    assertThat(bad.copies).hasSizeBetween(before + 2, before + 3);
   }
 
   @Test

@@ -56,6 +56,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   private boolean owesQuiet;
   private Order standingOrder = Order.ORDER_RESUME;
   private @Nullable Consumer<List<LeaseRef>> onRenewal;
+  private boolean leavesWhenMovable;
   private boolean closed;
 
   Session(Sessions sessions, Hello hello, StreamObserver<ServerMessage> worker) {
@@ -220,9 +221,11 @@ public final class Session implements Pull.Taker, Credits.Asker {
   /** Gives an order unless it already stands. An order to leave or to move is final. */
   public void order(Order order) {
     boolean isFinal = standingOrder == Order.ORDER_LEAVE || standingOrder == Order.ORDER_MOVE;
-    if (order != standingOrder && (!isFinal || order == Order.ORDER_MOVE)) {
+    boolean hastens = leavesWhenMovable && order == Order.ORDER_LEAVE;
+    if (hastens || (order != standingOrder && (!isFinal || order == Order.ORDER_MOVE))) {
       standingOrder = order;
-      answers.soon().setOrder(order);
+      leavesWhenMovable = false;
+      answers.soon().setOrder(order).setWhenMovable(false);
       updatePull();
     }
   }
@@ -236,6 +239,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   public void dismissWhenMovable() {
     if (!closed && standingOrder == Order.ORDER_RESUME) {
       order(Order.ORDER_LEAVE);
+      leavesWhenMovable = true;
       answers.soon().setWhenMovable(true);
     }
   }

@@ -5,9 +5,11 @@ import static squall.server.ToyFleet.job;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
+import squall.api.Drain;
 import squall.api.Selector;
 import squall.api.SetFleetRequest;
 import squall.api.Verb;
@@ -43,6 +45,29 @@ class ConsolidationTest {
     cluster.advance(60_000);
     assertThat(fleet.machines).filteredOn(ToyMachine::isGone).hasSize(1);
     assertThat(fleet.running()).hasSize(2);
+  }
+
+  @Test
+  void aMachineThatLeavesInItsOwnTimeCanStillBeSentAwayAtOnce() {
+    for (int machine = 0; machine < 2; machine++) {
+      fleet.submit(job("q", 3_600_000), 1);
+      fleet.submit(job("filler", 20_000), 7);
+      fleet.add(1, 8);
+    }
+    fleet.machines.forEach(machine -> machine.lingers = true);
+    set(SetFleetRequest.newBuilder().setConsolidate(true));
+    cluster.advance(60_000);
+    assertThat(fleet.machines).noneMatch(ToyMachine::isGone);
+
+    for (String name : List.of("m0", "m1")) {
+      set(SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine(name).setNow(true)));
+    }
+    cluster.advance(5_000);
+    assertThat(fleet.machines).allMatch(ToyMachine::isGone);
+  }
+
+  private void set(SetFleetRequest.Builder settings) {
+    cluster.call(cluster.front(0).fleets()::setFleet, settings.build());
   }
 
   private void act(Verb verb, Selector jobs) {
