@@ -1,7 +1,10 @@
 # gates-17: a repeated `submit --each --key` was refused while disks were short
 
-The clients stage the rows before they submit the sweep, and staging was refused. If the caller chose the key, both clients now
-ask for the sweep all the same. A known key gets its ID. If the answer is that rows are missing, the first refusal stands.
+Clients stage the rows before they submit the sweep, and staging was refused. Before it answers 429, `StageRows` now looks the key
+up. If a submission has used it, the call succeeds and stores nothing, since `SubmitSweep` then gives the first ID, or 409,
+without any rows.
 
-Tests: `SubmissionTest.aSweepThatWasSaved…` and its twin in `test_outcomes.py`. Cost: the ID comes only once the client has given
-up on the rows.
+At first the clients asked for the sweep after the refusal. That gave the ID only once they had given up on the rows, and could
+have made a sweep of rows that another caller had staged under the key.
+
+Test: `SweepTest.aSweepOfRowsThatWasSaved…`. Cost: one read for each refused `StageRows`, which gets 503 if that read fails.

@@ -71,17 +71,6 @@ class OutcomesTest(unittest.TestCase):
         ):
             self.assertEqual(client.call("/v1/actions", DELETE), {"changed": 3})
 
-    def test_a_sweep_that_was_saved_gets_its_id_though_there_is_no_room_for_rows(self) -> None:
-        def disks_are_short(path: str, request: Json) -> tuple[int, Json]:
-            if path == "/v1/rows":
-                return 429, {"message": "The disks are short.", "retryAfterMs": 60_000}
-            return (200, {"id": "s1"}) if request["key"] == "saved" else (400, {"message": "Rows?"})
-
-        with scripted(disks_are_short) as url, Client(url, "token", give_up_after_s=2) as client:
-            self.assertEqual(client.sweep(JOB, rows=[{"a": 1}], key="saved"), "s1")
-            with self.assertRaisesRegex(squall.OverloadedError, "short"):
-                client.sweep(JOB, rows=[{"a": 1}], key="new")
-
     def test_a_forked_child_shares_no_connection_with_its_parent(self) -> None:
         with (
             scripted(lambda _path, request: (200, {"ids": [str(request["from"])]})) as url,

@@ -16,7 +16,6 @@ from ._batcher import Batcher
 from ._calls import Cluster
 from ._json import Json, encode, encode_with, present
 from ._server import Request
-from .errors import InvalidError, OverloadedError
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text
 
@@ -113,16 +112,9 @@ class Client:
             request["indexes"] = indexes_text(array)
             if options.like:
                 rows = _rows.of_indexes(request.pop("indexes"))
-        refusal = None if rows is None else self._stage(rows, request, options)
-        if refusal and not key:
-            raise refusal
-        try:
-            # A repeat of a sweep that was saved needs no rows. A new one is refused without.
-            return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
-        except InvalidError:
-            if refusal:
-                raise refusal from None
-            raise
+        if rows is not None:
+            request["rows"] = self._stage(rows, request, options)
+        return str(self._post("/v1/sweeps", request, _BULK_S)["id"])
 
     def rerun(
         self,
@@ -288,23 +280,17 @@ class Client:
         request = _request("/v1/jobs", encode_with(submission, "jobs", jobs), _QUICK_S)
         return list(self._cluster.call(request)["ids"])
 
-    def _stage(
-        self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions
-    ) -> OverloadedError | None:
-        """Names the rows in `sweep`, and sends them. Returns the refusal if there is no room."""
+    def _stage(self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions) -> Json:
         past = None
         if options.like:
             past = _past_runs.PastRuns(self._earlier_jobs(options.like), options.match)
         with tempfile.TemporaryFile() as file:
-            sweep["rows"] = _rows.spool(rows, file, past)
-            request = {"key": sweep["key"], "options": sweep["options"], "rowSet": sweep["rows"]}
+            row_set = _rows.spool(rows, file, past)
+            request = {"key": sweep["key"], "options": sweep["options"], "rowSet": row_set}
             for offset, chunk in _rows.chunks(file):
                 body = encode_with(request | {"offset": offset}, "rows", chunk)
-                try:
-                    self._cluster.call(_request("/v1/rows", body, _BULK_S))
-                except OverloadedError as refusal:
-                    return refusal
-        return None
+                self._cluster.call(_request("/v1/rows", body, _BULK_S))
+        return row_set
 
     def _earlier_jobs(self, like: str | os.PathLike[str]) -> Iterator[Json]:
         if not isinstance(like, str) or not re.fullmatch(r"s[\w-]+", like) or Path(like).is_file():

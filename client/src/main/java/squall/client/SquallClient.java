@@ -108,24 +108,8 @@ public final class SquallClient implements AutoCloseable {
       draft.getOptionsBuilder().setRowEstimates(true);
     }
     SubmitSweepRequest sweep = Keys.ensure(draft.build());
-    try {
-      RowUpload.stage(this, sweep, rows, progress);
-    } catch (SquallException e) {
-      if (e.code() != Status.Code.RESOURCE_EXHAUSTED || request.getKey().isEmpty()) {
-        throw e;
-      }
-      return submitUnstaged(sweep, e);
-    }
+    RowUpload.stage(this, sweep, rows, progress);
     return submitSweep(sweep);
-  }
-
-  /** A repeat of a sweep that was saved needs no rows. A new one is told that they are missing. */
-  private String submitUnstaged(SubmitSweepRequest sweep, SquallException refusalOfRows) {
-    try {
-      return submitSweep(sweep);
-    } catch (SquallException e) {
-      throw e.code() == Status.Code.INVALID_ARGUMENT ? refusalOfRows : e;
-    }
   }
 
   public CompletableFuture<Job> jobAsync(String id) {

@@ -115,31 +115,6 @@ class SubmissionTest {
   }
 
   @Test
-  void aSweepThatWasSavedGetsItsIdThoughThereIsNoRoomForItsRows() throws IOException {
-    server.on(
-        JobsGrpc.getStageRowsMethod(),
-        request -> {
-          throw FakeServer.overloaded(120_000);
-        });
-    server.on(
-        JobsGrpc.getSubmitSweepMethod(),
-        request -> {
-          if (!request.getKey().equals("saved")) {
-            throw Status.INVALID_ARGUMENT.withDescription("Rows are missing.").asRuntimeException();
-          }
-          return SubmitSweepReply.newBuilder().setId("s1").build();
-        });
-    var sweep = SubmitSweepRequest.newBuilder();
-    try (Rows saved = rows(10, "t");
-        Rows fresh = rows(10, "u")) {
-      assertThat(client.submitSweep(sweep.setKey("saved").build(), saved)).isEqualTo("s1");
-      assertThatExceptionOfType(SquallException.class)
-          .isThrownBy(() -> client.submitSweep(sweep.setKey("new").build(), fresh))
-          .matches(refusal -> refusal.code() == Status.Code.RESOURCE_EXHAUSTED);
-    }
-  }
-
-  @Test
   void digestTellsTablesApart() throws IOException {
     try (Rows one = rows(3, "a");
         Rows same = rows(3, "a");

@@ -305,6 +305,21 @@ class SweepTest {
   }
 
   @Test
+  void aSweepOfRowsThatWasSavedCanBeRepeatedWhileDisksAreShort() {
+    SubmitSweepRequest.Builder sweep =
+        SubmitSweepRequest.newBuilder().setKey("saved").setJob(Desk.job("test", "{limit}"));
+    sweep.getRowsBuilder().addColumns("test").addColumns("limit").setCount(2).setDigest("digest");
+    stage(sweep, 0, 2, "1s");
+    String id = desk.submit(sweep);
+    desk.cluster.setDiskShort(true);
+    desk.cluster.advance(5_000);
+
+    stage(sweep, 0, 2, "1s");
+    assertThat(desk.submit(sweep)).isEqualTo(id);
+    assertRefused(429, () -> stage(sweep.setKey("new"), 0, 2, "1s")).contains("disk");
+  }
+
+  @Test
   void rowsThatDifferFromThoseStagedUnderTheirKeyAreRefused() {
     SubmitSweepRequest.Builder sweep =
         SubmitSweepRequest.newBuilder().setKey("release").setJob(Desk.job("test", "{limit}"));

@@ -39,11 +39,14 @@ import squall.core.proto.SweepDefinition;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.chores.Courier;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.find.Repeats;
 import squall.server.jobs.input.Checks;
 import squall.server.route.Partitions;
 
 /** Stores a sweep's rows ahead of it, each page in the partition that will hold those jobs. */
 final class Staging {
+  private final Finder finder;
   private final Partitions partitions;
   private final Courier courier;
   private final Admission admission;
@@ -67,9 +70,10 @@ final class Staging {
     }
   }
 
-  Staging(Partitions partitions, Courier courier, Admission admission) {
+  Staging(Finder finder, Courier courier, Admission admission) {
     this.courier = courier;
-    this.partitions = partitions;
+    this.finder = finder;
+    this.partitions = finder.partitions();
     this.admission = admission;
   }
 
@@ -79,16 +83,35 @@ final class Staging {
         Table.of(request.getKey(), request.getRowSet(), request.getOptions(), partitions.count());
     checkPlace(request);
     Map<Integer, StagePages.Builder> shares = deal(table, request);
-    return () -> {
-      shares.keySet().forEach(admission::checkBulk);
-      List<CompletableFuture<OrderReply>> sent = new ArrayList<>();
-      shares.forEach(
-          (partition, pages) -> {
-            Order order = Order.newBuilder().setStage(pages).build();
-            sent.add(admission.blamingDisks(partition, partitions.order(partition, order)));
-          });
-      return Calls.all(sent).thenApply(Staging::answer);
-    };
+    Order keyed = Order.newBuilder().setKey(Submissions.hashKey(request.getKey())).build();
+    return () ->
+        completedFuture(shares)
+            .thenCompose(this::store)
+            .exceptionallyCompose(failure -> unlessKeyIsUsed(failure, table, keyed));
+  }
+
+  private CompletableFuture<StageRowsReply> store(Map<Integer, StagePages.Builder> shares) {
+    shares.keySet().forEach(admission::checkBulk);
+    List<CompletableFuture<OrderReply>> sent = new ArrayList<>();
+    shares.forEach(
+        (partition, pages) -> {
+          Order order = Order.newBuilder().setStage(pages).build();
+          sent.add(admission.blamingDisks(partition, partitions.order(partition, order)));
+        });
+    return Calls.all(sent).thenApply(Staging::answer);
+  }
+
+  /**
+   * A sweep whose key is used up gets its first answer or a conflict, and needs no rows for that.
+   */
+  private CompletableFuture<StageRowsReply> unlessKeyIsUsed(
+      Throwable failure, Table table, Order keyed) {
+    if (!Refusal.Kind.OVERLOADED.explains(failure)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return Repeats.orFirstReply(
+            CompletableFuture.failedFuture(failure), finder, table.home(), keyed)
+        .thenApply(_ -> StageRowsReply.getDefaultInstance());
   }
 
   private static StageRowsReply answer(List<OrderReply> replies) {

@@ -40,7 +40,7 @@ public final class Submissions {
     this.finder = finder;
     Admission admission = new Admission(parts);
     intake = new Intake(parts, finder, courier, admission);
-    staging = new Staging(parts.partitions(), courier, admission);
+    staging = new Staging(finder, courier, admission);
     reruns = new Reruns(finder, intake);
   }
 
