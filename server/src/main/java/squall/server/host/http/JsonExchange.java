@@ -111,6 +111,8 @@ final class JsonExchange extends HttpExchange {
   @Override
   public void end(Status status, Metadata trailers, Runnable sent) {
     respond(JsonReplies.refusal(status, trailers), sent);
+    // Or Armeria would keep the rest of the body until the caller has taken the refusal.
+    listen();
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
 import squall.server.host.transport.ClientConnection;
@@ -33,8 +34,14 @@ final class OpenRequests extends ChannelInboundHandlerAdapter {
   private long overHttp1;
   private long bodyBytes;
 
+  /** A stranger's input since it was last owed no answer. An open request may keep all of it. */
+  private long inputBytes;
+
+  private final ClientConnection connection;
+
   OpenRequests(Channel channel, ClientConnection connection) {
     this.channel = channel;
+    this.connection = connection;
     channel.attr(KEY).set(this);
     connection.weighBy(this::bytes);
   }
@@ -46,19 +53,34 @@ final class OpenRequests extends ChannelInboundHandlerAdapter {
   /** Adds a large answer that is no call's, or with a negative number takes it off. */
   void addBody(long bytes) {
     bodyBytes += bytes;
-    ClientConnection.of(channel).weigh();
+    connection.weigh();
   }
 
   private long bytes() {
     Http2ConnectionHandler http2 = channel.pipeline().get(Http2ConnectionHandler.class);
     long open = http2 == null ? overHttp1 : http2.connection().numActiveStreams();
-    return open * BYTES_EACH + bodyBytes;
+    return open * BYTES_EACH + bodyBytes + (mayKeepInput() ? inputBytes : 0);
+  }
+
+  private boolean mayKeepInput() {
+    if (connection.isKnown()) {
+      return false;
+    }
+    Http2ConnectionHandler http2 = channel.pipeline().get(Http2ConnectionHandler.class);
+    try {
+      return http2 == null
+          ? overHttp1 > 0
+          : http2.connection().forEachActiveStream(each -> !each.state().localSideOpen()) != null;
+    } catch (Http2Exception e) {
+      throw new IllegalStateException("Only the visitor could throw.", e);
+    }
   }
 
   /** The first bytes choose the protocol. They go singly, so that no request passes uncounted. */
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    inputBytes = (mayKeepInput() ? inputBytes : 0) + bytes.readableBytes();
     while (!protocolIsChosen && bytes.isReadable()) {
       ChannelHandlerContext http1 = context.pipeline().context(CombinedChannelDuplexHandler.class);
       if (http1 != null) {

@@ -94,6 +94,11 @@ public final class ClientConnection {
     return lookUp;
   }
 
+  /** Whether it has shown a valid token. */
+  public boolean isKnown() {
+    return known;
+  }
+
   private void becomeKnown() {
     loop.ofStrangers.forget(this);
     known = true;

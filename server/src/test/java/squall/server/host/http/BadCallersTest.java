@@ -13,8 +13,10 @@ import static squall.server.host.http.EchoServer.USER;
 import static squall.server.host.http.EchoServer.WORKER;
 
 import com.google.common.primitives.Bytes;
+import com.linecorp.armeria.common.HttpData;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.netty.buffer.Unpooled;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
@@ -124,6 +126,36 @@ class BadCallersTest {
 
     await().atMost(Duration.ofMinutes(1)).until(() -> server.connections() <= 25);
     assertThat(server.post(USER, "/v1/jobs", "{}").statusCode()).isEqualTo(200);
+  }
+
+  /** Each byte of a body that waits unread keeps the whole buffer that it came in. */
+  @Test
+  void aStrangerWhoDribblesABodyAmongOtherBytesIsClosed() throws IOException {
+    byte[] dribble =
+        Bytes.concat(
+            Http2Frames.frame(Http2Frames.DATA, 0, 1, new byte[1]),
+            Http2Frames.frame(Http2Frames.UNKNOWN, 0, 0, new byte[16_000]));
+
+    assertClosed(
+        Bytes.concat(Http2Frames.preface(0), Http2Frames.post(1, "/healthz")), _ -> dribble);
+  }
+
+  @Test
+  void theBodyOfARefusedCallIsDiscardedThoughTheRefusalIsNotTaken() throws Exception {
+    Socket reader = connect();
+    var out = new BufferedOutputStream(reader.getOutputStream());
+    out.write(Http2Frames.preface(0));
+    out.write(Http2Frames.post(1, "/v1/jobs", "authorization", "Bearer " + READER));
+    for (int n = 0; n < 20_000; n++) {
+      out.write(Http2Frames.frame(Http2Frames.DATA, 0, 1, new byte[1]));
+    }
+    out.write(Http2Frames.ping());
+    out.flush();
+    var in = new DataInputStream(reader.getInputStream());
+    while (Http2Frames.read(in) != Http2Frames.PING) {}
+
+    Class<?> piece = HttpData.wrap(Unpooled.wrappedBuffer(new byte[1])).getClass();
+    assertThat(liveInstances(piece)).isLessThan(10_000);
   }
 
   @Test

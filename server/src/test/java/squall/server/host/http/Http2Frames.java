@@ -15,6 +15,7 @@ final class Http2Frames {
   static final int RESET = 3;
   static final int SETTINGS = 4;
   static final int PING = 6;
+  static final int UNKNOWN = 99;
 
   private Http2Frames() {}
 
