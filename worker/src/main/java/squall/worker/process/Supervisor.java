@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
@@ -56,6 +57,7 @@ final class Supervisor {
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
   private final Errands starters;
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
+  private ObjLongConsumer<ProcessTree> onEachStart = (_, _) -> {};
   private boolean reaping;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
@@ -88,7 +90,9 @@ final class Supervisor {
               loop.execute(
                   () -> {
                     if (start.end()) {
-                      onStarted.accept(adopt(spawned, bounds, output, listener));
+                      ProcessTree tree = adopt(spawned, bounds, output, listener);
+                      onEachStart.accept(tree, start.beganMs);
+                      onStarted.accept(tree);
                     } else {
                       adopt(spawned, ProcessTree.Bounds.NONE, Output.withoutSecrets(), _ -> {})
                           .kill();
@@ -100,6 +104,11 @@ final class Supervisor {
           }
         });
     return start;
+  }
+
+  /** Tells of each new tree, and of when its start began. It may have run since then. */
+  void onEachStart(ObjLongConsumer<ProcessTree> listener) {
+    onEachStart = listener;
   }
 
   /** Has another thread find something out, and goes on without it if that takes too long. */
@@ -254,6 +263,7 @@ final class Supervisor {
   /** The start of one command. A process that appears after it was given up is killed. */
   final class Start {
     private final long mark = marks.next();
+    private final long beganMs = loop.nowMs();
     private final Consumer<Exception> onFailed;
     private final EventLoop.Timer limit;
     private volatile boolean over;

@@ -20,6 +20,7 @@ final class TokenFiles {
   private final List<Path> files;
   private final Supervisor supervisor;
   private Set<Version> hidden;
+  private long replacedAtMs = Long.MIN_VALUE;
 
   private TokenFiles(List<Path> files, Supervisor supervisor) {
     this.files = files;
@@ -29,6 +30,7 @@ final class TokenFiles {
 
   static void keepHidden(List<Path> paths, Supervisor supervisor, FolderEvents events) {
     var files = new TokenFiles(paths.stream().filter(Files::isRegularFile).toList(), supervisor);
+    supervisor.onEachStart(files::hideIfReplacedSince);
     Set<Path> folders = new HashSet<>();
     files.files.forEach(file -> folders.add(file.resolveSibling("")));
     files.hidden.forEach(version -> folders.add(version.realPath().resolveSibling("")));
@@ -46,8 +48,15 @@ final class TokenFiles {
     hidden = versions();
     for (Version version : hidden) {
       if (!before.contains(version)) {
+        replacedAtMs = supervisor.loop.nowMs();
         supervisor.trees().forEach(tree -> hide(version.realPath(), tree));
       }
+    }
+  }
+
+  private void hideIfReplacedSince(ProcessTree tree, long startMs) {
+    if (replacedAtMs >= startMs) {
+      hidden.forEach(version -> hide(version.realPath(), tree));
     }
   }
 
