@@ -94,6 +94,7 @@ final class JsonReplies implements ServerErrorHandler {
         switch (status.code()) {
           case 404 -> "There is no call at this path. Jobs are submitted with POST /v1/jobs.";
           case 405 -> "This path takes another HTTP method.";
+          case 413 -> "There is no call with this path and method, so it takes no large body.";
           default -> description == null ? status.reasonPhrase() : description;
         };
     String code =

@@ -109,6 +109,7 @@ class JsonApiTest {
   void unknownPathsMethodsAndParametersAreAnsweredInJson() {
     assertReply(server.get(USER, "/v1/nothing"), 404, "\"message\":\"There is no call");
     assertReply(server.get(USER, "/v1/jobs"), 405, "another HTTP method");
+    assertReply(server.post(USER, "/v1/job", " ".repeat(12_000)), 413, "There is no call");
     assertReply(server.get(USER, "/v1/jobs/j1?colour=red"), 400, "colour");
   }
 
