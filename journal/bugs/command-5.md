@@ -7,6 +7,8 @@
 | `--columns NAME` with quotes or JSON | Quotes stripped, lines merged, the name ignored | Each line is one value. One in quotes, or JSON, needs `--as-is` |
 | `--columns` with a space beside a delimiter in the first row | Every value trimmed | Refused; `--as-is` keeps the spaces |
 
+If every row is shifted alike, as in a file of one row, nothing tells it from a delimiter after each row. That stays legal, with a warning.
+
 The last two refuse rather than change quietly, because such files were read the other way before.
 
 Tests: `EachFileTest`. Cost: a value of several lines that happens to have the table's shape needs `--as-is`.

@@ -47,7 +47,7 @@ class EachFileTest {
         file("Excel's sep line", "sep=;\r\ntest;seed\r\nréveil;007\r\na,b;1.50\r\n"),
         file("empty rows", "\n,\ntest,seed\n\nréveil,007\n , \n\"a,b\",1.50\n,\n\n"),
         file("empty columns", ",test,seed,,\n,réveil,007,,\n,\"a,b\",1.50\n"),
-        file("a delimiter after each job", "test,seed\nréveil,007,\n\"a,b\",1.50,\n"),
+        file("a delimiter after each line", "test,seed,\nréveil,007,\n\"a,b\",1.50,\n"),
         file("typed with spaces", "test, seed\nréveil , 007\n\"a,b\", 1.50\n"),
         file("a title", "Plan\n" + PLAIN, "--skip-lines", "1"),
         encoded("Excel's Unicode text", "\ufefftest\tseed\nréveil\t007\na,b\t1.50\n", "UTF-16LE"),
@@ -195,6 +195,14 @@ class EachFileTest {
   @ValueSource(strings = {"-- sh -c run|awk\t'{print}'", "-- awk {print}", "--env K={x} -- sim"})
   void bracesOfAnotherLanguageCastNoDoubtOnAHeader(String job) {
     assertThat(dryRun("test,firmware/boot,4.1/usb,4.2", job).out()).contains("2 jobs");
+  }
+
+  @Test
+  void aDelimiterAfterEveryRowButTheHeaderIsPassedOverAndNamed() {
+    Desk.Run run = submit("test,seed\nréveil,007,\n\"a,b\",1.50,\n".getBytes(UTF_8), List.of());
+
+    assertThat(staged()).isEqualTo(ROWS);
+    assertThat(run.err()).contains("every row has more cells than the header");
   }
 
   @Test

@@ -47,6 +47,8 @@ class ExportTest {
     assertThat(run.err()).contains("1 job had not ended", "--allow-unfinished");
     assertThat(file).content().contains("\"unfinished\":1");
     assertThat(desk.run("export", "s4qo").exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(export("s4qo --state failed", file).exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(export("--state failed", file).exitCode()).isEqualTo(ExitCode.FAILED);
     assertThat(export("s4qo --allow-unfinished", file).exitCode()).isZero();
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Action;
 import squall.api.AdminGrpc;
 import squall.api.ClusterStatusRequest;
+import squall.api.Counts;
 import squall.api.GetSweepRequest;
 import squall.api.Ids;
 import squall.api.Job;
@@ -51,12 +52,17 @@ final class Export {
   private long jobs;
   private long unfinished;
 
+  /** Those that a filter on state may keep out only because they have not ended yet. */
+  private long unfinishedInAnyState;
+
   Export(SquallClient client, OutputStream out) throws IOException {
     this.client = client;
     this.json = ProtoJson.generator(out);
   }
 
-  /** The jobs that were written, and how many of them had not ended. */
+  /**
+   * The jobs that were written, and those that had not ended, even if their state kept them out.
+   */
   record Totals(long jobs, long unfinished) {}
 
   Totals write(Selector selector) throws IOException {
@@ -80,7 +86,7 @@ final class Export {
     }
     line("end", _ -> totals());
     json.flush();
-    return new Totals(jobs, unfinished);
+    return new Totals(jobs, Math.max(unfinished, unfinishedInAnyState));
   }
 
   /** A sweep and all that descend from it, each after its parent, and otherwise oldest first. */
@@ -126,7 +132,7 @@ final class Export {
       line("sweep", sweep);
       unwritten.put(sweep.getId(), sweep.getTotal());
     }
-    for (Job job : client.list(selector)) {
+    for (Job job : list(selector)) {
       if (!job.hasIndex()
           || unwritten.computeIfPresent(Ids.sweepOf(job.getId()), (_, left) -> left - 1) != null) {
         writeJob(job);
@@ -160,8 +166,17 @@ final class Export {
     return FluentIterable.from(pages).transformAndConcat(ListSweepsReply::getSweepsList);
   }
 
+  private Iterable<Job> list(Selector selector) {
+    if (Selectors.isByState(selector)) {
+      // Counted first: if all have ended by now, the listing has every result that it asks for.
+      Counts all = Selectors.count(client, Selectors.inAnyState(selector));
+      unfinishedInAnyState += all.getQueued() + all.getRunning();
+    }
+    return client.list(selector);
+  }
+
   private void writeJobs(Selector selector) throws IOException {
-    for (Job job : client.list(selector)) {
+    for (Job job : list(selector)) {
       writeJob(job);
     }
   }

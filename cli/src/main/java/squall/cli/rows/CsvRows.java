@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -196,6 +197,17 @@ final class CsvRows implements RowSource {
   @Override
   public boolean isFreehand() {
     return true;
+  }
+
+  @Override
+  public Optional<String> doubt() {
+    return Optional.ofNullable(first)
+        .filter(row -> row.cells().size() > header.size())
+        .map(
+            _ ->
+                "every row has more cells than the header, and the empty ones at its end are passed"
+                    + " over. "
+                    + QUOTE_IT);
   }
 
   @Override
