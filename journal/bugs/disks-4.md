@@ -4,7 +4,8 @@ A follower compared its hash with the leader's and only logged a mismatch, since
 
 Replicas now put their last four hashes in their pulses. One that sees most voters agree on another hash for the same entry is outvoted (`Dissent`). It hands over,
 answers nothing, and gives no snapshot or backup. It may still win an election, after the others have had their turn, since it may have the best log: it passes that on
-and hands over. The verdict is noted in `identity` and lasts until the copy is replaced. Nothing is deleted on this evidence.
+and hands over. The verdict is noted in `identity` and lasts until the copy is replaced, or `cluster trust --accept-loss` overrules it. At first nothing did, and an
+outvoted survivor never served again. Nothing is deleted on this evidence.
 
 Reports of mismatches by name were rejected: a replica that replays its log would blame a server for a copy that has since been rebuilt.
 

@@ -5,7 +5,7 @@ and acknowledged jobs were 404.
 
 A poll's answer now carries the last entry that its replica once had (`Shortfall`). The poll does not end while most voters are empty or had more than the
 best log. One mark above the best log is no reason to wait, as that entry may never have been committed. The finding is noted in `identity`, so a reboot
-of a waiting server does not clear it. `cluster trust NAME --accept-loss` gives the entries up. A start also takes the term of its mark.
+of a waiting server does not clear it, and beside the mark: at first it was only on the disk, and a second old copy erased it (9 of 500 random seeds). `cluster trust NAME --accept-loss` gives the entries up. A start also takes the term of its mark.
 
 A single server waits, and does not exit, so that the status can explain and the same command can override. An empty frame now follows the last synced one
 whenever no write waits, so damage to that one is damage like any other, also after a reboot: an only copy refuses to start, and changes nothing. The empty frame is not

@@ -5,6 +5,6 @@ public enum Waiver {
   /** The disk was moved, and no copy of it will start where it ran before. */
   MOVED,
 
-  /** The disk is known to lack entries, and what no other copy has is given up. */
+  /** The disk is known to lack entries, or to differ from the others, and is taken as it is. */
   LOSS
 }

@@ -63,6 +63,25 @@ class DissentTest {
   }
 
   @Test
+  void asTheOnlyCopyLeftItIsKeptAndAnswersOnAnOperatorsWord() {
+    spoil(wrong);
+    b.losePower();
+    c.losePower();
+    cluster.world.runFor(3000);
+    cluster.remove(wrong, b, true);
+    cluster.remove(wrong, c, true);
+    cluster.world.runFor(15_000);
+    assertThat(cluster.query(wrong, 0)).isNotInstanceOf(Answer.Value.class);
+    assertThat(wrong.view().problems())
+        .anyMatch(text -> text.contains("--accept-loss"))
+        .noneMatch(text -> text.contains("aside"));
+
+    cluster.trust(wrong, wrong, Waiver.LOSS);
+
+    assertThat(cluster.settle().problems()).isEmpty();
+  }
+
+  @Test
   void oneOtherCopyOutvotesNobody() {
     c.losePower();
 

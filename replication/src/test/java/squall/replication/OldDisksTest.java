@@ -46,6 +46,27 @@ class OldDisksTest {
   }
 
   @Test
+  void aDiskThatIsSetBackAgainBeforeItHasCaughtUpStillCountsAsOld() {
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup oldOfA = a.host.disk().backup();
+    SimDisk.Backup oldOfB = b.host.disk().backup();
+    Wires wires = new Wires(cluster.world);
+    wires.block(sent -> sent.to(c) && sent.isRaft());
+    cluster.world.runFor(3000);
+    cluster.write(a, 3);
+    wires.block(sent -> sent.isRaft() || sent.message().hasChunk());
+    setBack(a, oldOfA);
+    cluster.world.runFor(2000);
+
+    setBack(a, oldOfA);
+    setBack(b, oldOfB);
+    wires.open();
+
+    assertWaits();
+  }
+
+  @Test
   void anOnlyServerOnAnOldDiskWaitsUntilTheLossIsAccepted() {
     useOneServer();
     SimDisk.Backup old = a.host.disk().backup();
@@ -178,6 +199,12 @@ class OldDisksTest {
     }
     cluster.boxes().forEach(Box::start);
     return latest;
+  }
+
+  private static void setBack(Box box, SimDisk.Backup old) {
+    box.kill();
+    box.host.disk().restore(old);
+    box.start();
   }
 
   private void useOneServer() {

@@ -199,8 +199,15 @@ public final class Health {
       BitSet groups = outvoted(name);
       if (!groups.isEmpty()) {
         problems.add(
-            "Most copies of %s differ from that of server %s, which no longer answers from it. Stop that server, move its data folder aside, and start it again."
-                .formatted(describe(groups), name));
+            "Most copies of %s differ from that of server %s, which no longer answers from it. %s"
+                .formatted(
+                    describe(groups),
+                    name,
+                    groups.stream().allMatch(group -> ledByAnother(group, name))
+                        ? "Stop that server, move its data folder aside, and start it again."
+                        : "Keep its data folder until another server leads. If none can, restore a"
+                              + " backup, or to go on from a copy that may be wrong: "
+                            + trust(name, " --accept-loss")));
       }
     }
     BitSet leaderless = new BitSet();
@@ -268,6 +275,10 @@ public final class Health {
       parts.add("the directory");
     }
     return String.join(" and ", parts);
+  }
+
+  private boolean ledByAnother(int group, String name) {
+    return !leader(group).isEmpty() && !leader(group).equals(name);
   }
 
   private BitSet outvoted(String name) {

@@ -16,7 +16,7 @@ import squall.replication.wire.StateHash;
 /**
  * Finds out whether a majority of the voters agree on another state than this replica's. Two that
  * differ cannot tell which is wrong, so less than that decides nothing. Hashes are of samples, so a
- * later match clears nothing: only a new copy does.
+ * later match clears nothing: only a new copy or an operator does.
  */
 final class Dissent {
   private static final Logger LOG = LoggerFactory.getLogger(Dissent.class);
@@ -43,6 +43,15 @@ final class Dissent {
 
   boolean outvoted() {
     return outvoted;
+  }
+
+  /** An operator takes this copy as it is. Voters that still contradict it outvote it again. */
+  void overrule() {
+    if (outvoted) {
+      LOG.warn("On an operator's word, this server's copy of {} answers again.", seat);
+      outvoted = false;
+      seat.site.storage.amend(identity -> identity.removeOutvoted(seat.group));
+    }
   }
 
   void tick(Machine.@Nullable Fingerprint latest) {

@@ -25,7 +25,10 @@ final class Mark {
   private static final int MAX_KNOWN_BYTES = COPY_BYTES - HEADER_BYTES;
   static final int BYTES = 1 + 2 * COPY_BYTES;
 
+  static final int LOST_BYTES = 2 * Integer.BYTES + Long.BYTES;
+
   private final ByteBuffer memory;
+  private final ByteBuffer lost;
   private boolean valid;
   private int term;
   private Rank rank;
@@ -35,13 +38,14 @@ final class Mark {
   private byte[] knownBytes;
 
   /** The memory is all zeroes after a boot. */
-  Mark(ByteBuffer memory) {
+  Mark(ByteBuffer memory, ByteBuffer lost) {
     this.memory = memory;
+    this.lost = lost;
     seek(memory.get(0) & 1);
     valid = memory.get() != 0;
     term = memory.getInt();
-    rank = getRank();
-    floor = getRank();
+    rank = getRank(memory);
+    floor = getRank(memory);
     continuity = memory.getLong();
     knownBytes = new byte[Math.clamp(memory.getInt(), 0, MAX_KNOWN_BYTES)];
     memory.get(knownBytes);
@@ -67,8 +71,15 @@ final class Mark {
     return term;
   }
 
-  Rank rank() {
-    return rank;
+  /** The last entry that the log is known to have synced, be it one that it has lost since. */
+  Rank highest() {
+    Rank had = getRank(lost.rewind());
+    return rank.below(had) ? had : rank;
+  }
+
+  /** Remembers an entry that the disk has lost, while the mark goes on to follow the log. */
+  void setLost(Rank had) {
+    putRank(lost.rewind(), had);
   }
 
   /** {@link Rank#NONE} if the log had reached it. */
@@ -139,19 +150,19 @@ final class Mark {
     int length = overflows() ? 0 : knownBytes.length;
     seek(spare);
     memory.put((byte) (valid && !overflows() ? 1 : 0)).putInt(term);
-    putRank(rank);
-    putRank(floor);
+    putRank(memory, rank);
+    putRank(memory, floor);
     memory.putLong(continuity).putInt(length).put(knownBytes, 0, length);
     VarHandle.storeStoreFence();
     memory.put(0, (byte) spare);
     VarHandle.storeStoreFence();
   }
 
-  private Rank getRank() {
+  private static Rank getRank(ByteBuffer memory) {
     return new Rank(memory.getInt(), memory.getInt(), memory.getLong());
   }
 
-  private void putRank(Rank value) {
+  private static void putRank(ByteBuffer memory, Rank value) {
     memory.putInt(value.era()).putInt(value.term()).putLong(value.index());
   }
 

@@ -10,7 +10,10 @@ import squall.platform.Platform;
 import squall.replication.store.Storage;
 import squall.replication.wire.Identity;
 
-/** A server's boot memory: a random ID of this boot, and then a {@link Mark} for each group. */
+/**
+ * A server's boot memory: a random ID of this boot, a {@link Mark} for each group, and then what
+ * each has lost.
+ */
 public final class Marks {
   private static final int FORMAT = 2;
 
@@ -29,10 +32,15 @@ public final class Marks {
    */
   public Marks(Platform platform, Storage storage, int groups, RandomGenerator random)
       throws IOException {
-    ByteBuffer memory = platform.bootMemory("marks-" + FORMAT, Long.BYTES + groups * Mark.BYTES);
+    int lostAt = Long.BYTES + groups * Mark.BYTES;
+    ByteBuffer memory = platform.bootMemory("marks-" + FORMAT, lostAt + groups * Mark.LOST_BYTES);
     marks =
         IntStream.range(0, groups)
-            .mapToObj(group -> new Mark(memory.slice(Long.BYTES + group * Mark.BYTES, Mark.BYTES)))
+            .mapToObj(
+                group ->
+                    new Mark(
+                        memory.slice(Long.BYTES + group * Mark.BYTES, Mark.BYTES),
+                        memory.slice(lostAt + group * Mark.LOST_BYTES, Mark.LOST_BYTES)))
             .toList();
     if (memory.getLong(0) == 0) {
       memory.putLong(0, random.nextLong());

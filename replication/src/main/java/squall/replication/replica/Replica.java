@@ -180,6 +180,9 @@ public final class Replica {
 
   /** An operator vouches that the disk is no old copy, so it need not wait for absent members. */
   public void trustDisk(boolean acceptingLoss) {
+    if (acceptingLoss) {
+      seat.dissent.overrule();
+    }
     if (poll != null && !log.blank() && seat.shortfall.exists() && acceptingLoss) {
       LOG.warn("On an operator's word, {} gives up what this server's disk has lost.", seat);
       seat.shortfall.accept();

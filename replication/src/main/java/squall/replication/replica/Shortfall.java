@@ -6,8 +6,9 @@ import squall.replication.log.Rank;
 import squall.replication.wire.Position;
 
 /**
- * What a replica's {@link Mark} has shown its disk to have lost. It is noted on the disk, so that
- * it outlasts the mark, until the replica has caught up or an operator accepts the loss.
+ * What a replica's {@link Mark} has shown its disk to have lost. It is noted in the mark and on the
+ * disk, so that it outlasts another old disk or a reboot, until the replica has caught up or an
+ * operator accepts the loss.
  */
 final class Shortfall {
   private static final Logger LOG = LoggerFactory.getLogger(Shortfall.class);
@@ -26,7 +27,7 @@ final class Shortfall {
     Position note = seat.site.storage.identity().getShortfallsMap().get(seat.group);
     noted = note != null;
     Rank before = note == null ? Rank.NONE : Rank.of(note);
-    Rank highest = before.below(seat.mark.rank()) ? seat.mark.rank() : before;
+    Rank highest = before.below(seat.mark.highest()) ? seat.mark.highest() : before;
     if (seat.log.syncedRank().below(highest)) {
       LOG.warn(
           "This server's copy of {} ends at entry {}, but it once had entry {}. Its disk is old,"
@@ -35,6 +36,7 @@ final class Shortfall {
           seat.log.lastIndex(),
           highest.index());
       had = highest;
+      seat.mark.setLost(had);
       noted = true;
       seat.site.storage.amend(identity -> identity.putShortfalls(seat.group, highest.position()));
     }
@@ -62,6 +64,7 @@ final class Shortfall {
   void end() {
     exists = false;
     had = Rank.NONE;
+    seat.mark.setLost(had);
     if (noted) {
       noted = false;
       seat.site.storage.amend(identity -> identity.removeShortfalls(seat.group));
