@@ -80,6 +80,9 @@ class Scaler:
         """Removes every machine. Workers first get time to save their jobs and hand them back."""
         give_up_s = self._clock.monotonic() + HAND_BACK_S
         round_s: float = POLL_S
+        # A limit that was passed while nobody watched is no reason to throw saves away too.
+        grace_s = self._settings.every_s if self._budget.hours >= self._budget.limit_hours else 0
+        hurry_s = self._clock.monotonic() + grace_s
         while True:
             try:
                 began_s = self._clock.monotonic()
@@ -90,7 +93,8 @@ class Scaler:
                     logging.info("Empty, after %.3f machine-hours.", self._budget.hours)
                     return
                 # To wait on, the budget must cover this round, the next, and the removal.
-                may_wait = not self._budget.ends_within(3 * max(round_s, now_s - began_s))
+                is_ending = self._budget.ends_within(3 * max(round_s, now_s - began_s))
+                may_wait = now_s < hurry_s or not is_ending
                 busy = self._hand_back(names) if may_wait and now_s < give_up_s else set()
                 self._remove(names - busy, "to empty the group")
                 if size and not names:

@@ -7,6 +7,8 @@
 **Fix.** It stops waiting when the budget would not cover three more rounds; two were too few, by a second. It saves the ordered size before it orders, and orders no more than the rest of the budget pays for.
 Reserving the two minutes was ruled out: at 40,000 machines that is 1,300 hours left unused.
 
+That at first left no time at all for hand-backs if the budget was already spent at the start. They then get `--every`.
+
 **Tests.** `test_slow_hand_backs_do_not_pass…`, `test_no_step_of_growth_passes…`, `test_machines_that_were_ordered_just_before_a_stop_count`.
 
 **Cost.** At the budget's end, a job that saves for longer than about `--every` resumes from its earlier checkpoint.

@@ -7,7 +7,7 @@
 **Fix.** A machine with such a verdict is not movable. The order to leave now says `when_movable`, and the worker looks again: it takes no more jobs, and goes once all can move. Before it gives the
 order, the front asks the partitions about the leases in the machine's next renewal, and passes the machine over for a while if one is held.
 
-A first version swallowed a later `drain --now`, as an order to leave already stood. That now hastens it.
+A first version swallowed a later `drain --now`, as an order to leave already stood. That now hastens it. It also missed a cap or a pool that had been lowered below what runs; nothing is consolidated meanwhile.
 
 **Tests.** `LeavingTest.consolidationLetsAFinallyScriptEnd`, `ConsolidationTest`.
 

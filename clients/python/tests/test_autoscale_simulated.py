@@ -216,6 +216,14 @@ class SimulatedTest(unittest.TestCase):
         self.assertEqual(world.size, 0)
         self.assertLessEqual(world.hours, 50)
 
+    def test_jobs_are_handed_back_though_the_machine_hours_are_already_spent(self) -> None:
+        world = self.busy_world(10)
+        budget = Budget(1)
+        budget.hours = 2
+        cloud, cluster = PretendCloud(world), Cluster(world, "spot")
+        Scaler(cloud, cluster, Settings(SLOTS, 10), budget, world).empty()
+        self.assertEqual((world.size, world.jobs_killed), (0, 0))
+
     def test_no_step_of_growth_passes_the_machine_hours(self) -> None:
         for hours in range(1, 30):
             world = World(sweeps=[Sweep(3_000_000)], boot_s=5)

@@ -46,7 +46,7 @@ export function jobPage(id) {
     /** @type {{ output?: string, live?: boolean }} */
     const logs = await call(`${path}/logs`);
     if (word(job.state) === "running" && !logs.live) {
-      fill(output, muted("Its worker does not answer."));
+      fill(output, muted("Its worker does not answer, or has yet to start it."));
     } else {
       fill(output, logs.output ? plain(logs.output) : muted("None."));
     }

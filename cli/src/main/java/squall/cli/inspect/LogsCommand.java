@@ -78,8 +78,7 @@ final class LogsCommand extends ClientCommand {
     if (attempt == null
         && !logs.getLive()
         && client.job(id).getState() == JobState.JOB_STATE_RUNNING) {
-      terminal.note(
-          "The worker of " + id + " does not answer, so this attempt's output is not known.");
+      terminal.note("The worker of " + id + " does not answer, or has yet to start it.");
       print(logs);
     } else if (logs.getOutput().isEmpty() && !json.wanted()) {
       String which = attempt == null ? id : "Attempt " + attempt + " of " + id;

@@ -165,6 +165,12 @@ public final class QueueView {
     return runningSlots;
   }
 
+  /** Its limit was lowered, so a job that is handed back could not start again. */
+  public boolean isOverItsLimit() {
+    int cap = policy.getMaxRunning();
+    return (cap != 0 || isPool) && running > cap;
+  }
+
   /** How many more of its jobs may run, by its hold and its cap, or by its size as a pool. */
   public long room() {
     int cap = policy.getMaxRunning();

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import squall.api.Done;
 import squall.api.Hello;
 import squall.api.LeaseRef;
@@ -20,6 +21,7 @@ import squall.core.proto.JobsQuery;
 import squall.core.proto.Query;
 import squall.server.FrontParts;
 import squall.server.board.Board;
+import squall.server.board.QueueView;
 import squall.server.jobs.input.Stamp;
 import squall.server.lease.Session;
 import squall.server.lease.Sessions;
@@ -71,6 +73,8 @@ final class Consolidator {
             && !board.hasWork()
             && !board.anyStalled()
             && !board.braked()
+            && Stream.concat(board.queues().stream(), board.pools().stream())
+                .noneMatch(QueueView::isOverItsLimit)
             && parts.memory().startedShortage() == null;
     CompletableFuture<?> done =
         mayPack && parts.cluster().leadsHere(Board.POLICY_HOME)

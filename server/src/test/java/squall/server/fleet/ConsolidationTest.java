@@ -12,6 +12,7 @@ import squall.api.ActRequest;
 import squall.api.Drain;
 import squall.api.Selector;
 import squall.api.SetFleetRequest;
+import squall.api.SetQueueRequest;
 import squall.api.Verb;
 import squall.server.TestCluster;
 import squall.server.ToyFleet;
@@ -64,6 +65,21 @@ class ConsolidationTest {
     }
     cluster.advance(5_000);
     assertThat(fleet.machines).allMatch(ToyMachine::isGone);
+  }
+
+  @Test
+  void noMachineLeavesWhileAQueueRunsMoreThanItsCap() {
+    for (int machine = 0; machine < 2; machine++) {
+      fleet.submit(job("q", 3_600_000), 1);
+      fleet.submit(job("filler", 20_000), 7);
+      fleet.add(1, 8);
+    }
+    var cap = SetQueueRequest.newBuilder().setName("q").setMaxRunning(1).build();
+    cluster.call(cluster.front(0).fleets()::setQueue, cap);
+    set(SetFleetRequest.newBuilder().setConsolidate(true));
+    cluster.advance(60_000);
+
+    assertThat(fleet.running()).hasSize(2);
   }
 
   private void set(SetFleetRequest.Builder settings) {
