@@ -1,7 +1,8 @@
 Open. A bare rename of a checkpoint from `/tmp` still fails. The other two parts are mended.
 
 **`shutil.move` lost its last save.** From another mount it copies in place, closes, and only then sets the file's times and mode. That last step
-shows that the writer outlived its close, so such a copy now counts as a rename. Shown by `CheckpointFileTest.aCopyThatGetsItsModeAfterTheClose...`.
+shows that the writer outlived its close, so such a copy now counts, unless the job is killed at that moment. A wrapper that runs `chmod` on what a killed
+program left, and then hides its exit code, is mistaken for that. Shown by `CheckpointFileTest.aCopyThatGetsItsModeAfterTheClose...`.
 
 **A test that a shutdown cut short passed,** if the worker got its own TERM over a second later. The watchdog is a descendant of the worker like any job,
 so it now reports each TERM that it gets. The exits of the jobs that ran then are no verdicts. The worker does not leave on it, since an operator may

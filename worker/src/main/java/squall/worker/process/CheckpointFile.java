@@ -80,6 +80,13 @@ final class CheckpointFile {
   private boolean busy;
   private boolean dying;
   private boolean killed;
+
+  /** The file was open when processes of the job began to die. */
+  private boolean writerMayDie;
+
+  /** So a close straight after one of this job's renames is more likely its writer's death. */
+  private boolean writesAfterRenames;
+
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
@@ -123,7 +130,8 @@ final class CheckpointFile {
     if (held != null && held.kind() == Save.IN_PLACE) {
       held = null;
     }
-    if (unread == Save.IN_PLACE || (unread == Save.WHOLE && isOpenForWriting())) {
+    writerMayDie = isOpenForWriting();
+    if (unread == Save.IN_PLACE || writerMayDie) {
       unread = null;
     }
   }
@@ -159,11 +167,13 @@ final class CheckpointFile {
     changes++;
     switch (event) {
       case CREATED -> onOverwritten(Copy.CREATED);
-      case WRITTEN ->
-          onOverwritten(copy == Copy.NONE || copy == Copy.CLOSED ? Copy.NONE : Copy.WRITTEN);
+      case WRITTEN -> {
+        writesAfterRenames |= unread == Save.WHOLE;
+        onOverwritten(copy == Copy.NONE || copy == Copy.CLOSED ? Copy.NONE : Copy.WRITTEN);
+      }
       case ATTRIBUTES_SET -> {
         if (copy == Copy.CLOSED) {
-          onSaved(Save.WHOLE);
+          onSaved(Save.WHOLE_UNLESS_KILLED);
         } else {
           copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
         }
@@ -183,14 +193,15 @@ final class CheckpointFile {
   private void onClosed() {
     if (copy == Copy.COMPLETE) {
       onSaved(Save.WHOLE);
-    } else if (unread != null && unread != Save.IN_PLACE) {
+    } else if (unread != null && unread != Save.IN_PLACE && !writesAfterRenames) {
       onSaved(Save.WHOLE_UNLESS_KILLED);
     } else {
       if (copy == Copy.NONE || isOpenToOthers()) {
         onSaved(Save.IN_PLACE);
       }
-      copy = Copy.CLOSED;
+      copy = writerMayDie ? Copy.NONE : Copy.CLOSED;
     }
+    writerMayDie = false;
   }
 
   /**

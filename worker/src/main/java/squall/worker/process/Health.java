@@ -32,9 +32,9 @@ final class Health {
   /** As shells and runtimes put it, and not as a count of tests or of mutants does. */
   private static final Pattern SAYS_KILLED =
       Pattern.compile(
-          "(?m)Killed(?![:=]? *\\d)|SIGKILL|signal 9\\b|(?i:\\b(exit|exited|exited"
-              + " with|status|code|exitcode|returncode|returned|rc|error)["
-              + " :=(]{1,3}137\\b(?![.,]\\d| +(of|pass|fail|skip|test)))");
+          "Killed(?![:=]? ?\\d)|SIGKILL|signal 9\\b|] Error 137\\b|(?i:\\b(exit|exited|exited"
+              + " with|status|code|exit value|exit_?code|returncode|returned|rc)( was| is| of)?["
+              + " :=(\"]{1,3}137\\b(?![.,]\\d| +(of|pass|fail|skip|test)))");
 
   /** No counter shows a fork that was refused, so the words of shells and runtimes must. */
   private static final Pattern SAYS_CANNOT_FORK =

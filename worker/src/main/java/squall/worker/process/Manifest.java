@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Manifest {
   /** A folder may change again within the tick of its file system's clock, and not show it. */
   private static final Duration TICK = Duration.ofSeconds(2);
+
+  /** What a program may remove though it only reads, as SQLite does its log when it closes. */
+  private static final Pattern PASSING =
+      Pattern.compile("__pycache__|.*(-wal|-shm|-journal|\\.(lock|lck|pid|sock|tmp))");
 
   private final List<Folder> folders = new ArrayList<>();
 
@@ -39,7 +44,7 @@ final class Manifest {
           @Override
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes facts)
               throws IOException {
-            if (!device.equals(Files.getAttribute(path, "unix:dev"))) {
+            if (isPassing(path) || !device.equals(Files.getAttribute(path, "unix:dev"))) {
               return FileVisitResult.SKIP_SUBTREE;
             }
             manifest.folders.add(new Folder(path, namesIn(path)));
@@ -58,11 +63,19 @@ final class Manifest {
     return folders.stream().allMatch(Folder::isWhole);
   }
 
+  private static boolean isPassing(Path path) {
+    return PASSING.matcher(String.valueOf(path.getFileName())).matches();
+  }
+
   /** As sorted hashes. */
   private static int[] namesIn(Path folder) throws IOException {
     IntStream.Builder hashes = IntStream.builder();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
-      paths.forEach(path -> hashes.add(path.hashCode()));
+      for (Path path : paths) {
+        if (!isPassing(path)) {
+          hashes.add(path.hashCode());
+        }
+      }
     } catch (DirectoryIteratorException e) {
       throw new IOException(e);
     }

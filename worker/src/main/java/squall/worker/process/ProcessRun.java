@@ -216,11 +216,15 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** However late, a job that saves and exits or that seems to pass may only have stopped. */
   private boolean mayBeAnsweringRequest(ProcessTree.Result end) {
     return saveRequest != null
-        && (end.succeeded()
-            || (end.outcome() == Outcome.OUTCOME_UNSPECIFIED
-                && spec.getSkipOnList().contains(end.exitCode()))
+        && (isPass(end)
             || machine.loop().nowMs() < saveRequest.untilMs()
             || checkpointChanges() != saveRequest.changesBefore());
+  }
+
+  private boolean isPass(ProcessTree.Result end) {
+    return end.succeeded()
+        || (end.outcome() == Outcome.OUTCOME_UNSPECIFIED
+            && spec.getSkipOnList().contains(end.exitCode()));
   }
 
   private void interrupt(Outcome reason) {
@@ -415,16 +419,16 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     public void onGone(ProcessTree.Result result) {
       closeFiles();
       if (decided && setup != null) {
-        setup.check(whole -> conclude(result, whole));
+        setup.checkAfterJob(isPass(result), inDoubt -> conclude(result, inDoubt));
       } else {
-        conclude(result, true);
+        conclude(result, false);
       }
     }
 
-    private void conclude(ProcessTree.Result result, boolean setupIsWhole) {
+    private void conclude(ProcessTree.Result result, boolean lostSetup) {
       ProcessTree.Result verdict =
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
-      trouble = decided ? troubleBehind(verdict, setupIsWhole) : null;
+      trouble = decided ? troubleBehind(verdict, lostSetup) : null;
       if (decided && !verdict.succeeded()) {
         CheckpointFile.explainFailedRename(folder.checkpoint(), output);
       }
@@ -457,11 +461,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     /** A job that lost its files proves nothing by passing either: it may have found no tests. */
-    private @Nullable Trouble troubleBehind(ProcessTree.Result verdict, boolean setupIsWhole) {
+    private @Nullable Trouble troubleBehind(ProcessTree.Result verdict, boolean lostSetup) {
       if (checkpoint != null && !folder.root().toFile().isDirectory()) {
         return new Trouble("the job's folder was removed while it ran", true);
       }
-      if (!setupIsWhole) {
+      if (lostSetup) {
         return new Trouble("the job's setup folder, or part of it, was removed while it ran", true);
       }
       if (verdict.succeeded()) {

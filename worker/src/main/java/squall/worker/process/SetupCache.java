@@ -114,6 +114,9 @@ final class SetupCache {
     /** Those who wait for a check of the folder that has not begun. */
     private List<Consumer<Boolean>> askers = new ArrayList<>();
 
+    /** A job has come to its end and left the folder whole. */
+    private boolean outlastedAJob;
+
     private boolean checking;
     private boolean succeeded;
     private boolean ready;
@@ -143,9 +146,26 @@ final class SetupCache {
     }
 
     /** Finds out whether all that the script made is still there. If not, no job joins it again. */
-    void check(Consumer<Boolean> then) {
+    private void check(Consumer<Boolean> then) {
       askers.add(then);
       checkIfAsked();
+    }
+
+    /**
+     * Finds out whether the folder has lost something that puts a job's end in doubt. Any loss does
+     * so for a pass. It excuses a failure only if it cannot be what these jobs always do.
+     */
+    void checkAfterJob(boolean passed, Consumer<Boolean> inDoubt) {
+      check(
+          whole -> {
+            outlastedAJob |= whole;
+            inDoubt.accept(
+                !whole
+                    && (passed
+                        || outlastedAJob
+                        || !seal.toFile().exists()
+                        || !folder.toFile().isDirectory()));
+          });
     }
 
     private void checkIfAsked() {

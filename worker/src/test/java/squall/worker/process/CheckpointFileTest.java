@@ -63,6 +63,20 @@ class CheckpointFileTest extends Bench {
     assertThat(job.saves).isEmpty();
   }
 
+  @Test
+  void aJobThatWritesAfterItsRenamesIsNotTakenToHaveFinishedAtOne() throws Exception {
+    String renames = "exec 3> new; printf a >&3; mv new $SQUALL_CHECKPOINT; ";
+    Job job =
+        start(
+            script(
+                "(%1$s printf z >&3); until [ -e $DIR/go ]; do sleep 0.02; done; %1$s exit 1"
+                    .formatted(renames)));
+    eventually(() -> !job.saves.isEmpty());
+    Files.createFile(dir.resolve("go"));
+    job.end();
+    assertThat(job.saves).containsOnly("az");
+  }
+
   /** These are the steps of Python's shutil.move between mounts. */
   @ParameterizedTest
   @ValueSource(strings = {"022", "077"})
@@ -131,7 +145,9 @@ class CheckpointFileTest extends Bench {
         "exec 3> $SQUALL_CHECKPOINT; printf half >&3; exit 1",
         "sh -c 'exec > $SQUALL_CHECKPOINT; printf half; kill -9 $$'; exit 1",
         "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; sleep 0.3; kill -9 $$",
-        "exec 3> new; mv new $SQUALL_CHECKPOINT; printf half >&3; exit 1"
+        "exec 3> new; mv new $SQUALL_CHECKPOINT; printf half >&3; exit 1",
+        "trap 'chmod a+r $SQUALL_CHECKPOINT' EXIT; sh -c 'exec > $SQUALL_CHECKPOINT; printf half;"
+            + " kill -9 $$'"
       })
   void whatAJobHadOpenWhenItDiedIsNeverAccepted(String dying) throws Exception {
     Job job =

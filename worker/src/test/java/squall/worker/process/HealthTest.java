@@ -10,6 +10,10 @@ class HealthTest {
   @ValueSource(
       strings = {
         "Killed",
+        "run.sh: line 3:  4711 Killed      7z x image",
+        "finished with non-zero exit value 137",
+        "\"ExitCode\": 137,",
+        "Exit code was 137",
         "run.sh: line 3:  4711 Killed    ./simulate",
         "g++: fatal error: Killed signal terminated program cc1plus",
         "make: *** [Makefile:2: all] Error 137",
@@ -27,6 +31,7 @@ class HealthTest {
   @ValueSource(
       strings = {
         "1 failed, 137 passed",
+        "error 137: bad CRC",
         "1 error, 137 passed in 2s",
         "status: 137 passed, 1 failed",
         "uart.c:137: assertion failed",

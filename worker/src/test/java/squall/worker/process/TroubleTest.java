@@ -61,10 +61,33 @@ class TroubleTest extends Bench {
   }
 
   @Test
+  void aJobThatRemovesPartOfItsSetupFolderEarnsNoSecondChanceByThat() throws Exception {
+    Lease.Builder lease = script("rm $SQUALL_SETUP_DIR/stamp; exit 1");
+    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch stamp");
+    assertThat(run(lease).trouble()).isNull();
+  }
+
+  @Test
+  void aFailureIsInDoubtIfASetupFolderThatOtherJobsLeftWholeLosesAFile() throws Exception {
+    Lease.Builder lease = script("echo ready; while [ -e $DIR/wait ]; do sleep 0.02; done; exit 1");
+    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch image");
+    run(lease);
+    outside("touch wait");
+    Job job = start(lease).saying("ready");
+    outside("rm work/*/*/setup-*/image wait");
+    assertThat(job.end().trouble()).isNotNull();
+  }
+
+  @Test
   void jobsMayAddToTheirSetupFolderAndReplaceItsFiles() throws Exception {
     Lease.Builder lease =
-        script("cd $SQUALL_SETUP_DIR; mkdir -p cache; touch cache/$$ new; mv new image");
-    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch image; echo ran >> $DIR/runs");
+        script(
+            "cd $SQUALL_SETUP_DIR; mkdir -p cache; touch cache/$$ new; mv new image; rm -f db-wal"
+                + " db-shm build.lock");
+    lease
+        .setSetupKey("k")
+        .getSpecBuilder()
+        .setSetupScript("touch image db-wal db-shm build.lock; echo ran >> $DIR/runs");
     for (int i = 0; i < 3; i++) {
       assertThat(run(lease).trouble()).isNull();
     }
