@@ -3,10 +3,13 @@
 A server leaves a heavy connection unread. The client went on writing to it, and after three seconds cancelled each attempt and
 wrote another. So the server only ever reached attempts that had been cancelled: it saved their jobs, and nobody learned the IDs.
 
-A call now has at most one attempt at each server, and takes its answer however late. At most 1,024 quick changes and as many
-quick reads are unanswered at one server. The rest wait in the client, and are withdrawn if another server answers. An attempt
-that lost the race keeps its place until it is answered, since nothing else shows that the server has read it. One that gets its
-turn in the last tenth of the call's time is not sent, or a lasting overload would again have every answer come just too late. The
-second attempt after one second of silence remains.
+A call now has at most one attempt at each server, and takes its answer however late. At most 512 quick changes and as many quick
+reads are unanswered at one server. The rest wait in the client, and are withdrawn if another server answers. One whose turn comes
+after half of the call's time is not sent, or a lasting overload would again have every answer come too late. The second attempt
+after one second of silence remains, but behind a full window it must be earned, as a repeat after a refusal is.
 
-Test: `BacklogTest`. Cost: one client with one server has at most 1,024 quick calls of each kind under way.
+An attempt that was sent keeps its place until it is answered, even if its call has ended, since nothing else shows that the
+server has read it. At first a call that gave up freed its place, and clients that give up after 5 s filled the socket as before.
+
+Test: `BacklogTest`. Cost: one client has at most 512 quick calls of each kind under way at a server, and a quick call that is
+given up is not withdrawn there.

@@ -96,6 +96,10 @@ final class Call<Q, R> {
     }
     silences++;
     lastFailures.put(attempt.server.url().toString(), Failures.silence(attempt.server.url()));
+    // Second copies of so many calls would add to what keeps the first from being answered.
+    if (attempt.window != null && attempt.window.isFull()) {
+      retries.refused();
+    }
     // A server that answers other calls is only waiting for a partition's leader.
     if (attempt.server.answers() == attempt.answersAtStart) {
       caller.servers().demote(attempt.server);
@@ -192,6 +196,12 @@ final class Call<Q, R> {
   /** Starts no more attempts, but lets a long one finish while its server is there. */
   private void giveUp() {
     awaitsBudget = false;
+    for (Attempt attempt : open) {
+      refusal =
+          refusal == null && attempt.call == null
+              ? Failures.neverSent(attempt.server.url())
+              : refusal;
+    }
     if (pace.isLong() && open.stream().anyMatch(attempt -> attempt.server.isConnected())) {
       after(Pace.QUICK.patience(), this::giveUp);
     } else if (refusal != null && !lostAnOutcome && open.stream().noneMatch(Attempt::wasSent)) {
@@ -221,7 +231,7 @@ final class Call<Q, R> {
   private void end() {
     ended = true;
     cancelTimer();
-    List<Attempt> abandoned = List.copyOf(open);
+    List<Attempt> abandoned = open.stream().filter(attempt -> !attempt.fillsWindow()).toList();
     open.clear();
     abandoned.forEach(Attempt::cancel);
     caller.forget(this);
@@ -246,6 +256,7 @@ final class Call<Q, R> {
     final Server server;
     final long startNanos = System.nanoTime();
     final long answersAtStart;
+    private final boolean isRepeat = failures + silences > 0;
 
     /** Null for a call that may rightly take long, and so would keep others out. */
     private final @Nullable Window window;
@@ -271,9 +282,9 @@ final class Call<Q, R> {
       }
     }
 
-    /** Sent at the last moment, it would be carried out and its answer missed. */
+    /** Sent late, and behind a full window, it would be carried out and its answer missed. */
     private boolean takeTurn() {
-      Duration latest = caller.giveUpAfter().dividedBy(10).multipliedBy(9);
+      Duration latest = caller.giveUpAfter().dividedBy(2);
       if (since(Call.this.startNanos).compareTo(latest) > 0) {
         open.remove(this);
         refusal = Failures.neverSent(server.url());
@@ -298,7 +309,10 @@ final class Call<Q, R> {
       return call != null && call.wasSent();
     }
 
-    /** Only the server's answer shows that it has read this, and has room for another. */
+    /**
+     * Only the server's answer shows that it has read this, and has room for another. So it is
+     * never cancelled.
+     */
     boolean fillsWindow() {
       return window != null && wasSent();
     }
@@ -318,6 +332,9 @@ final class Call<Q, R> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      if (status.isOk()) {
+        server.countAnswer();
+      }
       if (window != null) {
         window.leave();
       }
@@ -326,10 +343,8 @@ final class Call<Q, R> {
       }
       R received = reply;
       if (status.isOk() && received != null) {
-        server.countAnswer();
-        open.removeIf(Attempt::fillsWindow);
         end();
-        retries.succeeded(failures + silences > 0);
+        retries.succeeded(isRepeat);
         caller.deliver(() -> answer.complete(received));
       } else {
         SquallException failure = Failures.of(server.url(), status, trailers);

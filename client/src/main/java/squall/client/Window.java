@@ -11,14 +11,18 @@ import java.util.function.BooleanSupplier;
  * not. So the rest wait here, where they can be withdrawn. Used only on the client's thread.
  */
 final class Window {
-  static final int CALLS = 1_024;
+  static final int CALLS = 512;
 
   private final Set<BooleanSupplier> held = new LinkedHashSet<>();
   private int sent;
 
+  boolean isFull() {
+    return sent == CALLS;
+  }
+
   /** Takes a place if one is free. */
   boolean tryEnter() {
-    boolean free = sent < CALLS;
+    boolean free = !isFull();
     sent += free ? 1 : 0;
     return free;
   }

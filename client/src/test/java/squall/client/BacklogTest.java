@@ -3,11 +3,16 @@ package squall.client;
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.grpc.Status;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -48,5 +53,32 @@ class BacklogTest {
       assertThat(answers.stream().map(answer -> answer.join().get(0))).isEqualTo(keys);
       assertThat(server.received(SubmitRequest.class).size()).isEqualTo(keys.size());
     }
+  }
+
+  @Test
+  void callsThatWereGivenUpMakeNoRoomForMoreUntilTheServerHasAnsweredThem() throws IOException {
+    var impatient = ClientOptions.defaults().withGiveUpAfter(Duration.ofMillis(1));
+    try (ServerSocket unread = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        SquallClient client =
+            SquallClient.connect(
+                ConnectionSettings.of("http://127.0.0.1:" + unread.getLocalPort(), "secret"),
+                impatient)) {
+      assertThat(codeOf(client.jobAsync("j1-0")))
+          .as("it connects")
+          .isEqualTo(Status.Code.UNAVAILABLE);
+      var answers =
+          IntStream.range(0, Window.CALLS)
+              .mapToObj(i -> client.submitAsync("k" + i, List.of()))
+              .toList();
+      assertThat(answers).allMatch(answer -> codeOf(answer) == Status.Code.UNAVAILABLE);
+
+      assertThat(codeOf(client.submitAsync("late", List.of())))
+          .as("it is never sent")
+          .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    }
+  }
+
+  private static Status.Code codeOf(Future<?> answer) {
+    return catchThrowableOfType(SquallException.class, () -> SquallClient.await(answer)).code();
   }
 }
