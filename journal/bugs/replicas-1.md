@@ -11,3 +11,6 @@ Tests: `DamageTest`, and `faults/test_failing_disks.py` for putting data back.
 
 Cost: a rebuild keeps two copies on the disk while there is room. `identity` gains a field. Servers that are all damaged at once still wait
 for an operator, with their files kept.
+
+At first, voters that kept up were taken as proof enough. But after `remove --lost` or `trust --accept-loss` a group may have gone on without
+entries that only the damaged copy has, and that was then deleted. It is now kept, for an operator to delete, if either may have happened.

@@ -160,8 +160,8 @@ public final class Node implements Cluster {
             () ->
                 groups.anyHung()
                     ? Optional.of(
-                        "a read seems to hang, since some of its replicas have stood still for"
-                            + " seconds")
+                        "some of its replicas have stood still for 5 s, overloaded or in a read"
+                            + " that hangs")
                     : Optional.empty());
   }
 
@@ -378,7 +378,9 @@ public final class Node implements Cluster {
         rosterChanged();
       }
       boolean needsRoom = diskFull() || freeDiskBytes() < reserveBytes;
-      if (storage.holdsSetAside() && (caughtUp || needsRoom) && copies.allHeld()) {
+      if (storage.holdsSetAside() && copies.mayHaveGivenUp()) {
+        storage.keepSetAside();
+      } else if (storage.holdsSetAside() && (caughtUp || needsRoom) && copies.allHeld()) {
         storage.deleteSetAside();
       }
       return Pulse.newBuilder()

@@ -39,6 +39,33 @@ class DamageTest {
   }
 
   @Test
+  void whatMayBeTheLastCopyOfSomeEntriesIsKeptWhenTheClusterGoesOnWithoutThem() {
+    SimCluster cluster = written(3);
+    Box a = cluster.box("a");
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    c.kill();
+    cluster.world.runFor(3000);
+    cluster.write(a, 30);
+    a.kill();
+    b.losePower();
+    a.host.disk().ruinStore();
+    a.start();
+    c.start();
+    cluster.world.runFor(5000);
+
+    cluster.audits.forEach(Audit::forgiveLoss);
+    assertThat(cluster.remove(a, b, true)).isInstanceOf(Answer.Value.class);
+    cluster.settle();
+    a.kill();
+    a.start();
+    cluster.settle();
+
+    assertThat(a.host.disk().storeNames()).contains("damaged-store");
+    assertThat(a.host.disk().fileNames()).anyMatch(name -> name.startsWith("damaged-log-"));
+  }
+
+  @Test
   void aDiskWithNoRoomForTwoCopiesIsRebuiltOnceTheOthersAreSeenToHoldAll() {
     SimCluster cluster = written(3);
     Box b = cluster.box("b");

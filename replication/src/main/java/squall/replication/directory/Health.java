@@ -161,7 +161,7 @@ public final class Health {
         problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));
       } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
         problems.add(
-            "The disk of server %s is failing: %s. Mend the disk; or stop the server, and start it on an empty one if the others are up."
+            "Work at server %s is held up: %s. Check its disk and its load. It carries on once they work."
                 .formatted(name, roster.pulse(name).getDiskFault()));
       } else if (roster.pulse(name).getDiskFull()) {
         problems.add(
@@ -206,7 +206,7 @@ public final class Health {
                     groups.stream().allMatch(group -> ledByAnother(group, name))
                         ? "Stop that server, move its data folder aside, and start it again."
                         : "Keep its data folder until another server leads. If none can, restore a"
-                              + " backup, or to go on from a copy that may be wrong: "
+                            + " backup, or to go on from a copy that may be wrong: "
                             + trust(name, " --accept-loss")));
       }
     }

@@ -14,12 +14,14 @@ public final class Copies {
   /** Each group's committed voters, as its leader last told them. */
   private final Map<Integer, List<String>> voters = new HashMap<>();
 
+  private final Map<String, Integer> lossesAtStart;
   private boolean onlyCopy;
 
   /** {@code onlyCopy} is what was known before this start. */
   public Copies(Roster roster, boolean onlyCopy) {
     this.roster = roster;
     this.onlyCopy = onlyCopy;
+    this.lossesAtStart = roster.losses();
   }
 
   /**
@@ -40,6 +42,18 @@ public final class Copies {
   /** Whether most voters of every group are seen to hold all that it has committed. */
   public boolean allHeld() {
     return groups().allMatch(this::held);
+  }
+
+  /**
+   * Whether a group may go on without entries that it once committed, on an operator's word. What
+   * its voters then hold is no proof that an older copy is of no use.
+   */
+  public boolean mayHaveGivenUp() {
+    return !roster.losses().equals(lossesAtStart)
+        || voters.values().stream().flatMap(List::stream).anyMatch(roster::lost)
+        || roster.names().stream()
+            .flatMap(name -> roster.pulse(name).getReportsList().stream())
+            .anyMatch(report -> report.getSetBackCount() > 0);
   }
 
   private void noteVoters(int group) {

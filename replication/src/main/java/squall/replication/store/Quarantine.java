@@ -1,5 +1,6 @@
 package squall.replication.store;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import squall.replication.log.SharedLog;
 final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
   private static final String NOTE = "damage";
+  private static final String KEEP = "keep-damaged";
   private static final String SET_ASIDE = "damaged-";
 
   private final Platform platform;
@@ -94,8 +96,20 @@ final class Quarantine {
     disk.syncNames();
   }
 
-  boolean holdsAny() throws IOException {
-    return !kept().isEmpty();
+  boolean holdsAnyToDelete() throws IOException {
+    if (kept().isEmpty()) {
+      notes.remove(KEEP);
+      return false;
+    }
+    return !notes.has(KEEP);
+  }
+
+  void keep() {
+    String why =
+        "The files damaged-* may hold acknowledged work that the cluster has gone on without, so"
+            + " they are kept until you delete them.";
+    LOG.warn(why);
+    notes.leave(KEEP, why + "\n");
   }
 
   void deleteSetAside() throws IOException {
@@ -114,10 +128,19 @@ final class Quarantine {
     return names.stream().filter(name -> name.startsWith(SET_ASIDE)).toList();
   }
 
-  /** What was set aside earlier may be the better copy, so nothing replaces it. */
+  /**
+   * What was set aside earlier may be the better copy, so nothing replaces it. The latest prefix is
+   * tried first, since a crash may have cut its set short.
+   */
   private String prefixFor(List<String> names) throws IOException {
     List<String> taken = kept();
-    for (int count = 1; ; count++) {
+    int latest =
+        taken.stream()
+            .map(name -> Ints.tryParse(name.split("-", -1)[1]))
+            .mapToInt(count -> count == null ? 1 : count)
+            .max()
+            .orElse(1);
+    for (int count = latest; ; count++) {
       String prefix = count == 1 ? SET_ASIDE : SET_ASIDE + count + "-";
       if (Collections.disjoint(taken, names.stream().map(prefix::concat).toList())) {
         return prefix;

@@ -83,7 +83,7 @@ public final class Storage {
       IdentityFile.write(disk, identity);
     }
     failedReads.forget();
-    holdsSetAside.set(quarantine.holdsAny());
+    holdsSetAside.set(quarantine.holdsAnyToDelete());
     log = opened.log();
     groups = opened.groups();
     store = new SharedStore(opened.store(), platform.newBackgroundLoop("store"), this::damaged);
@@ -145,9 +145,15 @@ public final class Storage {
     }
   }
 
-  /** Whether damaged data is kept in the data folder. */
+  /** Whether the data folder holds damaged data that is to be deleted in time. */
   public boolean holdsSetAside() {
     return holdsSetAside.get();
+  }
+
+  /** Leaves it to an operator to delete. */
+  public void keepSetAside() {
+    holdsSetAside.set(false);
+    upkeep.execute(quarantine::keep);
   }
 
   /** Only once the cluster is seen to hold all that it has committed. */
