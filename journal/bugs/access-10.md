@@ -2,7 +2,8 @@
 
 BoringSSL, which gRPC for Python, C++, Ruby and PHP brings, refuses an authority with constraints on addresses. Without them the authority could sign for any address, so they stay.
 
-`cluster init` and `cluster add` now also write `servers.pem`, with each server's own certificate, and the manual gives it to such clients. Trusting a server's own certificate was seen to work when
-the bug was found. The new file was not tried with BoringSSL, and a client that is given `ca.pem` fails as before.
+`cluster init` and `cluster add` now also write `servers.pem`, with each server's own certificate, and the manual gives it to such clients. With a small C client on BoringSSL, `ca.pem` gave that refusal, and
+`servers.pem` verified if partial chains were allowed, and not otherwise. grpcio 1.83 on OpenSSL took either file. A grpcio that brings BoringSSL was not tried with the new file, though it
+took a server's own certificate when the bug was found.
 
 Test: `ClusterFolderTest.toolsCanTrustEveryServerWithoutTheAuthority`. Cost: such clients need the new file whenever a server is added.

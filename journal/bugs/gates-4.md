@@ -8,6 +8,4 @@ later sweeps are left out. Exporting each sweep by its ID was not taken: a filte
 
 The reader makes the same comparison, for files that earlier versions wrote. It checks only the sweeps that a question is about, so the rest of such a file can be read.
 
-An export of one sweep fails with "no such sweep" if it or a rerun is deleted meanwhile. That is right: it writes no file, and a second try works.
-
 Tests: three in `ExportTest`. Cost: about 100 bytes of the command's heap for each sweep, and an export that meets a delete must be repeated.
