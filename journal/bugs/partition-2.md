@@ -14,3 +14,6 @@ It costs the entry format 4. Until the repair, a tick for every 20 policies, a p
 
 Open: a spread sweep of which a partition has lost its part, or its home the whole. It is then 404 while its other jobs run.
 Installing a part again needs its rows, which may be lost too, and every action since.
+
+A server could also keep the lanes of the lost history, if the new one had passed their version before it asked. Hints now name
+their branch, and a board that meets another asks for everything. See `BoardTest`.

@@ -1,12 +1,14 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,7 @@ class LostNoticesTest {
     Runnable back = first.copy();
     first.stepWallClock(HOUR_MS);
     reboot(first);
+    spread(first);
     settle();
     first.stepWallClock(-HOUR_MS);
     goBack(first, back);
@@ -184,6 +187,23 @@ class LostNoticesTest {
     reboot(first);
     reboot(first);
     assertThat(follow(news).getJobsList()).isEmpty();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aSpreadSweepIsWholeThoughAPartitionHadLostItsPart() {
+    Runnable back = second.copy();
+    long sweep = spread(first);
+    settle();
+
+    goBack(second, back);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(second.counts(sweep).getTotal())
+                    .as("jobs of the lost part")
+                    .isEqualTo(1))
+        .hasMessageContaining("jobs of the lost part");
   }
 
   private List<String> endJobs(int count) {

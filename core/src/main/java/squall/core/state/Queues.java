@@ -201,7 +201,11 @@ public final class Queues {
 
   public Hints hints(long since) {
     Hints.Builder hints =
-        Hints.newBuilder().setSince(since).setVersion(now.index).setTotals(totals);
+        Hints.newBuilder()
+            .setSince(since)
+            .setVersion(now.index)
+            .setTotals(totals)
+            .setBranch(now.branch.getSeed());
     boolean known = queueChanges.reachesBackTo(since) && laneChanges.reachesBackTo(since);
     if (since == 0 || since > now.index || !known) {
       queues.values().forEach(queue -> hints.addQueues(queue.hint()));

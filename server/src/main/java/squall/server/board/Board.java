@@ -101,7 +101,11 @@ public final class Board implements HintListener {
     view.stalled = false;
     // A full picture is taken even if it seems old: after a loss of data, versions start again.
     boolean rewound = hints.getFull() && hints.getSince() > hints.getVersion();
-    if (hints.getVersion() > view.version || rewound) {
+    boolean branched = hints.getBranch() != view.branch;
+    if (branched && !hints.getFull()) {
+      view.version = 0; // What it has may be of a lost history, so it asks for everything.
+    } else if (hints.getVersion() > view.version || rewound || branched) {
+      view.branch = hints.getBranch();
       apply(view, hints);
     }
     rerankIfTurned(view, granted);

@@ -20,6 +20,7 @@ final class PartitionView {
 
   final Long2ObjectMap<LaneView> lanes = new Long2ObjectLinkedOpenHashMap<>();
   long version;
+  long branch;
   long heardMs;
   Totals totals = Totals.getDefaultInstance();
   boolean diskShort;

@@ -84,6 +84,29 @@ final class BoardTest {
     assertThat(permits.claimants()).map(LaneView::id).containsExactly(1L, 2L);
   }
 
+  @Test
+  void lanesOfALostHistoryGoThoughTheNewOneHasPassedTheirVersion() {
+    LaneKey.Builder key =
+        LaneKey.newBuilder().setQueue("lost").setShape(Shape.newBuilder().setSlots(1));
+    LaneHint.Builder lane = LaneHint.newBuilder().setId(1).setWaiting(1).setStartable(1);
+    board.heard(
+        0,
+        Hints.newBuilder()
+            .setBranch(1)
+            .setVersion(10)
+            .setFull(true)
+            .addLanes(lane.setKey(key))
+            .build());
+    Hints.Builder later =
+        Hints.newBuilder().setBranch(2).setVersion(20).addLanes(lane.setKey(key.setQueue("new")));
+
+    board.heard(0, later.setSince(10).build());
+
+    assertThat(board.version(0)).isZero();
+    board.heard(0, later.setSince(0).setFull(true).build());
+    assertThat(board.queues()).map(QueueView::name).containsExactly("new");
+  }
+
   private @Nullable Rank bestOfAll(Fit fit) {
     return lines()
         .filter(line -> line.available() > 0 && fit.allows(line))
