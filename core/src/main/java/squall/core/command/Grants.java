@@ -24,6 +24,9 @@ public final class Grants {
   /** Entries of a lane that one entry of the log may find empty and drop. */
   private static final int SKIPS_IN_ENTRY = 2_000;
 
+  /** About what a set of indexes takes for each stretch of 65,536 in which it has any. */
+  private static final int CONTAINER_BYTES = 100;
+
   private final Now now;
   private final Batches batches;
   private final Queues queues;
@@ -80,6 +83,7 @@ public final class Grants {
         skipsLeft--;
         continue;
       }
+      bytesLeft -= bytesToHold(batch, bucket);
       Started job = ledger.start(lane, batch, bucket, grant.getWorker());
       left--;
       bytesLeft -= views.leaseBytesAtMost(job);
@@ -87,6 +91,15 @@ public final class Grants {
         describe(job, answer);
       }
     }
+  }
+
+  /**
+   * A batch stays in memory from its first grant, and servers hear of that only after the entry.
+   * Scattered indexes take megabytes. Every replica must get the same figure, so it is a rough one.
+   */
+  private long bytesToHold(Batch batch, Bucket bucket) {
+    boolean isNew = batch.running() == 0 && now.format() >= 4;
+    return isNew ? (bucket.jobs().getContainerCount() - 1L) * CONTAINER_BYTES : 0;
   }
 
   /** A lane does not count the jobs of a blocked batch, which gets new entries when it is freed. */

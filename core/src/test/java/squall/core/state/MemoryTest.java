@@ -19,6 +19,7 @@ import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Grant;
 import squall.core.proto.Order;
+import squall.core.proto.SweepDefinition;
 
 /** What a running job keeps in memory does not depend on its settings or its past. */
 final class MemoryTest {
@@ -58,6 +59,27 @@ final class MemoryTest {
     assertThat(last.getAttemptsList()).map(Attempt::getDetail).isEqualTo(kept);
     assertThat(shard.job(job).getAttemptsList().subList(0, 19)).isEqualTo(last.getAttemptsList());
     assertThat(shard.steady.store.get(key)).isNull();
+  }
+
+  @Test
+  void oneEntryStartsOnlyAFewSweepsOfScatteredIndexes() {
+    Shard scattered = new Shard();
+    scattered.fidgets = false;
+    for (int sweep = 0; sweep < 6; sweep++) {
+      scattered.submit(
+          Shard.sweep(Shard.spec(), SweepDefinition.newBuilder().setIndexes("0-2000000000:65536")));
+    }
+    Commands.Builder round = Commands.newBuilder();
+    scattered
+        .hints()
+        .getLanesList()
+        .forEach(lane -> round.addGrantsBuilder().setLane(lane.getId()).setCount(1));
+
+    assertThat(scattered.apply(round).getGrantsList())
+        .filteredOn(granted -> granted.getLeasesCount() > 0)
+        .hasSize(3);
+    assertThat(scattered.apply(round).getGrantsList())
+        .allMatch(granted -> granted.getLeasesCount() > 0);
   }
 
   /** Submits and leases jobs that each have a name and 80 variables, in this entry and the next. */

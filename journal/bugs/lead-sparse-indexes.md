@@ -1,0 +1,7 @@
+# lead-sparse-indexes: one round of grants could start many sweeps of scattered indexes
+
+Shown in a partition: a sweep whose indexes lie in 30,000 stretches takes megabytes from its first grant, and one entry started
+any number of them, before any server could hear that memory was short.
+
+The first grant of a batch now counts its stretches toward the 8 MiB that one entry may grant. See
+`MemoryTest.oneEntryStartsOnlyAFewSweepsOfScatteredIndexes`. It costs the entry format 4.
