@@ -146,7 +146,7 @@ final class Trial {
     successor.releaseAll();
     // The other pools must go on with the permits that they had.
     Campaign.POOLS.stream()
-        .filter(pool -> hasPools() && next.truth().poolSize(pool, 0) == 0)
+        .filter(pool -> plan.caps() && next.truth().poolSize(pool, 0) == 0)
         .forEach(successor::sizePool);
     var _ = new SimWorker(next.stage(), next.servers(), RESCUE_SLOTS);
     next.awaitEnd(campaign.withheldMs());
@@ -216,10 +216,6 @@ final class Trial {
     }
   }
 
-  private boolean hasPools() {
-    return plan.caps() && plan.setup().hasRoomForManyLanes();
-  }
-
   private void startUsers() {
     BooleanSupplier storming = () -> stage.nowMs() < plan.stormMs();
 
@@ -246,7 +242,7 @@ final class Trial {
     if (plan.caps()) {
       stage.repeat(4 * plan.submitGapMs(), storming, steerer::capAnyQueue);
     }
-    if (hasPools()) {
+    if (plan.caps()) {
       campaign.usePools();
       for (String pool : Campaign.POOLS) {
         stage.after(stage.anyScale(1, plan.stormMs() - 1), () -> steerer.sizePool(pool));
