@@ -9,3 +9,6 @@ policy's notice, and a new batch notes how far its home has got. So the order of
 
 It costs the entry format 4, and a few bytes for each batch. Clocks still decide if both the action and the batch are of an
 earlier release, and still order the actions of different partitions within the list.
+
+A home keeps one figure for all queues. So an action is left out for a sweep that came between its failed call and its repeat, if
+another action had passed meanwhile; and so are the first few after partition 0 has gone back.

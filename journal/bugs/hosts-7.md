@@ -3,8 +3,9 @@
 An attempt's length was the difference of two wall times, so CSV and JUnit gave a job of 6 s as 3,606 s or 0 s.
 
 The wall clock is now believed only within 2 s of the lease clock, which otherwise gives the length, and `endedMs` follows from
-that. The lease clock alone would not do: it moves in steps of 200 ms, and stops in an outage. So after an election during the
-attempt, a longer wall time is believed too. See `RunTimeTest`.
+that. The lease clock alone would not do: it moves in steps of 200 ms, and stops in an outage. So after an election during the attempt, a longer wall time is believed too.
+At first that was all, and a server that was paused for 10 s took those from every run time. So the leader also says in a tick when its
+monotonic clock has run ahead of the lease clock. See `RunTimeTest` and `PausedServerTest`.
 
-It costs the entry format 4. A step forward and an election within the same attempt still make it look longer; only the worker
+It costs the entry format 4. A step forward and an outage within the same attempt still make it look longer; only the worker
 could tell those apart.

@@ -124,7 +124,7 @@ public final class Partition {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
     state.beginEntry(state.now.index(), ByteString.EMPTY, new Entry(Entry.FORMAT, nothing, 0));
     leases.endAll();
-    Branches.noteRestore(state.now);
+
     state.policies.sendPermits();
     state.endEntry();
   }

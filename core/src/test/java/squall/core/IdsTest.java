@@ -3,6 +3,7 @@ package squall.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,7 +97,17 @@ class IdsTest {
 
     assertThatThrownBy(() -> IndexRanges.parseNew(wide)).hasMessageContaining("smaller step");
     assertThat(IndexRanges.parse(wide).getCardinality()).isEqualTo(10_000_000);
-    assertThat(IndexRanges.parseNew("1-100000000:10").getCardinality()).isEqualTo(10_000_000);
-    assertThat(IndexRanges.parseNew("0-1999999999:2000").getCardinality()).isEqualTo(1_000_000);
+    assertThat(IndexRanges.parseNew("1-32000000:4").getCardinality()).isEqualTo(8_000_000);
+    assertThat(IndexRanges.parseNew("0-1999999999:4000").getCardinality()).isEqualTo(500_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,900000,2", "70000,3000000,17", "2140000000,2147483647,63", "1,2147483647,32000"})
+  void aLongRangeHasExactlyItsSteps(long first, long last, long step) {
+    assertThat(IndexRanges.parse(first + "-" + last + ":" + step).toArray())
+        .isEqualTo(
+            LongStream.iterate(first, i -> i <= last, i -> i + step)
+                .mapToInt(i -> (int) i)
+                .toArray());
   }
 }

@@ -27,10 +27,11 @@ public final class Causes {
   private static final int MAX_WRITTEN_OUT = 100_000;
 
   /**
-   * All that may come between a group and its count ends in one of these: the group itself, flags,
-   * an empty \Q\E, or another repeat. A count after anything else repeats one character or class.
+   * All that may come between a group and its count ends in a count or in one of these: the group
+   * itself, flags, an empty \Q\E, or another repeat. A count after anything else repeats one
+   * character or class.
    */
-  private static final String MAY_END_GROUP = ")E}*+?";
+  private static final String MAY_END_GROUP = ")E*+?";
 
   private static final int STEPS_FOR_JOB = 4 << 20;
   private static final Pattern REPEAT = Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}");
@@ -135,7 +136,7 @@ public final class Causes {
       double count = Math.max(1, Double.parseDouble(repeat.group(1)));
       int start = repeat.start();
       length += start - measured;
-      boolean ofGroup = start > 0 && MAY_END_GROUP.indexOf(pattern.charAt(start - 1)) >= 0;
+      boolean ofGroup = start == measured || MAY_END_GROUP.indexOf(pattern.charAt(start - 1)) >= 0;
       length = ofGroup ? length * count : length + count;
     }
     return length + pattern.length() - measured;

@@ -4,13 +4,12 @@ import com.google.common.base.Splitter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.roaringbitmap.ArrayContainer;
 import org.roaringbitmap.Container;
 import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
-import org.roaringbitmap.RoaringBitmapWriter;
 import org.roaringbitmap.RunContainer;
 import squall.api.Limits;
 
@@ -19,11 +18,11 @@ public final class IndexRanges {
   private static final Pattern RANGE =
       Pattern.compile("(\\d{1,18})(?: *- *(\\d{1,18})(?: *: *(\\d{1,18}))?)?");
 
-  /** Ranges with a step are expanded one index at a time, by every partition. */
+  /** Ranges with a step are expanded by every partition. */
   private static final int MAX_STEPPED = 10_000_000;
 
-  /** As many as the largest sweep without a step has. */
-  private static final int MAX_STEPPED_PAGES = Limits.JOBS_IN_SWEEP / Limits.ROWS_IN_PAGE;
+  /** A partition's part of a sweep with steps takes time and memory for each page. */
+  private static final int MAX_STEPPED_PAGES = 500_000;
 
   /** How many neighbouring indexes a bitmap keeps together. */
   private static final int CONTAINER = 1 << 16;
@@ -36,12 +35,6 @@ public final class IndexRanges {
     /** About how many pages of rows its indexes lie in. */
     long pages() {
       return Math.min(count(), (last - first) / Limits.ROWS_IN_PAGE + 1);
-    }
-
-    void forEach(IntConsumer visitor) {
-      for (long index = first; index <= last; index += step) {
-        visitor.accept((int) index);
-      }
     }
   }
 
@@ -57,7 +50,7 @@ public final class IndexRanges {
       throw new IllegalArgumentException(
           ("Ranges with a step may hold at most %d indexes, unless they span at most %d numbers."
                   + " Use a smaller step and multiply {index} in the job, or split the sweep.")
-              .formatted(MAX_STEPPED_PAGES, Limits.JOBS_IN_SWEEP));
+              .formatted(MAX_STEPPED_PAGES, MAX_STEPPED_PAGES * Limits.ROWS_IN_PAGE));
     }
     return expand(ranges);
   }
@@ -82,17 +75,39 @@ public final class IndexRanges {
     long wholeUpTo = 0;
     for (Range range : ranges.stream().sorted((a, b) -> Long.compare(a.first, b.first)).toList()) {
       if (range.step > 1 && range.count() > CONTAINER) {
-        RoaringBitmapWriter<RoaringBitmap> writer = RoaringBitmapWriter.writer().get();
-        range.forEach(writer::add);
-        indexes.or(writer.get());
+        indexes.or(expandLong(range));
       } else if (range.step > 1) {
-        range.forEach(indexes::add);
+        for (long index = range.first; index <= range.last; index += range.step) {
+          indexes.add((int) index);
+        }
       } else if (range.last >= wholeUpTo) {
         indexes.add(Math.max(range.first, wholeUpTo), range.last + 1);
         wholeUpTo = range.last + 1;
       }
     }
     return indexes;
+  }
+
+  /** Containers that start at the same offset are alike, so most are copies. */
+  private static RoaringBitmap expandLong(Range range) {
+    RoaringBitmap indexes = new RoaringBitmap();
+    Map<Range, Container> alike = new HashMap<>();
+    for (long next = range.first; next <= range.last; ) {
+      long base = next - next % CONTAINER;
+      Range part = new Range(next - base, Math.min(CONTAINER - 1, range.last - base), range.step);
+      indexes.append(
+          (char) (base / CONTAINER), alike.computeIfAbsent(part, IndexRanges::container).clone());
+      next += part.count() * range.step;
+    }
+    return indexes;
+  }
+
+  private static Container container(Range part) {
+    Container container = new ArrayContainer();
+    for (long index = part.first; index <= part.last; index += part.step) {
+      container = container.add((char) index);
+    }
+    return container;
   }
 
   /** Those of a spread sweep's indexes that live in one partition. */

@@ -40,11 +40,6 @@ public final class Branches {
     state.now.branch = state.now.branch.toBuilder().clearVoters().putAllVoters(ids).build();
   }
 
-  /** Notes that what followed this state in its old cluster is a lost history here. */
-  public static void noteRestore(Now now) {
-    now.branch = now.branch.toBuilder().setRestored(true).build();
-  }
-
   /** Answers another partition's new branch. That one may have lost this one's greeting. */
   public static void hearGreeting(Notice greeting, State state) {
     int from = greeting.getFrom();
@@ -105,14 +100,13 @@ public final class Branches {
 
   /**
    * The last point that another branch is sure to share with this one. One that is not known here
-   * parted in a lost history: at the last restore, or else at any time since the first branch.
+   * parted in a lost history, at any time since the first branch.
    */
   public static PastBranch parting(Branch branch, int tag) {
     List<PastBranch> earlier = earlier(branch);
     return earlier.stream()
         .filter(past -> past.hasTag() && past.getTag() == tag)
         .findFirst()
-        .or(() -> earlier.reversed().stream().filter(PastBranch::getRestored).findFirst())
         .orElseGet(() -> earlier.isEmpty() ? PastBranch.getDefaultInstance() : earlier.getFirst());
   }
 
@@ -174,8 +168,7 @@ public final class Branches {
                 PastBranch.newBuilder()
                     .setTag(tag(parent))
                     .setEndIndex(now.index)
-                    .setJournalEnd(now.branch.getJournalStart())
-                    .setRestored(parent.getRestored()))
+                    .setJournalEnd(now.branch.getJournalStart()))
             .build();
   }
 

@@ -31,8 +31,8 @@ public final class Now {
   /** The lease clock, which moves only by ticks. */
   long clockMs;
 
-  /** What it showed at the last election, before which it may have stood still for any time. */
-  long electedClockMs;
+  /** What it showed at the last election or stall, when it may have stood still for any time. */
+  long stoodClockMs;
 
   Branch branch = Branch.getDefaultInstance();
 
@@ -52,8 +52,10 @@ public final class Now {
     wallMs = decoded.commands().getWallMs();
     leaseMs = decoded.commands().getLeaseMs();
     shipment = decoded.commands().getShipment();
-    if (format >= 4 && decoded.commands().getRollCall().hasSeed()) {
-      electedClockMs = clockMs;
+    if (format >= 4
+        && (decoded.commands().getRollCall().hasSeed() || decoded.commands().getStoodStill())) {
+      // A stall is of the jobs that have only just started too.
+      stoodClockMs = clockMs + (decoded.commands().getStoodStill() ? 1 : 0);
     }
   }
 
@@ -68,7 +70,7 @@ public final class Now {
     }
     long byLeases = clockMs - thenClockMs;
     boolean tooShort = byWall < Math.max(0, byLeases - CLOCKS_AGREE_MS);
-    boolean tooLong = byWall > byLeases + CLOCKS_AGREE_MS && electedClockMs <= thenClockMs;
+    boolean tooLong = byWall > byLeases + CLOCKS_AGREE_MS && stoodClockMs <= thenClockMs;
     return tooShort || tooLong ? byLeases : byWall;
   }
 

@@ -71,7 +71,7 @@ public final class State {
     now = new Now(partition, partitions);
     now.index = image.getAppliedIndex();
     now.clockMs = image.getClockMs();
-    now.electedClockMs = image.getElectedClockMs();
+    now.stoodClockMs = image.getStoodClockMs();
     lastBatch = image.getLastBatch();
     actions = image.getActions();
     oldActions = image.getFormat() < 5 ? actions : image.getOldActions();
@@ -187,7 +187,7 @@ public final class State {
             .setRepairs(repairs.encode())
             .setAppliedIndex(now.index)
             .setClockMs(now.clockMs)
-            .setElectedClockMs(now.electedClockMs)
+            .setStoodClockMs(now.stoodClockMs)
             .setLastBatch(lastBatch)
             .setActions(actions)
             .setOldActions(oldActions)

@@ -22,6 +22,9 @@ final class Ticker {
 
   private static final int TICKS_IN_CHECK = 5;
 
+  /** The partition is told when this much time has gone uncounted, as jobs ran on meanwhile. */
+  private static final int STALL_MS = 1_000;
+
   private final Partition partition;
   private final Leadership leadership;
   private final Loop loop;
@@ -33,6 +36,10 @@ final class Ticker {
   private long tickedAtMs;
   private long countedMs;
   private int unansweredMs;
+  private long uncountedMs;
+
+  /** Its last tick moved nothing, and only told of a stall. */
+  private boolean stalled;
 
   Ticker(Partition partition, Leadership leadership, Loop loop, String server, int leaseMs) {
     this.partition = partition;
@@ -86,10 +93,15 @@ final class Ticker {
     long majorityMs = leadership.majorityMs();
     int elapsedMs = (int) Math.min(maxUnansweredMs - unansweredMs, majorityMs - countedMs);
     countedMs = majorityMs;
+    uncountedMs = Math.max(0, uncountedMs + loop.nowMs() - tickedAtMs - elapsedMs);
     tickedAtMs = loop.nowMs();
-    if (running && !stopped && elapsedMs > 0) {
+    boolean stoodStill = uncountedMs > STALL_MS;
+    if (running && !stopped && (elapsedMs > 0 || (stoodStill && !stalled))) {
+      stalled = elapsedMs == 0;
+      uncountedMs = stoodStill ? 0 : uncountedMs;
       unansweredMs += elapsedMs;
       Commands.Builder tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs);
+      tick.setStoodStill(stoodStill);
       if (++ticks % TICKS_IN_CHECK == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }

@@ -81,6 +81,7 @@ class FailuresTest {
     for (String costly : tooLarge) {
       assertRefused(400, () -> groups(of(sweep).setPattern(costly))).contains("too large");
     }
+    assertThat(groups(of(sweep).setPattern("\\p{L}{1,50} \\p{L}{1,50} \\p{N}{1,50}"))).isEmpty();
     assertThat(groups(of(sweep).setPattern("\\w{8}-\\w{4}-\\w{4}-\\w{4}-\\w{12} \\d{10}")))
         .isEmpty();
   }
