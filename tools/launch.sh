@@ -59,7 +59,8 @@ choose_flags() {
         # Asking for short pointers keeps the heap under 32 GiB on any machine.
         -XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=0.5 -XX:+UseCompressedOops
         -Dio.netty.leakDetection.level=disabled -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem
-        # Looking for classes to unload stops everything for up to 100 ms, and finds none.
+        # Looking for classes to unload stops everything for up to 100 ms, and finds none. Turn it
+        # on only if servers come to load classes that they drop. See journal/full-load.md.
         -XX:-ClassUnloadingWithConcurrentMark
         # Deep inlining gains little here, and keeps a new server slow for twice as long.
         -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800)
@@ -107,7 +108,9 @@ use_cache() {
   # Adapters are machine code for one processor, and a release's caches move to others.
   flags+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)
   # Compiling all that training found hot would cost a short command more than it saves, and a
-  # server would be slow to optimise what training did not.
+  # server would be slow to optimise what training did not: replaying warmed servers sooner, but
+  # left their worst p99 at 70 to 75 ms against 45 to 56. Turn it on only if a later JDK measures
+  # better. See journal/cold-start.md.
   [[ ! -f $1 ]] || flags+=("-XX:AOTCache=$1" '-Xlog:aot*=off:stderr' -XX:-AOTReplayTraining)
 }
 

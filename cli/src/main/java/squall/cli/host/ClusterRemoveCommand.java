@@ -23,6 +23,11 @@ final class ClusterRemoveCommand extends ClientCommand {
   @Parameters(paramLabel = "NAME", description = "The server.")
   private String name = "";
 
+  /**
+   * Ends the wait for a server that cannot hand its replicas over; the time saved was not measured.
+   * Off, since whatever only that disk had is given up. Use it only when the disk is gone for good.
+   * See journal/bugs/replicas-8.md.
+   */
   @Option(
       names = "--lost",
       description = "It and its disk will never return, so nobody must wait for it.")

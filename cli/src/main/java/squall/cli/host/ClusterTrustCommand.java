@@ -21,6 +21,11 @@ final class ClusterTrustCommand extends ClientCommand {
   @Parameters(paramLabel = "NAME", description = "The server that waits, not the absent one.")
   private String name = "";
 
+  /**
+   * Lets a moved disk be trusted at once; the time saved was not measured. Off, since the copy that
+   * it left behind could come back and lose acknowledged jobs. Use it once that copy is destroyed,
+   * or its machine rebooted. See journal/bugs/replicas-4.md.
+   */
   @Option(
       names = "--moved",
       description =
@@ -28,6 +33,11 @@ final class ClusterTrustCommand extends ClientCommand {
               + " there, or rebooted that machine.")
   private boolean moved;
 
+  /**
+   * Gets a cluster serving that would otherwise wait for good; there is no gain to measure. Off,
+   * since it gives up acknowledged work. Use it only when no better disk can return. See
+   * journal/bugs/replicas-3.md.
+   */
   @Option(
       names = "--accept-loss",
       description = "Go on although the disk is known to lack data. Acknowledged work may be lost.")

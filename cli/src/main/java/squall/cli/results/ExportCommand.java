@@ -46,6 +46,11 @@ final class ExportCommand extends ClientCommand {
       description = "Write here, whole or not at all, instead of to stdout. A .gz is compressed.")
   private @Nullable Path file;
 
+  /**
+   * Lets a script take a picture of work that is under way; there is no gain to measure. Off, since
+   * `export && delete` would destroy results that the export lacks. Use it only where nothing is
+   * deleted or judged by that export. See journal/bugs/gates-1.md.
+   */
   @Option(names = "--allow-unfinished", description = "Exit with 0 even if a job had not ended.")
   private boolean allowUnfinished;
 

@@ -53,6 +53,11 @@ public final class RowFileOptions {
       description = "The names of its columns, if it has no header.")
   private List<String> columns = new ArrayList<>();
 
+  /**
+   * Gets a sound file past the checks for stray lines; there is no gain to measure. Off, since a
+   * title or a total would run as a test. Use it once you have read the line that was refused. See
+   * journal/bugs/command-5.md.
+   */
   @Option(
       names = "--as-is",
       order = 24,

@@ -19,6 +19,12 @@ import squall.client.SquallClient;
 
 /** The options of submit that say how long each job of a sweep will run. */
 final class EstimateOptions {
+  /**
+   * In a model, estimates that were off by 10% ended a sweep after 97 minutes instead of 118, and
+   * those off by 50% gained nothing on uniform run times. Off, since only the user has estimates.
+   * Use it when run times differ and are roughly known. See journal/long-jobs-first.md and
+   * journal/slices.md.
+   */
   @Option(
       names = "--estimate",
       paramLabel = "{column}",
@@ -27,6 +33,10 @@ final class EstimateOptions {
           "The column with each row's expected run time, such as 90s. Longer jobs start first.")
   private @Nullable String estimate;
 
+  /**
+   * Gains what --estimate does, and is off since it needs an earlier run. Use it for a sweep that
+   * repeats one. See journal/long-jobs-first.md.
+   */
   @Option(
       names = "--like",
       paramLabel = "SWEEP|EXPORT",

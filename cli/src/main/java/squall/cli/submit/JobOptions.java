@@ -185,6 +185,11 @@ final class JobOptions {
       description = "Exit codes that mean skipped. Such a job has succeeded, and reports say so.")
   private List<Integer> skipOn = new ArrayList<>();
 
+  /**
+   * Lets a job save just before a planned stop, and so lose almost no work; the gain was not
+   * measured. Off, since only the job's author knows which signal it saves on. Give it to every job
+   * that can save on request. See journal/whole-warning.md.
+   */
   @Option(
       names = "--checkpoint-signal",
       paramLabel = "SIGNAL",
@@ -199,6 +204,11 @@ final class JobOptions {
       description = "How long the job needs between that signal and its save. Default: 8s.")
   private @Nullable String saveTime;
 
+  /**
+   * In a model, slices of 10 minutes ended a sweep after 102 minutes instead of 118, for 0.63
+   * restarts a job. Off, since jobs must save on request, and good estimates do better alone (97)
+   * than with slices (108). Use it for long jobs of unknown length. See journal/slices.md.
+   */
   @Option(
       names = "--slice",
       paramLabel = "DURATION",
@@ -208,6 +218,11 @@ final class JobOptions {
               + " back. Needs --checkpoint-signal.")
   private @Nullable String slice;
 
+  /**
+   * On a full fleet an urgent job started after 0.22 to 0.25 s, when its victim saved at once. Off,
+   * since it stops other people's jobs. Use it for work that cannot wait for a free slot. See
+   * journal/preemption.md.
+   */
   @Option(
       names = "--preempt",
       order = 143,
@@ -216,6 +231,12 @@ final class JobOptions {
               + " make way.")
   private boolean preempt;
 
+  /**
+   * Lets a failure be reproduced from its last save instead of from the start; the gain was not
+   * measured. Off, since each failed job then keeps up to 1 MiB on every replica until it is
+   * deleted. Use it for long tests that fail late. It has no journal entry of its own;
+   * journal/store-and-disk.md describes how large values are stored.
+   */
   @Option(
       names = "--keep-checkpoint",
       order = 149,

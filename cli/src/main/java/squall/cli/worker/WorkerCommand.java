@@ -101,12 +101,22 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Give this variable to every job. Repeatable.")
   private List<String> passed = new ArrayList<>();
 
+  /**
+   * Stops a rented machine from costing money once the work runs out; the saving was not measured
+   * against workers that stay. Off, since nothing starts the worker again when work comes. Use it
+   * where an exit releases the machine. See journal/tail-across-servers.md.
+   */
   @Option(
       names = "--idle-exit",
       paramLabel = "TIME",
       description = "Exit after this long without a job.")
   private @Nullable Duration idleExit;
 
+  /**
+   * Gives jobs the cloud's whole warning in which to save; the work that this spares was not
+   * measured. Off, since each cloud is asked in its own way, and other machines have nobody to ask.
+   * Use it on every preemptible machine of these clouds. See journal/whole-warning.md.
+   */
   @Option(
       names = "--notice",
       paramLabel = "CLOUD",
@@ -125,12 +135,22 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Where jobs' folders go. Default: TMPDIR, or /tmp.")
   private @Nullable Path workDir;
 
+  /**
+   * Keeps jobs from the worker's token even where namespaces are refused; its cost was not measured
+   * by itself. Off, since it needs root and an account for jobs. Use it whenever the worker is
+   * root. See journal/confinement.md and journal/bugs/lead-unconfined.md.
+   */
   @Option(
       names = "--job-user",
       paramLabel = "USER",
       description = "Run jobs as this user. The worker must be root.")
   private @Nullable String jobUser;
 
+  /**
+   * On a busy machine, 3,000 empty jobs took 5.9 to 6.9 s with it, against 8.4 to 12.6 s in a later
+   * round without. Off, since a job could read the worker's token and other jobs' secrets. Use it
+   * only for trusted jobs that need their user's privileges. See journal/confinement.md.
+   */
   @Option(
       names = "--no-confine",
       description = "Let jobs see tokens and each other, and keep all their user's privileges.")

@@ -91,6 +91,9 @@ public record ClusterConfig(
         settings.required("partitions", Settings.between(1, NodeConfig.MAX_PARTITIONS)).intValue(),
         settings.required("replicas", Settings.between(1, 5)).intValue(),
         settings.optional("lease", Durations::parse).orElse(DEFAULT_LEASE),
+        // A limit refuses a flood early, with a hint, so the backlog stays short; the gain was not
+        // measured. Off, since no number fits every fleet, and short memory or disk refuses by
+        // itself. Set it where callers can slow down. See journal/backlog-limit.md.
         settings.optional("backlog_limit", Settings.between(0, Long.MAX_VALUE)).orElse(0L),
         settings.tables("servers", ClusterConfig::readServer));
   }

@@ -19,7 +19,9 @@ import squall.server.FrontConfig;
  *
  * @param tls null for plain connections
  * @param maxConnections 0 for as many as the open-file limit allows
- * @param openMetrics whether /metrics needs no token
+ * @param openMetrics whether /metrics needs no token, which spares a scraper one; there is no gain
+ *     to measure, and no journal entry. Off beyond loopback, since anyone could read the cluster's
+ *     load. Turn it on where only trusted hosts reach the port
  * @param diskReserveBytes free space below which submissions are refused, so that jobs can end
  */
 public record ServerConfig(
@@ -69,6 +71,9 @@ public record ServerConfig(
             readTuning(settings),
             settings.optional("log_format", Settings.oneOf("text", "json")).orElse("text"),
             settings.optional("log_level", Settings.oneOf("debug", "info", "warn")).orElse("info"));
+    // Spares a cluster its certificates; what it saves in CPU was not measured for a whole
+    // cluster. Off, since tokens and secrets would cross the network in the clear. Turn it on only
+    // where something else encrypts that network. journal/peer-links.md has one link's figures.
     boolean allowPlaintext = settings.optional("allow_plaintext", Settings.truth()).orElse(false);
     settings.checkAllRead();
     config.checkPorts(allowPlaintext);
