@@ -1,0 +1,35 @@
+"""Output that a job printed, and that its user does not get."""
+
+from faults.processes import SQUALL, until
+from faults.verdicts import KnownIssue
+from faults.workers import WorkerTest
+
+
+class OutputTest(WorkerTest):
+    @KnownIssue("command-17", "the cancelled attempt shows its output")
+    def test_a_cancelled_attempt_keeps_the_end_of_its_output(self) -> None:
+        self.worker()
+        job = self.script("echo waiting for the board; await never")
+
+        def shown(*options: object) -> bool:
+            return "the board" in self.one.squall("logs", job, *options).out
+
+        until(shown, 90, "the job prints")
+        self.one.squall("cancel", job)
+        until(lambda: shown("--attempt", 1), 15, "the cancelled attempt shows its output")
+
+    @KnownIssue("command-16", "equal lines were printed")
+    def test_following_prints_every_one_of_many_equal_lines(self) -> None:
+        line = "error: the bus timed out"
+        self.worker()
+        job = self.script(f"""
+            yes '{line}' | head -2000; await second
+            yes '{line}' | head -2000; echo half; await third
+            echo end""")
+        follower = self.host.spawn(SQUALL, "logs", "--follow", job, env=self.one.env())
+        until(lambda: follower.log.count(line) == 2000, 90, "the first lines are followed")
+        (self.host.folder / "second").touch()
+        until(lambda: "half" in follower.log, 90, "the second lines are followed")
+        (self.host.folder / "third").touch()
+        self.assertEqual(follower.wait(), 0)
+        self.assertEqual(follower.log.count(line), 4000, "so many equal lines were printed")
