@@ -11,9 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +86,8 @@ final class Manifest {
     private final Path path;
     private final int[] names;
     private @Nullable FileVersion lastWhole;
+    private @Nullable FileVersion seen;
+    private long seenSinceNanos;
 
     Folder(Path path, int[] names) {
       this.path = path;
@@ -97,8 +99,11 @@ final class Manifest {
       if (version != null && version.equals(lastWhole)) {
         return true;
       }
-      boolean settled =
-          version != null && version.changed().toInstant().isBefore(Instant.now().minus(TICK));
+      if (!Objects.equals(version, seen)) {
+        seen = version;
+        seenSinceNanos = System.nanoTime();
+      }
+      boolean settled = System.nanoTime() - seenSinceNanos > TICK.toNanos();
       try {
         if (!holdsAll(namesIn(path))) {
           return false;
