@@ -133,8 +133,10 @@ public final class Campaign {
     boolean hasEstimates = stage.oneIn(2);
     stage.trace().count("sweeps with estimates", hasEstimates ? 1 : 0);
 
-    // A server that could never hold its lanes in every partition would rightly refuse it.
-    if ((total < SPREAD || stage.setup().hasRoomForManyLanes()) && stage.oneIn(2)) {
+    // A server that could never hold its lanes would rightly refuse it. A spread sweep has them in
+    // every partition, and a pool makes each half as large again.
+    boolean needsLittle = total < SPREAD && settings.getPool().isEmpty();
+    if ((needsLittle || stage.setup().hasRoomForManyLanes()) && stage.oneIn(2)) {
       stage.trace().count("sweeps with settings by row", 1);
       options.setSlotsColumn("slots").setPriorityColumn("priority");
     }

@@ -61,7 +61,7 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
     return new Setup(servers, replicas, partitions, other, tuning);
   }
 
-  /** Otherwise a pool, or a spread sweep with settings by row, may rightly be refused for good. */
+  /** Otherwise a spread or pooled sweep with settings by row may rightly be refused for good. */
   public boolean hasRoomForManyLanes() {
     return front.thresholds().lanesShare() == Thresholds.DEFAULT.lanesShare();
   }
