@@ -120,7 +120,9 @@ function serverTable(cluster) {
     ">Behind": (server) => count(behind.filter((name) => name === server.name).length),
     ">Workers": (server) => count(server.workers),
     ">Free disk": ({ state, freeDiskBytes }) =>
-      ["unreachable", "lost"].includes(state) ? "" : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
+      ["unreachable", "lost"].includes(state)
+        ? ""
+        : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
   });
 }
 
