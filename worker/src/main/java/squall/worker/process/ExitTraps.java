@@ -1,5 +1,8 @@
 package squall.worker.process;
 
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.worker.linux.Processes;
 import squall.worker.linux.Signal;
@@ -9,13 +12,13 @@ import squall.worker.linux.Signal;
  * shows no difference from one that also traps the checkpoint signal, so its script must.
  */
 final class ExitTraps {
-  private static final Pattern SETS_TRAP = Pattern.compile("(?m)\\btrap\\s");
+  /** Traps may be set by what these read. */
+  private static final Set<String> INCLUDES = Set.of("source", "eval", ".");
 
-  /** Traps may be set elsewhere, or for signals that a variable names. */
-  private static final Pattern HIDES_TRAPS =
-      Pattern.compile(
-          "(?m)\\b(source|eval)\\s|(^|[;&|({]|\\b(then|else|do))[ \\t]*\\.[ \\t]"
-              + "|\\btrap\\s+('[^']*+'|\"[^\"]*+\"|[^\\s'\"]++)[^;&|#\\n]*[$`\\\\]");
+  /** A signal that is written out, and that no variable or command supplies. */
+  private static final Pattern PLAIN_SIGNAL = Pattern.compile("['\"]?(\\w+)['\"]?");
+
+  private static final Pattern REDIRECTION = Pattern.compile("\\d*[<>].*");
 
   private ExitTraps() {}
 
@@ -29,12 +32,26 @@ final class ExitTraps {
     return mayHaveOne(pid) && neverTraps(Processes.bashScript(pid), signal);
   }
 
-  static boolean neverTraps(String script, Signal signal) {
-    String named =
-        "(?i)\\b(SIG)?%s\\b|\\btrap\\s.*\\s%d\\b|['\"]( +\\w+){0,16} +%2$d\\b"
-            .formatted(signal, signal.number());
-    return SETS_TRAP.matcher(script).find()
-        && !HIDES_TRAPS.matcher(script).find()
-        && !Pattern.compile(named).matcher(script).find();
+  private static boolean neverTraps(String script, Signal signal) {
+    List<List<String>> commands = ShellCommands.of(script).orElse(List.of());
+    return commands.stream().anyMatch(words -> words.getFirst().equals("trap"))
+        && commands.stream().noneMatch(words -> mayTrap(words, signal))
+        && !Pattern.compile("(?i)\\b(SIG)?" + signal + "\\b").matcher(script).find();
+  }
+
+  private static boolean mayTrap(List<String> words, Signal signal) {
+    if (!words.getFirst().equals("trap")) {
+      return INCLUDES.contains(words.getFirst());
+    }
+    return words.stream()
+        .filter(word -> !word.equals("--"))
+        .takeWhile(word -> !REDIRECTION.matcher(word).matches())
+        .skip(2)
+        .anyMatch(word -> mayName(word, signal));
+  }
+
+  private static boolean mayName(String word, Signal signal) {
+    Matcher plain = PLAIN_SIGNAL.matcher(word);
+    return !plain.matches() || plain.group(1).matches("0*" + signal.number());
   }
 }

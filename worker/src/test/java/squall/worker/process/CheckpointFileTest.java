@@ -211,6 +211,22 @@ class CheckpointFileTest extends Bench {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "trap \"rm -f \\\"$PWD/scratch\\\"\" EXIT",
+        "trap -- 'rm -f \"$PWD/scratch\"' EXIT",
+        "trap 'rm -f scratch' EXIT; : --source fw.c; : eval x; : \"$PWD\" 10",
+        "# Runs the open source simulator. It's fast.\ntrap 'rm -f scratch' EXIT"
+      })
+  void soIsOneWithWordsThatOnlyLookLikeOtherTraps(String preamble) throws Exception {
+    Job job =
+        behindWrapper(
+            "bash $DIR/wrapper", "echo state > scratch\n" + preamble, "save $(cat scratch)");
+    assertThat(job.end().output()).endsWith("finished\n");
+    assertThat(job.saves).containsExactly("state");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"save late", "printf late > $SQUALL_CHECKPOINT; sleep 60"})
   void aProgramHasItsSaveTimeThoughTheSignalEndsItsWrapper(String saving) throws Exception {
     Job job = behindWrapper("bash $DIR/wrapper", "source /dev/null; trap 'echo tidy' EXIT", saving);
@@ -226,6 +242,10 @@ class CheckpointFileTest extends Bench {
         "s=USR; trap 'echo own' ${s}1",
         "trap 'echo own' 10",
         "trap '\necho own\n' 1 10",
+        "trap -- 'echo own' 10",
+        "cat <<E\nit's\nE\ntrue && . $DIR/library # it's",
+        "f() { X=1 builtin source $DIR/library; }; f",
+        "if true; then eval \"$(cat $DIR/library)\"; fi",
         ". $DIR/library"
       })
   void aWrapperThatAlsoTrapsTheSignalGetsIt(String trap) throws Exception {
