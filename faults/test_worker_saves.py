@@ -139,3 +139,18 @@ class SavesTest(WorkerTest):
         until(lambda: "offers" in other.log, 60, "the other machine's worker has started")
         (self.host.folder / "go").touch()
         self.assertEqual(self.output(job), "kept")
+
+    def test_a_job_that_had_no_handler_at_the_end_of_its_slice_saves_on_a_reclaim(self) -> None:
+        worker = self.worker("--slots", 1)
+        text = """
+            [ -s "$SQUALL_CHECKPOINT" ] && exec cat "$SQUALL_CHECKPOINT"
+            [ -e "$T/ready" ] && exit
+            sleep 8
+            trap 'echo saved > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
+            echo "$SQUALL_JOB_ID" > "$T/ready"; await never"""
+        options = ("--checkpoint-signal=USR1", "--slice=5s", "--save-time=30s")
+        self.script(text, "--array", "1-2", *options)
+        (job,) = until(lambda: self.host.lines("ready"), 90, "the job has a handler")
+        self.assertEqual(worker.stop(signal.SIGTERM), 0)
+        self.worker()
+        self.assertEqual(self.output(job), "saved\n")

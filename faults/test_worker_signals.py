@@ -2,9 +2,10 @@
 
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
-from faults.processes import until
+from faults.processes import Process, until
 from faults.workers import WorkerTest
 
 HOG = """
@@ -76,3 +77,39 @@ class SignalsTest(WorkerTest):
         self.assertTrue(Path(f"/proc/{pid}/exe").exists())
         worker.stop()
         until(lambda: not Path(f"/proc/{pid}/exe").exists(), 60, "the job is killed")
+
+    def test_a_setup_that_such_a_term_cut_short_is_not_kept(self) -> None:
+        worker = self.worker()
+        setup = f"""
+            trap 'exit 0' TERM
+            if mkdir {self.host.folder}/fetching; then sleep 600 & wait; else touch whole; fi"""
+        job = self.script('[ -e "$SQUALL_SETUP_DIR/whole" ]', "--setup", setup)
+        self.await_file("fetching")
+        self.sweep(worker)
+        self.worker()
+        self.output(job)
+
+    def test_a_save_that_such_a_term_cut_short_is_not_kept(self) -> None:
+        worker = self.worker()
+        job = self.script("""
+            [ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"
+            trap 'sleep 2; exit' TERM
+            printf whole > "$SQUALL_CHECKPOINT"; await saved
+            (printf half; touch "$T/writing"; exec sleep 600) > "$SQUALL_CHECKPOINT" & wait""")
+        until(lambda: "checkpoint" in self.one.job(job), 60, "the first save is accepted")
+        (self.host.folder / "saved").touch()
+        self.await_file("writing")
+        self.sweep(worker)
+        self.assertEqual(self.output(job), "whole")
+
+    def descendants(self, worker: Process) -> list[int]:
+        found = self.children(worker)
+        for pid in found:
+            with suppress(OSError):
+                found += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+        return found
+
+    def sweep(self, worker: Process) -> None:
+        for pid in self.descendants(worker):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)

@@ -1,6 +1,7 @@
 package squall.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class Claim {
   final boolean suspect;
   final int saveTimeMs;
   final boolean hasFinally;
+  final List<Integer> skipOn;
   final StraySignals signals;
 
   /** It has a checkpoint signal. */
@@ -124,6 +126,7 @@ final class Claim {
     int askedMs = lease.getSpec().getSaveTimeMs();
     saveTimeMs = askedMs == 0 ? Limits.DEFAULT_SAVE_TIME_MS : askedMs;
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
+    skipOn = List.copyOf(lease.getSpec().getSkipOnList());
     signalled = !lease.getSpec().getCheckpointSignal().isEmpty();
     priority = lease.getSpec().getPriority();
     signals = new StraySignals(lease);

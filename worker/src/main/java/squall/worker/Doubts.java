@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
-import squall.api.Outcome;
 
 /**
  * The failures that this machine has handed back in doubt of itself. If such a job comes back and
@@ -29,11 +28,7 @@ final class Doubts {
   record Charge(Ending failure, boolean stands, List<Integer> skipOn) {
     /** What to record of an attempt that ended so. */
     Ending on(Ending ending) {
-      boolean passed =
-          ending.succeeded()
-              || (ending.outcome() == Outcome.OUTCOME_UNSPECIFIED
-                  && skipOn.contains(ending.exitCode()));
-      return passed && !stands ? failure : ending;
+      return ending.passed(skipOn) && !stands ? failure : ending;
     }
   }
 

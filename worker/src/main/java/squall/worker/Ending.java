@@ -1,6 +1,7 @@
 package squall.worker;
 
 import com.google.protobuf.Struct;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Outcome;
 
@@ -39,6 +40,11 @@ public record Ending(
 
   Ending withOutput(String text) {
     return new Ending(outcome, exitCode, text, data, cpuMs, peakMemoryMib, finallyFailed, trouble);
+  }
+
+  /** Whether it succeeded, or counts as skipped. */
+  boolean passed(List<Integer> skipOn) {
+    return succeeded() || (outcome == Outcome.OUTCOME_UNSPECIFIED && skipOn.contains(exitCode));
   }
 
   public boolean succeeded() {

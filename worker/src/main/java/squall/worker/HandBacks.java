@@ -1,5 +1,7 @@
 package squall.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import squall.api.ReleaseRequest;
 
@@ -26,7 +28,9 @@ final class HandBacks {
     }
     claim.mustGo = true;
     claim.releaseMark = mark;
-    if (scheduler.nowMs() >= claim.saveDueAtMs && claim.run != null && claim.run.askToSave()) {
+    Runner.Run run = requireNonNull(claim.run);
+    boolean saving = scheduler.nowMs() < claim.saveDueAtMs && run.wasToldToSave();
+    if (!saving && run.askToSave()) {
       noteAsked(claim);
     }
     if (scheduler.nowMs() < claim.saveDueAtMs) {

@@ -28,6 +28,11 @@ public interface Runner {
       return askToSave();
     }
 
+    /** Whether {@link #askToSaveOrRunOn} has found a process to tell. */
+    default boolean wasToldToSave() {
+      return true;
+    }
+
     /**
      * Stops the job, which must still report its end. Called at most once.
      *

@@ -5,5 +5,10 @@ package squall.worker;
  *
  * @param what a clause such as "the work disk is full"
  * @param mayBeJobsDoing the job may have caused it, and would then do so on every machine
+ * @param voidsPass another may have taken the job's files, so that it found nothing to fail on
  */
-public record Trouble(String what, boolean mayBeJobsDoing) {}
+public record Trouble(String what, boolean mayBeJobsDoing, boolean voidsPass) {
+  public Trouble(String what, boolean mayBeJobsDoing) {
+    this(what, mayBeJobsDoing, false);
+  }
+}

@@ -19,6 +19,9 @@ final class Troubles {
   /** After so many jobs in a row were blamed, the rest of their sweep is not tried again. */
   private static final int ENOUGH_BLAMED = 3;
 
+  private static final String VOID_PASS =
+      "squall: its exit code does not count as a pass, as it may have found nothing to run.\n";
+
   private final Throttle throttle;
   private final Witness witness;
   private final IntSupplier busySlots;
@@ -41,7 +44,8 @@ final class Troubles {
 
   void onTrouble(Failure failure, Trouble trouble) {
     Failure.Background job = failure.background();
-    boolean likeTheLast = blamedInARow >= ENOUGH_BLAMED && job.family().equals(blamedFamily);
+    boolean likeTheLast =
+        blamedInARow >= ENOUGH_BLAMED && job.family().equals(blamedFamily) && !isVoidPass(failure);
     if (trouble.mayBeJobsDoing() && (likeTheLast || isProvenElsewhere(job))) {
       blame(failure);
       return;
@@ -70,7 +74,18 @@ final class Troubles {
     blamedInARow = family.equals(blamedFamily) ? blamedInARow + 1 : 1;
     blamedFamily = family;
     throttle.forgive();
-    report.accept(failure.claim(), failure.claim().completion(failure.ending()));
+    Ending ending = failure.ending();
+    if (isVoidPass(failure)) {
+      ending = Ending.of(Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS);
+    }
+    report.accept(failure.claim(), failure.claim().completion(ending));
+  }
+
+  private static boolean isVoidPass(Failure failure) {
+    Ending ending = failure.ending();
+    return ending.trouble() != null
+        && ending.trouble().voidsPass()
+        && ending.passed(failure.claim().skipOn);
   }
 
   /** Only a doubt counts against the job. */

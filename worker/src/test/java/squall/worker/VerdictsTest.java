@@ -215,6 +215,24 @@ class VerdictsTest {
     assertThat(job.state).isEqualTo(JOB_STATE_SUCCEEDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true, FAILED", "77, true, FAILED", "0, false, SUCCEEDED"})
+  void aPassWithoutItsFilesStandsOnlyIfTheJobAloneCanHaveRemovedThem(
+      int exitCode, boolean voidsPass, String outcome) {
+    FakeMachine machine = machine(1);
+    FakeJob job = cluster.submit(600_000);
+    job.spec.addSkipOn(77);
+    for (int attempt = 0; attempt < 5; attempt++) {
+      time.advance(30_000);
+      Trouble loss = new Trouble("its files are gone", true, voidsPass);
+      machine.copies.getLast().endIn(0, Ending.exited(exitCode, "").with(loss));
+    }
+    time.advance(5_000);
+
+    assertThat(job.outcomes()).hasSize(5).last().hasToString("OUTCOME_" + outcome);
+    assertThat(machine.reports().getLast().getComplete().getExitCode()).isNotEqualTo(77);
+  }
+
   private FakeMachine machine(int slots) {
     FakeMachine machine = new FakeMachine(cluster, slots);
     machine.realProcesses = true;

@@ -87,6 +87,9 @@ final class CheckpointFile {
   /** So a close straight after one of this job's renames is more likely its writer's death. */
   private boolean writesAfterRenames;
 
+  /** Until then its processes may be dying of a TERM that we did not send. */
+  private long sweptUntilMs = Long.MIN_VALUE;
+
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
@@ -134,6 +137,14 @@ final class CheckpointFile {
     if (unread == Save.IN_PLACE || writerMayDie) {
       unread = null;
     }
+  }
+
+  /** Any of its processes may have just died of a TERM, or do so within the grace period. */
+  void onSwept(long graceMs) {
+    dropDoubtful();
+    held = held != null && held.kind() == Save.WHOLE ? held : null;
+    unread = unread == Save.WHOLE ? unread : null;
+    sweptUntilMs = supervisor.loop.nowMs() + graceMs;
   }
 
   /** The command has died of a signal that we did not send. */
@@ -242,7 +253,7 @@ final class CheckpointFile {
 
   private void onSaved(Save save) {
     copy = Copy.NONE;
-    unread = save;
+    unread = save == Save.IN_PLACE && supervisor.loop.nowMs() < sweptUntilMs ? null : save;
     saves++;
     if (!busy) {
       busy = true;

@@ -45,6 +45,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final ProcessTree.Result UNSTARTED =
       new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0, 0);
 
+  private static final String SETUP_LOST =
+      "the job's setup folder, or part of it, was removed while it ran";
+
+  private static final int MOST_SHARED_LOSSES = 3;
+
   private static final long RETRY_MS = 200;
   private static final long RESULT_PATIENCE_MS = 30_000;
 
@@ -135,6 +140,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
                     }
                   });
             });
+  }
+
+  @Override
+  public boolean wasToldToSave() {
+    return saveRequest != null;
   }
 
   @Override
@@ -254,7 +264,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       launch(null);
       return;
     }
-    setup = machine.setups().join(lease, files, this);
+    setup = machine.setups().join(lease, files, this, needsOwnSetup());
+  }
+
+  /** Jobs that are handed back together start together, so a neighbour may spoil each attempt. */
+  private boolean needsOwnSetup() {
+    return lease.getAttemptsList().stream().filter(it -> it.getDetail().equals(SETUP_LOST)).count()
+        >= MOST_SHARED_LOSSES;
   }
 
   private void launch(@Nullable Path setupFolder) {
@@ -387,6 +403,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     @Override
+    public void onSwept() {
+      if (checkpoint != null) {
+        checkpoint.onSwept(settings.grace().toMillis());
+      }
+    }
+
+    @Override
     public void onCommandGone() {
       if (checkpoint != null) {
         checkpoint.dropDoubtful();
@@ -463,19 +486,23 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     /** A job that lost its files proves nothing by passing either: it may have found no tests. */
     private @Nullable Trouble troubleBehind(ProcessTree.Result verdict, boolean lostSetup) {
       if (checkpoint != null && !folder.root().toFile().isDirectory()) {
-        return new Trouble("the job's folder was removed while it ran", true);
+        return new Trouble("the job's folder was removed while it ran", true, wasCleaned());
       }
       if (lostSetup) {
-        return new Trouble("the job's setup folder, or part of it, was removed while it ran", true);
+        return new Trouble(SETUP_LOST, true, wasCleaned() || !requireNonNull(setup).isOneJobsOwn());
       }
       if (verdict.succeeded()) {
         return null;
       }
       Trouble shortage = machine.health().explain(verdict, output.tail(), before);
-      if (shortage == null && machine.workspace().cleanings() != cleaningsBefore) {
+      if (shortage == null && wasCleaned()) {
         return new Trouble("files in the worker's folder were removed while the job ran", true);
       }
       return shortage;
+    }
+
+    private boolean wasCleaned() {
+      return machine.workspace().cleanings() != cleaningsBefore;
     }
 
     private void makeRoomIfShort() {

@@ -68,11 +68,13 @@ public final class ProcessRunner implements Runner {
 
   /** Tells, on the scheduler, when something has sent TERM to all of the worker's descendants. */
   public void onJobsSignalled(Runnable listener) {
-    onJobsThread(
-        () ->
-            machine
-                .workspace()
-                .onWatchdogSignalled(machine.loop(), () -> scheduler.execute(listener)));
+    Runnable onSwept =
+        () -> {
+          machine.setups().onSwept();
+          machine.supervisor().trees().forEach(ProcessTree::onSwept);
+          scheduler.execute(listener);
+        };
+    onJobsThread(() -> machine.workspace().onWatchdogSignalled(machine.loop(), onSwept));
   }
 
   /** Takes note that a process with this mark has told the worker to stop. */

@@ -84,6 +84,9 @@ final class ProcessTree {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
+    /** Something else has sent TERM to all of its processes. */
+    default void onSwept() {}
+
     /** The command has exited, but other processes live on to save. */
     default void onCommandGone() {}
 
@@ -194,6 +197,10 @@ final class ProcessTree {
     return rootLives() && !stopping
         ? members().stream().filter(pid -> Processes.hasHandler(pid, signal)).toList()
         : List.of();
+  }
+
+  void onSwept() {
+    listener.onSwept();
   }
 
   void signalCommand(Signal signal) {

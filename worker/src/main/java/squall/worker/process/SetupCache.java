@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.worker.Runner;
 import squall.worker.linux.Command;
 
 /**
@@ -56,17 +57,27 @@ final class SetupCache {
     this.workspace = workspace;
   }
 
-  /** Makes a job a user of its setup until it leaves. The job is told later what became of it. */
-  Setup join(Lease lease, Files files, User user) {
-    Setup setup = byKey.get(lease.getSetupKey());
+  /**
+   * Makes a job a user of its setup until it leaves. The job is told later what became of it.
+   *
+   * @param alone the script runs for this job only
+   */
+  Setup join(Lease lease, Files files, User user, boolean alone) {
+    String key = alone ? lease.getJobId() + " " + lease.getEpoch() : lease.getSetupKey();
+    Setup setup = byKey.get(key);
     if (setup == null) {
-      Setup fresh = new Setup(lease.getSetupKey(), lease.getSpec(), files);
+      Setup fresh = new Setup(key, lease.getSpec(), files, alone);
       byKey.put(fresh.key, fresh);
       fresh.start();
       setup = fresh;
     }
     setup.add(user);
     return setup;
+  }
+
+  /** TERM has gone to every process. A script that got it is not complete, whatever its code. */
+  void onSwept() {
+    List.copyOf(byKey.values()).forEach(Setup::onSwept);
   }
 
   /** Removes every folder that no job uses, and runs a task once all are gone. */
@@ -99,6 +110,7 @@ final class SetupCache {
   final class Setup {
     private final String key;
     private final JobSpec spec;
+    private final boolean alone;
     private final Path folder = workspace.newPath("setup");
 
     /** A file that shows by its absence that a cleaner has been at the folder. */
@@ -117,13 +129,16 @@ final class SetupCache {
     /** A job has come to its end and left the folder whole. */
     private boolean outlastedAJob;
 
+    private long scriptEndedMs = Long.MAX_VALUE;
+    private boolean swept;
     private boolean checking;
     private boolean succeeded;
     private boolean ready;
     private long bytes;
 
-    private Setup(String key, JobSpec spec, Files files) {
+    private Setup(String key, JobSpec spec, Files files, boolean alone) {
       this.key = key;
+      this.alone = alone;
       this.spec = spec;
       this.files = files;
       output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
@@ -178,7 +193,8 @@ final class SetupCache {
       Manifest made = requireNonNull(manifest);
       supervisor.inspect(
           () -> seal.toFile().exists() && made.isWhole(),
-          whole -> {
+          hasAll -> {
+            boolean whole = hasAll && !swept;
             checking = false;
             if (!whole && byKey.containsValue(this)) {
               byKey.remove(key);
@@ -187,6 +203,19 @@ final class SetupCache {
             answered.forEach(asker -> asker.accept(whole));
             checkIfAsked();
           });
+    }
+
+    private void onSwept() {
+      swept |= scriptEndedMs >= supervisor.loop.nowMs() - Runner.SHUTDOWN_RACE_MS;
+      if (swept && ready) {
+        byKey.remove(key, this);
+        discardIfUnlisted();
+      }
+    }
+
+    /** Whether no other job uses it, and no cleaner has shown itself. */
+    boolean isOneJobsOwn() {
+      return alone && !swept && seal.toFile().exists();
     }
 
     boolean hasToldWorkerToStop() {
@@ -205,6 +234,9 @@ final class SetupCache {
           script.stop();
         }
       }
+      if (alone) {
+        byKey.remove(key, this);
+      }
       discardIfUnlisted();
       evict();
     }
@@ -216,6 +248,7 @@ final class SetupCache {
     }
 
     private void start() {
+      scriptEndedMs = Long.MAX_VALUE;
       Map<String, String> variables = Environments.shared(settings, spec);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
       Command command =
@@ -251,6 +284,7 @@ final class SetupCache {
 
     private void onEnd(ProcessTree.Result result) {
       script = null;
+      scriptEndedMs = supervisor.loop.nowMs();
       // A script that we stopped is not complete, whatever its exit code.
       if (result.succeeded() && byKey.containsValue(this)) {
         succeeded = true;
@@ -288,10 +322,16 @@ final class SetupCache {
         fail();
         return;
       }
+      if (swept) {
+        output.note("the setup script may have been cut short: TERM went to all processes.");
+        giveUp();
+        return;
+      }
       manifest = made.get();
       ready = true;
       files = Files.getDefaultInstance();
       List.copyOf(users).forEach(user -> user.onSetUp(folder));
+      discardIfUnlisted();
       evict();
     }
 

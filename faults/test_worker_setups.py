@@ -1,0 +1,23 @@
+"""Jobs that share a setup folder."""
+
+from faults.workers import WorkerTest
+
+
+class SetupsTest(WorkerTest):
+    def test_a_suite_does_not_pass_because_its_neighbour_always_removes_its_tests(self) -> None:
+        self.worker("--slots", 2)
+        text = """
+            meet() {
+                touch "$T/$1-$SQUALL_ATTEMPT-$SQUALL_INDEX"
+                for i in $(seq 100); do
+                    [ -e "$T/$1-$SQUALL_ATTEMPT-$((3 - SQUALL_INDEX))" ] && break; sleep 0.1
+                done
+            }
+            meet started
+            [ "$SQUALL_INDEX" = 2 ] || rm -f "$SQUALL_SETUP_DIR"/*.test
+            meet removed
+            for test in $(find "$SQUALL_SETUP_DIR" -name '*.test'); do sh $test || exit 1; done"""
+        setup = "echo 'echo miscompare; exit 1' > a.test"
+        sweep = self.script(text, "--array", "1-2", "--setup", setup)
+        self.assertIn("miscompare", self.output(f"{sweep}:2", "failed"))
+        self.output(f"{sweep}:1")
