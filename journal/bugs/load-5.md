@@ -11,3 +11,5 @@ indexes. The sets are the same, so old entries replay alike. See `IdsTest` and
 A span of 100 million was tried first. With three servers on four busy cores, six sweeps of `1-100000000:10` still held renewals
 up for 7 s, and six of `1-20000000:2` for 1.1 s. The cost is the refusal, which names the way out: a smaller step, and a
 multiplication in the job.
+
+The manual and the changelog kept the first limit, until a tester, a model, was refused a sweep that they allowed.
