@@ -15,12 +15,9 @@ from pathlib import Path
 
 from autoscaler.budget import Budget, default_file
 from autoscaler.cloud import Cloud, CloudError
-from autoscaler.cluster import Cluster
+from autoscaler.cluster import GIVE_UP_AFTER_S, BudgetedApi, Cluster
 from autoscaler.scaler import Scaler, Settings
 from squall import Client, DeniedError, InvalidError, NotFoundError, SquallError
-
-# The budget is not watched while a call waits for the cluster.
-GIVE_UP_AFTER_S = 15
 
 
 def parse() -> argparse.Namespace:
@@ -96,14 +93,15 @@ def cluster_id(client: Client) -> str | None:
         return None
 
 
-def scale(options: argparse.Namespace, client: Client) -> None:
+def scale(options: argparse.Namespace, client: Client, hasty: Client) -> None:
     cloud = Cloud(options.script, options.group)
-    cluster = Cluster(client, options.group)
     # Only at the start is a failure taken for a mistake. Later ones are outlasted.
     cloud.size()
     cloud.names()
     settings = Settings(options.slots, options.max_machines, options.every, options.boot_time)
-    scaler = Scaler(cloud, cluster, settings, open_budget(options, client), time)
+    budget = open_budget(options, client)
+    cluster = Cluster(BudgetedApi(client, hasty, budget), options.group)
+    scaler = Scaler(cloud, cluster, settings, budget, time)
     try:
         cluster.view(())
     except (DeniedError, InvalidError, NotFoundError):
@@ -122,8 +120,11 @@ def main() -> int:
     options = parse()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     try:
-        with Client(give_up_after_s=GIVE_UP_AFTER_S) as client:
-            scale(options, client)
+        with (
+            Client(give_up_after_s=GIVE_UP_AFTER_S) as client,
+            Client(give_up_after_s=min(GIVE_UP_AFTER_S, max(options.every, 2))) as hasty,
+        ):
+            scale(options, client, hasty)
     except (CloudError, SquallError, ValueError) as error:
         logging.error("%s", error)
         return 3 if isinstance(error, DeniedError) else 2

@@ -5,8 +5,12 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
+from .budget import Budget
+
 Json = dict[str, Any]
 
+# The budget is not watched while a call waits for the cluster.
+GIVE_UP_AFTER_S = 15
 RETIRED_AT_ONCE = 10_000
 # Servers and workers count busy slots at slightly different moments.
 UNSEEN_SHARE = 0.05
@@ -14,6 +18,19 @@ UNSEEN_SHARE = 0.05
 
 class Api(Protocol):
     def call(self, path: str, body: Json) -> Json: ...
+
+
+@dataclass(frozen=True)
+class BudgetedApi:
+    """Gives up on a call sooner once the budget cannot pay for a long wait."""
+
+    patient: Api
+    hasty: Api
+    budget: Budget
+
+    def call(self, path: str, body: Json) -> Json:
+        is_ending = self.budget.ends_within(3 * GIVE_UP_AFTER_S)
+        return (self.hasty if is_ending else self.patient).call(path, body)
 
 
 @dataclass

@@ -74,6 +74,7 @@ class Scaler:
                 return True
         except (SquallError, CloudError) as error:
             logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
+        self._budget.count(self._clock.monotonic(), None)
         return not self._is_budget_ending()
 
     def empty(self) -> None:
@@ -230,7 +231,9 @@ class Scaler:
         except SquallError as error:
             logging.warning("Workers could not be told to hand their jobs back: %s", error)
             return names
-        return told | (names - view.loads.keys() if view.may_hide_a_worker else set())
+        # After an outage the cluster answers before all its workers are back.
+        may_hide = view.may_hide_a_worker or view.has_unseen_jobs
+        return told | (names - view.loads.keys() if may_hide else set())
 
     def _remove(self, names: set[str], why: str) -> None:
         if names:

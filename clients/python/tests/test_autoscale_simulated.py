@@ -10,9 +10,10 @@ from pathlib import Path
 from unittest import mock
 
 from autoscaler.budget import Budget, default_file
-from autoscaler.cluster import Cluster
+from autoscaler.cluster import GIVE_UP_AFTER_S, BudgetedApi, Cluster
 from autoscaler.scaler import Scaler, Settings
 from pretend_cloud import SLOTS, PretendCloud, Sweep, World
+from squall import UnavailableError
 
 HOUR = 3600
 
@@ -190,13 +191,14 @@ class SimulatedTest(unittest.TestCase):
         self.assertEqual((world.size, world.jobs_killed), (30, 0))
 
     def test_emptying_waits_for_workers_that_it_cannot_see_at_first(self) -> None:
-        for cause in ("slow server", "outage", "wrong names"):
+        for cause in ("slow server", "outage", "wrong names", "a worker on its way back"):
             with self.subTest(cause):
                 world = self.busy_world(10)
                 world.is_down = cause == "outage"
                 world.name_prefix = "host-" if cause == "wrong names" else ""
                 if cause == "slow server":
                     world.extras = {"incomplete": True}
+                if cause in ("slow server", "a worker on its way back"):
                     next(iter(world.machines.values())).hidden = True
                 world.heals_s = 30
                 world.scaler().empty()
@@ -215,6 +217,24 @@ class SimulatedTest(unittest.TestCase):
         world.scaler(max_hours=50).run()
         self.assertEqual(world.size, 0)
         self.assertLessEqual(world.hours, 50)
+
+    def test_calls_to_a_dead_cluster_do_not_pass_the_machine_hours(self) -> None:
+        def gives_up(world: World, after_s: float) -> mock.Mock:
+            def call(*_: object) -> None:
+                world.sleep(after_s)
+                raise UnavailableError("The cluster did not answer.")
+
+            return mock.Mock(call=call)
+
+        for limit_s in range(20, 120):
+            world = self.busy_world(10)
+            world.call_s, world.hours = 0, 0
+            budget = Budget(10 * limit_s / HOUR)
+            api = BudgetedApi(gives_up(world, GIVE_UP_AFTER_S), gives_up(world, 5), budget)
+            settings = Settings(SLOTS, 10, every_s=5)
+            Scaler(PretendCloud(world), Cluster(api, "spot"), settings, budget, world).run()
+            self.assertEqual(world.size, 0)
+            self.assertLessEqual(world.hours, budget.limit_hours, limit_s)
 
     def test_jobs_are_handed_back_though_the_machine_hours_are_already_spent(self) -> None:
         world = self.busy_world(10)
