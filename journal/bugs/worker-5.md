@@ -8,7 +8,7 @@ The sum over a job's processes was too high in three ways. `MemoryUse` now does 
   owner's file rights for the read. Of processes that stay unreadable only the largest counts.
 - A mapped file on a tmpfs counted as shared memory. Now only anonymous shared memory, deleted files and those directly in `/dev/shm` do.
 
-A sum over the limit is also taken twice, since a process that exits during the count leaves its share to those that are read after it.
+A process that exits during the count leaves its share to those that are read after it: see [t-worker-6](t-worker-6.md).
 
 Shown by `MemoryTest` in `faults/test_worker_verdicts.py`, which also checks that the limit still holds. Cost: one more small read for
 each process in an exact count, and `smaps` for one with shared memory.

@@ -3,6 +3,7 @@ package squall.worker.linux;
 import static squall.worker.linux.Processes.number;
 import static squall.worker.linux.Processes.read;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,25 +21,40 @@ public final class MemoryUse {
 
   private MemoryUse() {}
 
+  /** One process's part of the sum, and all that it had mapped just before that was read. */
+  private record Share(int pid, long kib, long mappedKib) {
+    /** What it has let go of since may have been counted again, in the shares of the others. */
+    long stillHeldKib() {
+      return Math.max(0, kib - Math.max(0, mappedKib - MemoryUse.mappedKib(pid)));
+    }
+  }
+
   /** Cached files are left out, and pages that several share are divided among them. */
   public static long kib(List<Integer> pids) {
-    long sumKib = 0;
+    List<Share> counted = new ArrayList<>();
     long largestClosedKib = 0;
     for (int pid : pids) {
       if (borrowsParents(pid)) {
         continue;
       }
+      long mappedKib = mappedKib(pid);
       String shares = readPrivate(pid, "smaps_rollup");
       if (shares.isEmpty()) {
         // We cannot see what these share, so only the largest is certain.
         largestClosedKib = Math.max(largestClosedKib, number(status(pid), "RssAnon:"));
       } else {
         long inTmpfsKib = number(shares, "Pss_Shmem:");
-        sumKib += number(shares, "Pss_Anon:") + number(shares, "SwapPss:");
-        sumKib += inTmpfsKib == 0 ? 0 : Math.min(inTmpfsKib, sharedMemoryKib(pid));
+        long sharedKib = inTmpfsKib == 0 ? 0 : Math.min(inTmpfsKib, sharedMemoryKib(pid));
+        long ownKib = number(shares, "Pss_Anon:") + number(shares, "SwapPss:");
+        counted.add(new Share(pid, ownKib + sharedKib, mappedKib));
       }
     }
-    return sumKib + largestClosedKib;
+    return counted.stream().mapToLong(Share::stillHeldKib).sum() + largestClosedKib;
+  }
+
+  private static long mappedKib(int pid) {
+    String status = status(pid);
+    return number(status, "RssAnon:") + number(status, "RssShmem:") + number(status, "VmSwap:");
   }
 
   /**

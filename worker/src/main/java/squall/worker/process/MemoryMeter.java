@@ -31,10 +31,6 @@ final class MemoryMeter {
     }
     measuredAtKib = sumKib;
     long exactKib = MemoryUse.kib(pids);
-    if (limitMib > 0 && exactKib >> 10 > limitMib) {
-      // Processes are read in turn, and one that exits meanwhile leaves its share to the next.
-      exactKib = Math.min(exactKib, MemoryUse.kib(pids));
-    }
     note(exactKib);
     return exactKib;
   }
