@@ -26,7 +26,8 @@ import squall.worker.linux.FolderEvents.Event;
  * only if the job is still alive and undisturbed a moment later.
  *
  * <p>A file that is renamed first and closed afterwards, with nothing written in between, is whole
- * unless its writer was killed with it open.
+ * unless its writer was killed with it open. The next rename may follow that close too soon for a
+ * read, so such a file is also read while it is open.
  *
  * <p>From another mount, mv cannot rename. It creates a file that only its owner may use, fills it,
  * sets its times and mode, and closes it. With all those steps the copy counts as a rename, and
@@ -69,6 +70,9 @@ final class CheckpointFile {
   private @Nullable Save unread;
 
   private @Nullable Held held;
+
+  /** What the renamed file held while it was still open, if nothing has been written since. */
+  private @Nullable ByteString peeked;
 
   /** The file as it was last read. */
   private @Nullable FileVersion known;
@@ -133,6 +137,7 @@ final class CheckpointFile {
     if (held != null && held.kind() == Save.IN_PLACE) {
       held = null;
     }
+    peeked = null;
     writerMayDie = isOpenForWriting();
     if (unread == Save.IN_PLACE || writerMayDie) {
       unread = null;
@@ -189,13 +194,24 @@ final class CheckpointFile {
           copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
         }
       }
-      case RENAMED_ONTO -> onSaved(Save.WHOLE);
+      case RENAMED_ONTO -> onRenamed();
       case CLOSED -> onClosed();
       case UNKNOWN -> onEventsLost();
     }
   }
 
+  /** This also shows that the job outlived its close of the last file. */
+  private void onRenamed() {
+    if (peeked != null && unread == Save.WHOLE_UNLESS_KILLED) {
+      held = new Held(Save.WHOLE_UNLESS_KILLED, peeked);
+      settle();
+    }
+    peeked = null;
+    onSaved(Save.WHOLE);
+  }
+
   private void onOverwritten(Copy stage) {
+    peeked = null;
     copy = stage;
     overwrites++;
     unread = null;
@@ -296,6 +312,12 @@ final class CheckpointFile {
     }
   }
 
+  private void peek() throws IOException {
+    long changesBefore = changes;
+    ByteString data = JobFile.peek(path, Limits.CHECKPOINT_BYTES, supervisor.chunk);
+    peeked = changes() == changesBefore ? data : null;
+  }
+
   /** Leaves the event unread if the file is open for writing or cannot be opened just now. */
   private @Nullable Held read() {
     Save before = requireNonNull(unread);
@@ -306,6 +328,9 @@ final class CheckpointFile {
       ByteString data =
           JobFile.read(path, Limits.CHECKPOINT_BYTES, supervisor.chunk, events::catchUp)
               .orElse(null);
+      if (data == null && unread == Save.WHOLE && peeked == null && !dying) {
+        peek();
+      }
       if (data == null || overwrites != overwritesBefore) {
         return null;
       }

@@ -24,18 +24,35 @@ final class JobFile {
   static Optional<ByteString> read(Path path, int limit, byte[] chunk, Runnable onRead)
       throws IOException {
     try (Descriptor file = Descriptor.open(path)) {
-      if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
-        throw new IOException("it is not a plain file");
-      }
+      requirePlain(path);
       if (!file.excludeWriters()) {
         return Optional.empty();
       }
-      ByteString content = ByteString.EMPTY;
-      for (int count; content.size() <= limit && (count = file.read(chunk)) > 0; ) {
-        content = content.concat(ByteString.copyFrom(chunk, 0, count));
-      }
+      ByteString content = content(file, limit, chunk);
       onRead.run();
       return Optional.of(content);
     }
+  }
+
+  /** Reads it whether or not it is open for writing. */
+  static ByteString peek(Path path, int limit, byte[] chunk) throws IOException {
+    try (Descriptor file = Descriptor.open(path)) {
+      requirePlain(path);
+      return content(file, limit, chunk);
+    }
+  }
+
+  private static void requirePlain(Path path) throws IOException {
+    if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IOException("it is not a plain file");
+    }
+  }
+
+  private static ByteString content(Descriptor file, int limit, byte[] chunk) throws IOException {
+    ByteString content = ByteString.EMPTY;
+    for (int count; content.size() <= limit && (count = file.read(chunk)) > 0; ) {
+      content = content.concat(ByteString.copyFrom(chunk, 0, count));
+    }
+    return content;
   }
 }

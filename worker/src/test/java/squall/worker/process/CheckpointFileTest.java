@@ -226,6 +226,20 @@ class CheckpointFileTest extends Bench {
     assertThat(job.saves).containsExactly("state");
   }
 
+  @Test
+  void aSaveThatStaysOpenUntilTheNextCountsThen() throws Exception {
+    String program =
+        """
+        for (1..100) {
+          open($file, ">", "new"); syswrite($file, $_); rename("new", $ENV{SQUALL_CHECKPOINT});
+          select(undef, undef, undef, 0.3);
+        }\
+        """;
+    Job job = start(command("perl", "-e", program));
+    eventually(() -> job.saves.size() >= 15);
+    assertThat(job.saves).map(Integer::valueOf).isSorted();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"save late", "printf late > $SQUALL_CHECKPOINT; sleep 60"})
   void aProgramHasItsSaveTimeThoughTheSignalEndsItsWrapper(String saving) throws Exception {
