@@ -81,6 +81,7 @@ final class Claims {
             room::busySlots,
             this::isTidyingAQuickFailure,
             this::report,
+            (claim, ending) -> outbox.postProvisional(claim, ending, () -> {}),
             onChange);
     throttle = new Throttle(settings.slots(), scheduler, observer, onChange);
     troubles = new Troubles(throttle, witness, room::busySlots, this::report);

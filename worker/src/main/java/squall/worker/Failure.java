@@ -19,21 +19,37 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
    * @param family the sweep, or for a lone job its program: jobs that tend to fail alike
    * @param doubts how often machines that doubted themselves have handed it back
    * @param ourDoubts how often that was this machine
+   * @param troubles how many of the doubts came of trouble that a machine could see
+   * @param ourTroubles how many of those were this machine's
    * @param expectedCodes the exit codes that the job is retried or skipped for
    */
-  record Background(String family, int doubts, int ourDoubts, List<Integer> expectedCodes) {
+  record Background(
+      String family,
+      int doubts,
+      int ourDoubts,
+      int troubles,
+      int ourTroubles,
+      List<Integer> expectedCodes) {
     static Background of(Lease lease, String worker) {
-      int doubts = 0;
-      int ours = 0;
-      for (Attempt attempt : lease.getAttemptsList()) {
-        if (attempt.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
-          doubts++;
-          ours += attempt.getWorker().equals(worker) ? 1 : 0;
-        }
-      }
+      List<Attempt> doubts =
+          lease.getAttemptsList().stream()
+              .filter(it -> it.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT)
+              .toList();
+      List<Attempt> troubles =
+          doubts.stream().filter(it -> it.getDetail().startsWith(Troubles.IN_DOUBT)).toList();
       List<Integer> expected = new ArrayList<>(lease.getSpec().getRetryOnList());
       expected.addAll(lease.getSpec().getSkipOnList());
-      return new Background(family(lease), doubts, ours, expected);
+      return new Background(
+          family(lease),
+          doubts.size(),
+          countOn(worker, doubts),
+          troubles.size(),
+          countOn(worker, troubles),
+          expected);
+    }
+
+    private static int countOn(String worker, List<Attempt> attempts) {
+      return (int) attempts.stream().filter(it -> it.getWorker().equals(worker)).count();
     }
 
     private static String family(Lease lease) {

@@ -1,7 +1,6 @@
 package squall.worker;
 
 import squall.api.Outcome;
-import squall.api.Report;
 
 /**
  * Leaves a verdict with the servers while the job's finally script runs, so that it outlasts this
@@ -37,13 +36,10 @@ final class FinallyScripts {
   }
 
   private void send(Claim claim, Ending ifLost, Runnable then) {
-    if (claim.verdict == null || claim.run == null || claim.closed || ifLost.trouble() != null) {
+    if (claim.run == null || ifLost.trouble() != null) {
       then.run();
-      return;
+    } else {
+      outbox.postProvisional(claim, ifLost, then);
     }
-    Report report =
-        Report.newBuilder().setProvisional(claim.completion(ifLost).getComplete()).build();
-    claim.provisional = new Claim.Provisional(report, then);
-    outbox.post(claim);
   }
 }

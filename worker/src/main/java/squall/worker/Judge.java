@@ -21,6 +21,9 @@ final class Judge {
 
   private static final long HOLD_MS = 500;
 
+  /** A failure that is held for this long is left with the servers, to outlast this machine. */
+  private static final long LONG_HOLD_MS = 2_000;
+
   /** Fewer failures in a row than this are never blamed on the machine. */
   private static final int FEW = 4;
 
@@ -54,6 +57,7 @@ final class Judge {
   private final BooleanSupplier moreFailuresDue;
   private final Probation probation;
   private final BiConsumer<Claim, Report> report;
+  private final BiConsumer<Claim, Ending> reportProvisionally;
   private final Runnable onChange;
   private final Alarm alarm;
   private final List<Failure> held = new ArrayList<>();
@@ -79,6 +83,7 @@ final class Judge {
       IntSupplier busySlots,
       BooleanSupplier moreFailuresDue,
       BiConsumer<Claim, Report> report,
+      BiConsumer<Claim, Ending> reportProvisionally,
       Runnable onChange) {
     this.scheduler = scheduler;
     this.witness = witness;
@@ -87,6 +92,7 @@ final class Judge {
     this.moreFailuresDue = moreFailuresDue;
     probation = new Probation(scheduler, onChange);
     this.report = report;
+    this.reportProvisionally = reportProvisionally;
     this.onChange = onChange;
     alarm = new Alarm(scheduler, this::onAlarm);
   }
@@ -166,6 +172,7 @@ final class Judge {
 
   private void hold(Failure failure) {
     held.add(failure);
+    scheduler.schedule(LONG_HOLD_MS, () -> onHeldLong(failure));
     if (state != State.WORKING) {
       return;
     }
@@ -174,6 +181,23 @@ final class Judge {
     alarm.setIn(HOLD_MS);
     if (held.size() >= MANY) {
       askFleet();
+    }
+  }
+
+  private void onHeldLong(Failure failure) {
+    if (!held.contains(failure)) {
+      return;
+    }
+    if (!failure.claim().hasFinally) {
+      reportProvisionally.accept(failure.claim(), failure.ending());
+    }
+    if (failure.equals(held.getFirst())) {
+      witness.fleet(
+          fleet -> {
+            if (fleet.machines() == 1 && state == State.WORKING) {
+              reportHeld();
+            }
+          });
     }
   }
 

@@ -98,6 +98,18 @@ final class Outbox {
     }
   }
 
+  /** Leaves a verdict with the servers, for the job's next holder if this machine is lost. */
+  void postProvisional(Claim claim, Ending ifLost, Runnable onAnswer) {
+    if (claim.verdict == null || claim.closed || claim.last != null) {
+      onAnswer.run();
+      return;
+    }
+    Report report =
+        Report.newBuilder().setProvisional(claim.completion(ifLost).getComplete()).build();
+    claim.provisional = new Claim.Provisional(report, onAnswer);
+    post(claim);
+  }
+
   /** Queues again all that the last stream left unanswered. The new one starts with no credit. */
   void onOpen() {
     light.forgetCredit();

@@ -19,6 +19,9 @@ final class Troubles {
   /** After so many jobs in a row were blamed, the rest of their sweep is not tried again. */
   private static final int ENOUGH_BLAMED = 3;
 
+  /** Begins the detail of an attempt whose trouble counts against its job. */
+  static final String IN_DOUBT = "it met trouble: ";
+
   private static final String VOID_PASS =
       "squall: its exit code does not count as a pass, as it may have found nothing to run.\n";
 
@@ -51,7 +54,7 @@ final class Troubles {
       return;
     }
     throttle.onTrouble(trouble, busySlots.getAsInt());
-    if (trouble.mayBeJobsDoing() && job.doubts() >= ENOUGH_DOUBTS) {
+    if (trouble.mayBeJobsDoing() && job.troubles() >= ENOUGH_DOUBTS) {
       witness.fleet(
           fleet -> {
             if (fleet.machines() == 1) {
@@ -66,7 +69,8 @@ final class Troubles {
   }
 
   private static boolean isProvenElsewhere(Failure.Background job) {
-    return job.doubts() >= (job.doubts() > job.ourDoubts() ? ENOUGH_DOUBTS : Judge.MOST_DOUBTS);
+    return job.troubles()
+        >= (job.troubles() > job.ourTroubles() ? ENOUGH_DOUBTS : Judge.MOST_DOUBTS);
   }
 
   private void blame(Failure failure) {
@@ -93,6 +97,7 @@ final class Troubles {
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
     Claim claim = failure.claim();
-    report.accept(claim, claim.release(outcome, trouble.what(), failure.ending()));
+    String detail = (trouble.mayBeJobsDoing() ? IN_DOUBT : "") + trouble.what();
+    report.accept(claim, claim.release(outcome, detail, failure.ending()));
   }
 }

@@ -1,6 +1,7 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_FAILED;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Outcome;
 
 /** Trouble on a machine is never a verdict, and a verdict that was earned is never erased. */
 class VerdictsTest {
@@ -231,6 +233,46 @@ class VerdictsTest {
 
     assertThat(job.outcomes()).hasSize(5).last().hasToString("OUTCOME_" + outcome);
     assertThat(machine.reports().getLast().getComplete().getExitCode()).isNotEqualTo(77);
+  }
+
+  @Test
+  void aBrokenMachinesDoubtsDoNotCountAsTroubleThatAJobHasMet() {
+    FakeJob job = cluster.submit(600_000);
+    for (int i = 0; i < 4; i++) {
+      job.endAttempt(Outcome.OUTCOME_MACHINE_IN_DOUBT, "no such library", JOB_STATE_QUEUED);
+    }
+    Trouble loss = new Trouble("its folder was removed", true);
+    machine(1).copies.getFirst().endIn(0, Ending.exited(1, "").with(loss));
+    time.advance(700_000);
+
+    assertThat(job.state).isEqualTo(JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void failuresThatAMachineHoldsBackOutlastIt() {
+    machine(1);
+    cluster.submit(100_000);
+    time.advance(100);
+    FakeMachine holder = machine(1);
+    List<FakeJob> jobs = cluster.sweep(20, 4_000);
+    jobs.forEach(job -> job.exitCode = 1);
+    time.advance(43_000);
+    holder.worker.vanish();
+    jobs.forEach(job -> job.exitCode = 0);
+    time.advance(200_000);
+
+    assertThat(jobs.subList(0, 10))
+        .allMatch(job -> job.state == JOB_STATE_FAILED && job.executions == 1);
+  }
+
+  @Test
+  void aFleetsOnlyMachineHoldsNoFailureForLong() {
+    machine(1);
+    List<FakeJob> jobs = cluster.sweep(20, 4_000);
+    jobs.forEach(job -> job.exitCode = 1);
+    time.advance(50_000);
+
+    assertThat(jobs.subList(0, 10)).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
   private FakeMachine machine(int slots) {

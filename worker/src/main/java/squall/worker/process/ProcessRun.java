@@ -269,7 +269,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   /** Jobs that are handed back together start together, so a neighbour may spoil each attempt. */
   private boolean needsOwnSetup() {
-    return lease.getAttemptsList().stream().filter(it -> it.getDetail().equals(SETUP_LOST)).count()
+    return lease.getAttemptsList().stream()
+            .filter(it -> it.getDetail().endsWith(SETUP_LOST))
+            .count()
         >= MOST_SHARED_LOSSES;
   }
 
