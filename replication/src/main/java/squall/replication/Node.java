@@ -209,12 +209,12 @@ public final class Node implements Cluster {
     removeServer(name, lost, Receipt.NONE, on, callback);
   }
 
-  /** The same, at most once for a receipt. A loss needs no directory, and leaves none. */
+  /** The same, at most once for a receipt. */
   public void removeServer(
       String name, boolean lost, Receipt receipt, Executor on, Consumer<Answer> callback) {
     control.execute(
         lost
-            ? () -> directory.declareLost(name, via(on, callback))
+            ? () -> directory.declareLost(name, receipt, via(on, callback))
             : () -> directory.remove(name, receipt, via(on, callback)));
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,6 +194,28 @@ class OperatorTest {
     cluster.world.runFor(5000);
 
     assertThat(survivor.node().settings()).containsOnlyKeys("founded", "of the survivor");
+  }
+
+  @Test
+  void aLateCopyOfALossSparesTheNewServerOfThatName() {
+    cluster = SimCluster.of(3, 1, 3);
+    Box a = box("a");
+    Box c = box("c");
+    Function<Box, Answer> loseC =
+        via ->
+            cluster.await(
+                done ->
+                    via.node().removeServer("c", true, new Receipt(7, 7), cluster.clients, done));
+    c.kill();
+    cluster.world.runFor(3000);
+    assertThat(loseC.apply(a)).isInstanceOf(Answer.Value.class);
+    cluster.within(10_000, () -> a.view().servers().size() == 2);
+    assertThat(cluster.add(a, c)).isInstanceOf(Answer.Value.class);
+
+    assertThat(loseC.apply(box("b"))).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(20_000);
+
+    assertThat(a.view().servers()).hasSize(3);
   }
 
   @Test

@@ -121,8 +121,15 @@ public final class DirectoryClient {
   }
 
   /** Needs no majority: the news spreads with the pulses. */
-  public void declareLost(String name, Consumer<Answer> callback) {
+  public void declareLost(String name, Receipt receipt, Consumer<Answer> callback) {
     if (turnsAway(callback)) {
+      return;
+    }
+    // There may be no directory to keep the receipt. As one of the losses, under a name that no
+    // server has, it is known wherever its loss is.
+    String kept = name + " " + Long.toHexString(receipt.key());
+    if (roster.losses().containsKey(kept)) {
+      gossip.whenSpread(pulse -> pulse.containsLosses(kept), () -> callback.accept(DONE));
       return;
     }
     Optional<String> objection = new LossGuard(roster).objection(name);
@@ -131,7 +138,7 @@ public final class DirectoryClient {
       return;
     }
     int count = roster.losses().getOrDefault(name, 0) + (roster.lost(name) ? 0 : 1);
-    gossip.learnLosses(Map.of(name, count));
+    gossip.learnLosses(receipt.key() == 0 ? Map.of(name, count) : Map.of(name, count, kept, 1));
     gossip.whenSpread(
         pulse -> pulse.getLossesOrDefault(name, 0) >= count, () -> callback.accept(DONE));
   }
