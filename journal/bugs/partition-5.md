@@ -3,6 +3,5 @@
 A deleted sweep leaves a record of how it ended, which counted every index with an unfinished rerun as failed. `delete --queue`
 took an ended original from under its running rerun, and its dependants were cancelled though no run had failed.
 
-A queue's delete now leaves a sweep until its reruns have ended, since its verdict is open. A sweep that is deleted by name, or
-whose rerun races the delete, is judged by the runs that have ended. A refusal alone would not do, as a spread sweep's home cannot
-see the other parts. See the two tests of deletes and reruns at the end of `PipelinesTest`. It costs the entry format 4.
+A queue's delete now leaves a sweep until its reruns have ended, since its verdict is open. A sweep that was deleted by name was at first judged by the runs that had ended, which was
+[worse](delete-under-a-rerun.md), so that delete is now refused. See the two tests of deletes and reruns at the end of `PipelinesTest`. It costs the entry format 4.

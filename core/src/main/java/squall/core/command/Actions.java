@@ -48,7 +48,7 @@ final class Actions {
     if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
     }
-    if (act.getVerb() == Verb.VERB_DELETE && !batch.hasEnded()) {
+    if (act.getVerb() == Verb.VERB_DELETE && (!batch.hasEnded() || awaitsRerun(batch))) {
       return reply.setRuling(Ruling.RULING_UNFINISHED);
     }
     boolean leftNothing = order.getAllCancelled() && batch.reruns().isEmpty();

@@ -77,8 +77,8 @@ public final class Prerequisites {
   }
 
   /**
-   * Keeps which of its events were unsuccessful, by the runs that have ended. Usually that is an
-   * empty value. In entries of format 3, so were all that still waited for a rerun.
+   * Keeps which of its events were unsuccessful, which is usually an empty value. So is one that
+   * still waits for a rerun, which only a rerun that races the delete can bring about.
    */
   public void deleted(Batch batch, Gate gate) {
     if (now.format < 3) {
@@ -89,7 +89,7 @@ public final class Prerequisites {
     List<Batch> family = families.members(batch);
     RoaringBitmap bad = batch.all().clone();
     bad.add(ALL);
-    RoaringBitmap over = now.format >= 4 ? bad.clone() : happened(family, bad);
+    RoaringBitmap over = happened(family, bad);
     bad.andNot(over);
     bad.or(unsuccessful(family, over, gate));
     store.put(Keys.deleted(batch.id), Codecs.encode(bad).toByteArray());

@@ -230,18 +230,23 @@ class PipelinesTest {
     assertThat(desk.lease(1)).map(Lease::getJobId).containsExactly(report);
   }
 
-  @Test
-  void aDeletedSweepIsJudgedByTheRunsThatHadEnded() {
-    String tests = desk.submit(Desk.array("1-3"));
-    desk.run(index -> index == 3 ? 1 : 0);
-    desk.rerun(id(tests).putWhere("state", "succeeded,failed"));
-    desk.end(desk.lease(3).stream().filter(run -> run.getIndex() == 2).toList(), _ -> "broke");
-    String next = desk.submit(Desk.array("1-3").setJob(job("ship").setAfterEach(tests)));
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_100})
+  void noDeleteByNameLetsADependantPastARerunThatHasNotEnded(int size) {
+    String tests = desk.submit(Desk.array("1-" + size));
+    desk.run(_ -> 0);
+    desk.rerun(id(tests).setIndexes("2").putWhere("state", "succeeded"));
+    List<Lease> again = desk.lease(1);
+    String ship = desk.submit(job("ship").setAfter(tests));
 
-    desk.act(Verb.VERB_DELETE, id(tests));
+    assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(tests)))
+        .contains("or of its reruns, have not ended");
 
     desk.cluster.advance(1_000);
-    assertThat(desk.lease(3)).map(Lease::getJobId).containsExactly(next + ":1");
-    assertThat(desk.sweep(next).getCancelled()).isEqualTo(2);
+    assertThat(desk.lease(1)).isEmpty();
+    desk.end(again, _ -> "broke");
+    assertThat(desk.act(Verb.VERB_DELETE, id(tests))).isEqualTo(size);
+    desk.cluster.advance(1_000);
+    assertThat(desk.get(ship).getState()).isEqualTo(JobState.JOB_STATE_CANCELLED);
   }
 }

@@ -104,13 +104,17 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
     }
     return Standings.COUNTS
         .read(finder, target.batch())
-        .thenApply(
-            sweep -> {
-              if (sweep.unfinished() > 0) {
-                throw unfinished(target);
-              }
-              return sweep.counts().getCancelled() == sweep.counts().getTotal();
-            });
+        .thenCompose(
+            sweep ->
+                sweep
+                    .isSettled(finder)
+                    .thenApply(
+                        settled -> {
+                          if (!settled) {
+                            throw unfinished(target);
+                          }
+                          return sweep.counts().getCancelled() == sweep.counts().getTotal();
+                        }));
   }
 
   /** A batch is deleted whole. Its size never changes, which makes a read enough. */
@@ -194,9 +198,9 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   }
 
   private static Refusal unfinished(Target target) {
-    String which = target.isSweep() ? "of " : "submitted with ";
+    String which = target.isSweep() ? "of %s, or of its reruns," : "submitted with %s";
     return CONFLICT.because(
-        "Some jobs %s%s have not ended, so nothing was deleted. Cancel them, or wait for them."
-            .formatted(which, target.id()));
+        "Some jobs %s have not ended, so nothing was deleted. Cancel them, or wait for them."
+            .formatted(which.formatted(target.id())));
   }
 }

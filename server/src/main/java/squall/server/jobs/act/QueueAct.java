@@ -21,7 +21,6 @@ import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.chores.Courier;
 import squall.server.jobs.find.Finder;
-import squall.server.jobs.find.Standing;
 import squall.server.jobs.find.Standings;
 
 /**
@@ -145,7 +144,9 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
     }
     return Standings.COUNTS
         .read(finder, sweeps)
-        .thenCompose(standings -> Calls.all(standings.stream().map(this::hasEnded).toList()))
+        .thenCompose(
+            standings ->
+                Calls.all(standings.stream().map(sweep -> sweep.isSettled(finder)).toList()))
         .thenCompose(
             verdicts -> {
               DeleteSweeps.Builder ended = DeleteSweeps.newBuilder();
@@ -156,20 +157,6 @@ record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
             })
         .thenCompose(
             reply -> courier.delivered(home, reply.getNotice()).thenApply(_ -> reply.getChanged()));
-  }
-
-  /** While a rerun of it has not, its verdict is still open. */
-  private CompletableFuture<Boolean> hasEnded(Standing sweep) {
-    boolean ended = sweep.exists() && sweep.unfinished() == 0;
-    if (!ended || sweep.home().getRerunsCount() == 0) {
-      return completedFuture(ended);
-    }
-    return Standings.COUNTS
-        .read(finder, sweep.home().getRerunsList())
-        .thenCompose(
-            reruns ->
-                Calls.all(reruns.stream().filter(Standing::exists).map(this::hasEnded).toList()))
-        .thenApply(verdicts -> !verdicts.contains(false));
   }
 
   private CompletableFuture<OrderReply> send(int partition, Order.Builder order) {

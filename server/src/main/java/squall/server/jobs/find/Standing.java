@@ -1,7 +1,10 @@
 package squall.server.jobs.find;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import squall.api.Counts;
@@ -10,6 +13,7 @@ import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.Part;
+import squall.server.call.Calls;
 
 /**
  * How a sweep stands, from what each of its partitions holds.
@@ -39,6 +43,24 @@ public record Standing(long batch, List<Part> parts) {
   public long unfinished() {
     Counts counts = counts();
     return counts.getQueued() + counts.getRunning();
+  }
+
+  /** Whether it and all its reruns have ended. Until then its verdict is open. */
+  public CompletableFuture<Boolean> isSettled(Finder finder) {
+    boolean ended = exists() && unfinished() == 0;
+    if (!ended || home().getRerunsCount() == 0) {
+      return completedFuture(ended);
+    }
+    return Standings.COUNTS
+        .read(finder, home().getRerunsList())
+        .thenCompose(
+            reruns ->
+                Calls.all(
+                    reruns.stream()
+                        .filter(Standing::exists)
+                        .map(rerun -> rerun.isSettled(finder))
+                        .toList()))
+        .thenApply(verdicts -> !verdicts.contains(false));
   }
 
   /** One of the parts' histograms, added up. */
