@@ -33,6 +33,8 @@ class OutcomesTest(unittest.TestCase):
                 client.call(f"/v1/{path}", {})
             client.set_pool("p", 1)
             client.call("/v1/tokens", {"name": "ci"})
+        calls = [request["callId"] for request in seen[:6]]
+        self.assertEqual((calls[::2], len(set(calls))), (calls[1::2], 3))
         keys = [request.get("key") or request.get("secret") for request in seen]
         self.assertEqual(keys[::2], keys[1::2])
         self.assertEqual(len(set(keys) - {None}), len(paths) + 2)

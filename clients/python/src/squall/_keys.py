@@ -7,14 +7,8 @@ from urllib.parse import urlsplit
 
 from ._json import Json
 
-_CONFLICT_ONLY_BY_KEY = {
-    "/v1/jobs",
-    "/v1/sweeps",
-    "/v1/reruns",
-    "/v1/fleet",
-    "/v1/queues",
-    "/v1/pools",
-}
+_SUBMISSIONS = {"/v1/jobs", "/v1/sweeps", "/v1/reruns"}
+_CONFLICT_ONLY_BY_KEY = _SUBMISSIONS | {"/v1/fleet", "/v1/queues", "/v1/pools"}
 _KEYED = _CONFLICT_ONLY_BY_KEY | {
     "/v1/actions",
     "/v1/tokens/revoke",
@@ -30,8 +24,14 @@ def draw() -> str:
 
 
 def ensure(path: str, body: Json) -> Json:
-    """The body, with a random key if it takes one and has none. A new token's is its secret."""
+    """The body, with a random key and call ID if it takes them and has none.
+
+    A new token's key is its secret.
+    """
     route = urlsplit(path).path
+    if route in _SUBMISSIONS and not (body.get("callId") or body.get("call_id")):
+        body = {name: value for name, value in body.items() if name != "call_id"}
+        body["callId"] = draw()
     if route in _KEYED and not body.get("key"):
         return body | {"key": draw()}
     if route == "/v1/tokens" and not body.get("secret"):

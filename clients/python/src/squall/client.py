@@ -277,7 +277,8 @@ class Client:
         return self._cluster.call(_request(path, encode(_keys.ensure(path, body)), patience_s))
 
     def _submit(self, jobs: list[bytes], submission: Json) -> list[str]:
-        request = _request("/v1/jobs", encode_with(submission, "jobs", jobs), _QUICK_S)
+        body = encode_with(_keys.ensure("/v1/jobs", submission), "jobs", jobs)
+        request = _request("/v1/jobs", body, _QUICK_S)
         return list(self._cluster.call(request)["ids"])
 
     def _stage(self, rows: Iterable[_rows.Row], sweep: Json, options: SweepOptions) -> Json:

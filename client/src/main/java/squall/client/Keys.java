@@ -31,17 +31,36 @@ public final class Keys {
     return "k" + Base64.getUrlEncoder().encodeToString(bits);
   }
 
-  /** The request, with a random key if it takes one and has none. A new token's is its secret. */
+  private static String orRandom(String given) {
+    return given.isEmpty() ? random() : given;
+  }
+
+  /**
+   * The request, with a random key and call ID if it takes them and has none. A new token's key is
+   * its secret.
+   */
   @SuppressWarnings("unchecked") // Each branch returns the type that it was given.
   static <Q> Q ensure(Q request) {
-    if (request instanceof SubmitRequest submit && submit.getKey().isEmpty()) {
-      return (Q) submit.toBuilder().setKey(random()).build();
+    if (request instanceof SubmitRequest submit) {
+      return (Q)
+          submit.toBuilder()
+              .setKey(orRandom(submit.getKey()))
+              .setCallId(orRandom(submit.getCallId()))
+              .build();
     }
-    if (request instanceof SubmitSweepRequest sweep && sweep.getKey().isEmpty()) {
-      return (Q) sweep.toBuilder().setKey(random()).build();
+    if (request instanceof SubmitSweepRequest sweep) {
+      return (Q)
+          sweep.toBuilder()
+              .setKey(orRandom(sweep.getKey()))
+              .setCallId(orRandom(sweep.getCallId()))
+              .build();
     }
-    if (request instanceof RerunRequest rerun && rerun.getKey().isEmpty()) {
-      return (Q) rerun.toBuilder().setKey(random()).build();
+    if (request instanceof RerunRequest rerun) {
+      return (Q)
+          rerun.toBuilder()
+              .setKey(orRandom(rerun.getKey()))
+              .setCallId(orRandom(rerun.getCallId()))
+              .build();
     }
     if (request instanceof ActRequest act && act.getKey().isEmpty()) {
       return (Q) act.toBuilder().setKey(random()).build();

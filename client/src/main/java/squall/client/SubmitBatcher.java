@@ -73,11 +73,11 @@ final class SubmitBatcher {
   }
 
   private void send(List<Entry> entries) {
-    SubmitRequest.Builder request = SubmitRequest.newBuilder().setKey(Keys.random());
+    SubmitRequest.Builder request = SubmitRequest.newBuilder();
     entries.forEach(entry -> request.addJobs(entry.job()));
     var unused =
         caller
-            .call(JobsGrpc.getSubmitMethod(), request.build())
+            .call(JobsGrpc.getSubmitMethod(), Keys.ensure(request.build()))
             .whenComplete(
                 (reply, failure) -> {
                   if (failure == null) {

@@ -146,7 +146,7 @@ final class Submissions {
       state.rows.release(rowsId);
     }
     if (now.isHomeOf(batch.id)) {
-      state.keys.batchDeleted(batch.header().getKey());
+      state.keys.batchDeleted(batch.header());
       state.files.release(batch);
       state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
     }

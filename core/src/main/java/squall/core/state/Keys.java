@@ -170,6 +170,15 @@ final class Keys {
     return named('K', hash);
   }
 
+  /** Lists the record of a deleted submission's key by the time of the delete. */
+  static byte[] freedKey(long wallMs, ByteString hash) {
+    return table('k', 8 + hash.size()).putLong(wallMs).put(hash.toByteArray()).array();
+  }
+
+  static ByteString hashInFreedKey(byte[] key) {
+    return ByteString.copyFrom(key, 9, key.length - 9);
+  }
+
   static byte[] files(ByteString digest) {
     return named('F', digest);
   }

@@ -1,9 +1,15 @@
 package squall.core.state;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.KeyRecord;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
@@ -11,10 +17,15 @@ import squall.core.proto.Ruling;
 
 /** Remembers what each keyed order was answered, so that a repeat changes nothing. */
 public final class OrderKeys {
-  private final Store store;
+  /** How long after a submission a copy of its call is still expected. */
+  static final long LATE_COPY_MS = Duration.ofHours(1).toMillis();
 
-  OrderKeys(Store store) {
+  private final Store store;
+  private final Now now;
+
+  OrderKeys(Store store, Now now) {
     this.store = store;
+    this.now = now;
   }
 
   /** What a repeat gets, or null if the order is new. */
@@ -22,6 +33,11 @@ public final class OrderKeys {
     KeyRecord record = find(order.getKey());
     if (record == null) {
       return null;
+    }
+    if (isFreed(record)) {
+      return record.getCall() == order.getCall() && record.getDigest().equals(order.getDigest())
+          ? record.getReply()
+          : null;
     }
     if (!record.getDigest().equals(order.getDigest())) {
       return OrderReply.newBuilder().setRuling(Ruling.RULING_KEY_CONFLICT).build();
@@ -42,7 +58,8 @@ public final class OrderKeys {
             : reply.toBuilder()
                 .setChanged(reply.getChanged() + earlier.getProvisionallyChanged())
                 .build();
-    KeyRecord.Builder record = KeyRecord.newBuilder().setDigest(order.getDigest());
+    KeyRecord.Builder record =
+        KeyRecord.newBuilder().setDigest(order.getDigest()).setCall(order.getCall());
     if (!order.getProvisional()) {
       record.setReply(total);
     } else if (reply.getChanged() > 0) {
@@ -54,15 +71,51 @@ public final class OrderKeys {
     return total;
   }
 
-  /** A submission's key is free again once all its batches are deleted. */
-  public void batchDeleted(ByteString key) {
-    KeyRecord record = find(key);
-    if (record != null && record.getDeleted() + 1 < record.getReply().getBatchesCount()) {
-      KeyRecord fewer = record.toBuilder().setDeleted(record.getDeleted() + 1).build();
-      store.put(Keys.orderKey(key), fewer.toByteArray());
-    } else if (record != null) {
+  /**
+   * A submission's key is free again once all its batches are deleted. The record of a recent one
+   * stays a while, for the copies of the very call that made it.
+   */
+  public void batchDeleted(BatchHeader header) {
+    ByteString key = header.getKey();
+    KeyRecord earlier = find(key);
+    if (earlier == null) {
+      return;
+    }
+    KeyRecord record = earlier.toBuilder().setDeleted(earlier.getDeleted() + 1).build();
+    boolean isGone = record.getDeleted() >= record.getReply().getBatchesCount();
+    if (isGone && record.getCall() != 0) {
+      forgetSomeFreed();
+    }
+    if (!isGone) {
+      store.put(Keys.orderKey(key), record.toByteArray());
+    } else if (record.getCall() != 0 && now.wallMs() - header.getSubmittedMs() < LATE_COPY_MS) {
+      store.put(Keys.orderKey(key), record.toByteArray());
+      store.put(Keys.freedKey(now.wallMs(), key), Longs.toByteArray(record.getCall()));
+    } else {
       store.delete(Keys.orderKey(key));
     }
+  }
+
+  /** Forgets more than one delete adds, so that no more stay than were freed in an hour. */
+  private void forgetSomeFreed() {
+    List<Map.Entry<byte[], Long>> old = new ArrayList<>();
+    store.scan(
+        Keys.freedKey(0, ByteString.EMPTY),
+        Keys.freedKey(Math.max(0, now.wallMs() - LATE_COPY_MS), ByteString.EMPTY),
+        (entry, call) ->
+            old.add(Map.entry(entry.clone(), Longs.fromByteArray(call))) && old.size() < 2);
+    for (Map.Entry<byte[], Long> entry : old) {
+      ByteString key = Keys.hashInFreedKey(entry.getKey());
+      KeyRecord record = find(key);
+      if (record != null && isFreed(record) && record.getCall() == entry.getValue()) {
+        store.delete(Keys.orderKey(key));
+      }
+      store.delete(entry.getKey());
+    }
+  }
+
+  private static boolean isFreed(KeyRecord record) {
+    return record.getCall() != 0 && record.getDeleted() >= record.getReply().getBatchesCount();
   }
 
   private @Nullable KeyRecord find(ByteString key) {

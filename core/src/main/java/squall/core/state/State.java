@@ -113,7 +113,7 @@ public final class State {
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now, lengths, rowGroups);
     files = new ShippedFiles(store);
-    keys = new OrderKeys(store);
+    keys = new OrderKeys(store, now);
     watches = new Watches(store, now, queues);
 
     policies = new Policies(now, queues, outbox);

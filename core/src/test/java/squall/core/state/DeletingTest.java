@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.Shard.spec;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,6 +66,31 @@ final class DeletingTest {
                 .filter(lease -> lease.getSpec().getQueue().equals("default"))
                 .map(Lease::getJobId)
                 .toList());
+  }
+
+  @Test
+  void theKeysOfDeletedSubmissionsAreForgottenAfterAnHour() {
+    IntStream.rangeClosed(1, 6).forEach(this::submitAndDelete);
+    assertThat(keysKept()).isEqualTo(2 * 6);
+
+    shard.stepWallClock(OrderKeys.LATE_COPY_MS + 1_000);
+    IntStream.rangeClosed(7, 9).forEach(this::submitAndDelete);
+
+    assertThat(keysKept()).isEqualTo(2 * 3);
+  }
+
+  private void submitAndDelete(int call) {
+    ByteString key = ByteString.copyFromUtf8("key " + call);
+    long batch = shard.submit(Shard.jobs(spec(), 1).setKey(key).setCall(call));
+    shard.complete(shard.lease(), 0, "");
+    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_DELETE));
+  }
+
+  private long keysKept() {
+    shard.steady.restart(0);
+    return shard.steady.store.keys.keySet().stream()
+        .filter(key -> key[0] == 'K' || key[0] == 'k')
+        .count();
   }
 
   @Test

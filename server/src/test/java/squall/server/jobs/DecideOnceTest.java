@@ -145,6 +145,35 @@ class DecideOnceTest {
     assertThat(desk.get(second + ":1099").getSpec().getCommandList()).endsWith("path 1099");
   }
 
+  @Test
+  void aLateCopyOfASubmissionBringsNoDeletedJobBack() {
+    var call = SubmitRequest.newBuilder().setKey("key").setCallId("1").addJobs(job("flash"));
+    String first = desk.submit(call).getFirst();
+    desk.run(_ -> 0);
+    desk.act(VERB_DELETE, id(first));
+
+    assertThat(desk.submit(call).getFirst()).isEqualTo(first);
+    assertThat(desk.lease(1)).isEmpty();
+
+    String anew = desk.submit(call.setCallId("2")).getFirst();
+    assertThat(desk.lease(2)).map(Lease::getJobId).containsExactly(anew).doesNotContain(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 2_000})
+  void aLateCopyOfASweepBringsNoDeletedSweepBack(int size) {
+    var call = stage("key", size).toBuilder().setCallId("1");
+    String first = desk.submit(call);
+    desk.act(VERB_CANCEL, id(first));
+    desk.act(VERB_DELETE, id(first));
+
+    assertThat(desk.submit(call)).isEqualTo(first);
+    assertThat(desk.lease(1)).isEmpty();
+
+    assertThat(desk.submit(stage("key", size).toBuilder().setCallId("2"))).isNotEqualTo(first);
+    assertThat(desk.lease(1)).hasSize(1);
+  }
+
   private SubmitSweepRequest stage(String key, int size) {
     RowSet rows = RowSet.newBuilder().addColumns("path").setCount(size).setDigest("d").build();
     StageRowsRequest.Builder request = StageRowsRequest.newBuilder().setKey(key).setRowSet(rows);

@@ -30,7 +30,10 @@ public final class Repeats {
             return failedFuture(failure);
           }
           Order.Builder key =
-              Order.newBuilder().setKey(keyed.getKey()).setDigest(keyed.getDigest());
+              Order.newBuilder()
+                  .setKey(keyed.getKey())
+                  .setDigest(keyed.getDigest())
+                  .setCall(keyed.getCall());
           return finder
               .partitions()
               .query(partition, Query.newBuilder().setKey(key).build())

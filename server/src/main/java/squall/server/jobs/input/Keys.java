@@ -25,6 +25,12 @@ public final class Keys {
     return ByteString.copyFrom(hash, 0, BYTES);
   }
 
+  /** What a partition keeps of a request's {@code call_id}. 0 for none. */
+  public static long call(String id) {
+    Checks.name("`call_id`", id);
+    return id.isEmpty() ? 0 : Hashing.sha256().hashString(id, UTF_8).asLong();
+  }
+
   /**
    * The key, or a new one if it is empty, so that an order can be sent again when a leader changes.
    * Call it on the loop.

@@ -49,7 +49,8 @@ record Reruns(Finder finder, Intake intake) {
     Order order =
         Order.newBuilder()
             .setKey(Keys.hash("rerun " + target.id(), request.getKey()))
-            .setDigest(new Digest().add(request).finish())
+            .setCall(Keys.call(request.getCallId()))
+            .setDigest(new Digest().add(request.toBuilder().clearCallId().build()).finish())
             .setBy(token.getName())
             .build();
     return () ->

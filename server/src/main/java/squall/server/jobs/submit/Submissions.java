@@ -48,6 +48,7 @@ public final class Submissions {
     Order order =
         PlainJobs.order(request, token)
             .setKey(hashKey(request.getKey()))
+            .setCall(Keys.call(request.getCallId()))
             .setBy(token.getName())
             .build();
     Submit submit = order.getSubmit();
@@ -68,6 +69,7 @@ public final class Submissions {
     Order order =
         Order.newBuilder()
             .setKey(hashKey(request.getKey()))
+            .setCall(Keys.call(request.getCallId()))
             .setDigest(new Digest().add(asRepeated(header)).add(request.getRows()).finish())
             .setBy(token.getName())
             .build();
