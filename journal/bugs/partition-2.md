@@ -12,8 +12,18 @@ nothing.
 
 It costs the entry format 4. Until the repair, a tick for every 20 policies, a pool may still grant from doubled permits.
 
-Open: a spread sweep of which a partition has lost its part, or its home the whole. It is then 404 while its other jobs run.
-Installing a part again needs its rows, which may be lost too, and every action since.
+A spread sweep of which a partition had lost its part, or its home the whole, was 404 while its other jobs ran, and could not be deleted.
+In a repair, its home and each other partition now tell one another that they hold it, and `LostSweeps` mends what differs:
+
+| What was lost | What follows |
+|---|---|
+| A part, or the home's | It is made again from another's header, with its jobs cancelled. To run them could undo a cancel or a hold, and their rows may be gone |
+| Its files, with the home's part | The rest is cancelled too, and it cannot be rerun |
+| A delete | It is carried out again |
+| The end of a wait for `after` | The part asks its prerequisites itself |
+
+Each partition now keeps the bitmap of a spread rerun's indexes. One that was submitted in a format up to 3 has none, and cannot be made again.
+A part that survives but has lost a cancel, a hold or a priority stays without it, as any other job of that partition does.
 
 A server could also keep the lanes of the lost history, if the new one had passed their version before it asked. Hints now name
 their branch, and a board that meets another asks for everything. See `BoardTest`.

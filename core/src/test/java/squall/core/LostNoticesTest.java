@@ -1,22 +1,27 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.SetQueueRequest;
+import squall.api.Verb;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
+import squall.core.proto.Act;
 import squall.core.proto.Commands;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.LendPermits;
@@ -25,12 +30,14 @@ import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.QueueHint;
 import squall.core.proto.RollCall;
+import squall.core.proto.Ruling;
 import squall.core.proto.SetPolicy;
 import squall.core.proto.SweepDefinition;
 
 /** One partition of three goes back to an old copy of its log, and the others do not. */
 class LostNoticesTest {
   private static final long HOUR_MS = 3_600_000;
+  private static final Act.Builder DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE);
 
   private final Random random = new Random(1);
   private final List<Shard> shards =
@@ -189,21 +196,110 @@ class LostNoticesTest {
     assertThat(follow(news).getJobsList()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void aSpreadSweepIsWholeThoughAPartitionHadLostIt(int loser, boolean byBitmap) {
+    Runnable back = shards.get(loser).copy();
+    Order.Builder order = spreadSweep(spec());
+    if (byBitmap) {
+      var header = order.getSubmitBuilder().getBatchesBuilder(0).getHeaderBuilder();
+      ByteString bitmap = Codecs.encode(RoaringBitmap.bitmapOf(1, 65, 129));
+      header.getSweepBuilder().clearIndexes().setIndexBitmap(bitmap);
+    }
+    long sweep = first.submit(order);
+    settle();
+
+    goBack(shards.get(loser), back);
+
+    assertThat(shards.get(loser).counts(sweep).getCancelled()).isEqualTo(1);
+    runAll();
+    assertThat(shards).allMatch(shard -> shard.counts(sweep).getTotal() == 1);
+    assertThat(shards).filteredOn(shard -> shard.counts(sweep).getSucceeded() == 1).hasSize(2);
+    first.act(sweep, DELETE);
+    settle();
+    assertThat(shards).allMatch(shard -> shard.jobs().isEmpty());
+  }
+
   @Test
-  @Tag("known-issue")
-  void aSpreadSweepIsWholeThoughAPartitionHadLostItsPart() {
-    Runnable back = second.copy();
+  void aSweepThatOnlyOnePartitionStillHadIsWholeAgain() {
+    Runnable firstBack = first.copy();
+    Runnable secondBack = second.copy();
     long sweep = spread(first);
+    settle();
+
+    secondBack.run();
+    reboot(second);
+    goBack(first, firstBack);
+
+    assertThat(shards).map(shard -> shard.counts(sweep).getCancelled()).containsExactly(1L, 1L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDeletedSweepStaysDeletedThoughAPartitionHadLostTheDelete(int loser) {
+    long sweep = spread(first);
+    settle();
+    Runnable back = shards.get(loser).copy();
+    runAll();
+    first.act(sweep, DELETE);
+    settle();
+
+    goBack(shards.get(loser), back);
+
+    assertThat(shards).allMatch(shard -> shard.jobs().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 0", "1, 0, 1"})
+  void aPartThatHadLostTheEndOfItsWaitGoesByItsPrerequisite(
+      int exitCode, int leases, int cancelled) {
+    JobId build = first.submitOne(spec());
+    long sweep = first.submit(spreadSweep(spec().setAfter(build.toString())));
+    settle();
+    Runnable back = second.copy();
+    first.complete(first.lease(), exitCode, "");
     settle();
 
     goBack(second, back);
 
-    assertThatThrownBy(
-            () ->
-                assertThat(second.counts(sweep).getTotal())
-                    .as("jobs of the lost part")
-                    .isEqualTo(1))
-        .hasMessageContaining("jobs of the lost part");
+    assertThat(second.lease(9)).hasSize(leases);
+    assertThat(second.counts(sweep).getCancelled()).isEqualTo(cancelled);
+  }
+
+  @Test
+  void aSweepThatItsHomeHadLostStillWaitsForItsPrerequisiteAndThenRuns() {
+    JobId build = second.submitOne(spec());
+    Runnable back = first.copy();
+    first.submit(spreadSweep(spec().setAfter(build.toString())));
+    settle();
+
+    goBack(first, back);
+    assertThat(shards.get(2).lease(9)).isEmpty();
+    second.complete(second.lease(), 0, "");
+    settle();
+
+    assertThat(shards.get(2).lease(9)).hasSize(1);
+  }
+
+  @Test
+  void aSweepWhoseFilesWereLostRunsNoMoreAndLeavesTheSameFilesOfAnotherAlone() {
+    ByteString files = ByteString.copyFromUtf8("the files");
+    Order.Builder order = spreadSweep(spec().setFilesDigest("digest"));
+    order.getSubmitBuilder().setFiles(files);
+    Runnable back = first.copy();
+    long lost = first.submit(order);
+    settle();
+
+    goBack(first, back);
+
+    assertThat(shards).allMatch(shard -> shard.counts(lost).getCancelled() == 1);
+    assertThat(first.query(Query.newBuilder().setFiles(lost)).getMissing()).isTrue();
+    var rerun = SweepDefinition.newBuilder().setIndexes("1").setSpread(true).setRerunOf(lost);
+    assertThat(first.order(Shard.sweep(spec(), rerun)).getRuling())
+        .isEqualTo(Ruling.RULING_NO_SUCH_JOB);
+    long again = first.submit(order);
+    first.act(lost, DELETE);
+    assertThat(first.query(Query.newBuilder().setFiles(again)).getFiles()).isEqualTo(files);
   }
 
   private List<String> endJobs(int count) {
@@ -227,10 +323,13 @@ class LostNoticesTest {
     return second.submitOne(spec().setAfter(kind.equals("job") ? id + ":1" : id));
   }
 
-  /** It has one job in each partition. */
   private static long spread(Shard home) {
-    return home.submit(
-        Shard.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true)));
+    return home.submit(spreadSweep(spec()));
+  }
+
+  /** It has one job in each partition. */
+  private static Order.Builder spreadSweep(JobSpec.Builder spec) {
+    return Shard.sweep(spec, SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true));
   }
 
   private void cap(int jobs) {

@@ -24,6 +24,7 @@ public final class Orders {
   private final Leases leases;
   private final Submissions submissions;
   private final Actions actions;
+  private final LostSweeps lostSweeps;
   private final Prerequisites.Gate gate;
 
   public Orders(State state, Leases leases, RowFilters rowFilters) {
@@ -33,6 +34,7 @@ public final class Orders {
     gate = (family, ended) -> new Family(family).notPassed(ended, all);
     submissions = new Submissions(state, gate);
     actions = new Actions(state, submissions, rowFilters);
+    lostSweeps = new LostSweeps(state, submissions, this::settle);
   }
 
   public OrderReply obey(Order order) {
@@ -143,7 +145,12 @@ public final class Orders {
         state.noteActionsReached(notice.getActions());
         return state.policies.adopt(notice.getPolicy());
       }
-      case INSTALL -> submissions.install(notice.getSweep(), notice.getInstall());
+      case INSTALL -> {
+        // A home that has gone back may send again what a repair has installed since.
+        if (state.now.format() < 4 || state.batches.find(notice.getSweep()) == null) {
+          submissions.install(notice.getSweep(), notice.getInstall());
+        }
+      }
       case BRAKED -> state.queues.changeTotals().setBraked(notice.getBraked());
       case PERMITS -> state.policies.receive(notice.getPermits());
       case AWAIT ->
@@ -158,6 +165,10 @@ public final class Orders {
       case WELCOME -> Branches.hearWelcome(notice, state.now);
       case LOSS -> state.repairs.begin();
       case ASK_POLICY -> state.policies.tellIfUnknown(notice.getAskPolicy());
+      case HELD -> lostSweeps.hearHeld(notice.getHeld(), notice.getFrom());
+      case DELETED -> lostSweeps.hearDeleted(notice.getSweep());
+      case LACKING -> lostSweeps.hearLacking(notice.getSweep(), notice.getFrom());
+      case REINSTALL -> lostSweeps.reinstall(notice.getSweep(), notice.getReinstall());
       case KIND_NOT_SET -> {}
     }
     return 0;

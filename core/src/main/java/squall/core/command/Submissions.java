@@ -1,6 +1,8 @@
 package squall.core.command;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.After;
 import squall.core.model.BatchIds;
@@ -40,7 +42,7 @@ final class Submissions {
     for (NewBatch submitted : order.getSubmit().getBatchesList()) {
       BatchHeader header = stamp(submitted.getHeader(), order);
       SweepDefinition sweep = header.getSweep();
-      if (sweep.getRerunOf() != 0 && state.batches.find(sweep.getRerunOf()) == null) {
+      if (sweep.getRerunOf() != 0 && !canBeRerun(sweep.getRerunOf())) {
         return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
       }
       if (now.format() >= 3 && !rowsAreAsChecked(sweep, order.getSubmit())) {
@@ -58,6 +60,11 @@ final class Submissions {
       reply.addBatches(id);
     }
     return reply;
+  }
+
+  private boolean canBeRerun(long sweep) {
+    Batch original = state.batches.find(sweep);
+    return original != null && !original.header().getFilesLost();
   }
 
   private BatchHeader stamp(BatchHeader given, Order order) {
@@ -99,7 +106,15 @@ final class Submissions {
 
   /** Makes this partition's part of a sweep, which may be empty. */
   Batch install(long id, BatchHeader header) {
+    return install(id, header, null);
+  }
+
+  /** The same, with all its jobs cancelled if there is a reason. */
+  Batch install(long id, BatchHeader header, @Nullable String cancelReason) {
     SweepDefinition sweep = header.getSweep();
+    if (sweep.getSpread() && sweep.getIndexes().isEmpty() && now.format() >= 4) {
+      state.batches.keepIndexes(id, sweep.getIndexBitmap());
+    }
     RoaringBitmap indexes =
         sweep.getIndexes().isEmpty()
             ? Codecs.bitmap(sweep.getIndexBitmap())
@@ -112,12 +127,27 @@ final class Submissions {
         create(
             id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
     state.families.add(batch);
+    if (cancelReason != null) {
+      state.ledger.cancel(batch, batch.all(), cancelReason);
+    }
     state.dependants.addEach(batch);
     if (!hasRows && now.format() >= 3) {
       // Its notice was held up until they had expired. Without them a job would run wrongly.
       state.ledger.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
     }
     return batch;
+  }
+
+  /** What another partition needs to install a spread sweep. Formats up to 3 kept no bitmap. */
+  Optional<BatchHeader> headerWithIndexes(Batch part) {
+    BatchHeader header = part.header();
+    SweepDefinition.Builder sweep = header.getSweep().toBuilder();
+    return sweep.getIndexes().isEmpty()
+        ? state
+            .batches
+            .keptIndexes(part.id)
+            .map(bitmap -> header.toBuilder().setSweep(sweep.setIndexBitmap(bitmap)).build())
+        : Optional.of(header);
   }
 
   private Batch create(long id, BatchHeader header, RoaringBitmap jobs) {

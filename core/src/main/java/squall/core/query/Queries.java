@@ -73,7 +73,7 @@ public final class Queries {
       case FILES -> {
         Batch batch = state.batch(query.getFiles());
         reply
-            .setMissing(batch == null)
+            .setMissing(batch == null || batch.header().getFilesLost())
             .setFiles(batch == null ? ByteString.EMPTY : state.files(batch));
       }
       case ACTIONS -> actions(query.getActions(), reply);

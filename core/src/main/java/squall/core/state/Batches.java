@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -21,6 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Counts;
 import squall.api.Limits;
 import squall.api.Waiver;
+import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
@@ -146,6 +148,15 @@ public final class Batches {
     return batch;
   }
 
+  /** Keeps the bitmap of a spread sweep's indexes, for a partition that may lose its part. */
+  public void keepIndexes(long sweep, ByteString bitmap) {
+    store.put(Keys.sweepIndexes(sweep), bitmap.toByteArray());
+  }
+
+  public Optional<ByteString> keptIndexes(long sweep) {
+    return Optional.ofNullable(store.get(Keys.sweepIndexes(sweep))).map(ByteString::copyFrom);
+  }
+
   /** Counts the memory of a batch that is {@link #changed}, after its sets have grown. */
   void recount(Batch batch) {
     int more = batch.footprint() - batch.countedBytes;
@@ -183,6 +194,9 @@ public final class Batches {
     }
     store.delete(Keys.progress(batch.id));
     store.delete(inQueue(batch));
+    if (BatchIds.isSpread(batch.id)) {
+      store.delete(Keys.sweepIndexes(batch.id));
+    }
     // A scan costs more than all the rest, and a queue may have a million batches to delete.
     int pages = batch.header().hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);
     for (int page = 0; page < pages; page++) {

@@ -31,6 +31,11 @@ final class Keys {
     return numbered('P', batch);
   }
 
+  /** A spread sweep's indexes in all partitions, if its header does not have them as text. */
+  static byte[] sweepIndexes(long sweep) {
+    return numbered('i', sweep);
+  }
+
   static byte[] commands(long batch, int page) {
     return table('C', 12).putLong(batch).putInt(page).array();
   }

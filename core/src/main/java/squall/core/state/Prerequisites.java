@@ -60,6 +60,10 @@ public final class Prerequisites {
     }
   }
 
+  public boolean wasDeleted(long batch) {
+    return store.get(Keys.deleted(batch)) != null;
+  }
+
   void ended(Batch batch, int index) {
     if (mayBeAwaited(batch)) {
       ended.computeIfAbsent(batch.id, _ -> RoaringBitmap.bitmapOf(ALL)).add(index);

@@ -1,23 +1,31 @@
 package squall.core.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import squall.core.model.BatchIds;
+import squall.core.proto.HeldSweeps;
 import squall.core.proto.Notice;
 import squall.core.proto.StoredRepairs;
 
 /**
  * Makes the partitions agree again after one has gone back to an old copy of its log. A notice that
  * was delivered is never repeated, so permits may have been doubled or lost, and questions or their
- * answers forgotten. Every partition then has its policies issued anew, and its dependants ask
- * again, a slice at each tick.
+ * answers forgotten, or a sweep's parts. Every partition then has its policies issued anew, its
+ * dependants ask again, and it says which spread sweeps it holds, a slice at each tick.
  */
 public final class Repairs {
   /** Each takes a notice to all partitions. */
   private static final int POLICIES_IN_TICK = 20;
 
   private static final int DEPENDANTS_IN_TICK = 2_000;
+  private static final int BATCHES_IN_TICK = 1_000;
 
   private final Now now;
+  private final Batches batches;
   private final Queues queues;
   private final Outbox outbox;
   private final Policies policies;
@@ -26,12 +34,14 @@ public final class Repairs {
 
   Repairs(
       Now now,
+      Batches batches,
       Queues queues,
       Outbox outbox,
       Policies policies,
       Dependants dependants,
       StoredRepairs stored) {
     this.now = now;
+    this.batches = batches;
     this.queues = queues;
     this.outbox = outbox;
     this.policies = policies;
@@ -50,14 +60,16 @@ public final class Repairs {
   }
 
   public void begin() {
-    left.setDependantsFrom(ByteString.copyFrom(Keys.DEPENDANTS)).setPoliciesAfter("");
+    left.setDependantsFrom(ByteString.copyFrom(Keys.DEPENDANTS))
+        .setPoliciesAfter("")
+        .setBatchesFrom(0);
     if (now.partition == Permits.BANK) {
       outbox.post(Notice.newBuilder().setBraked(queues.isBraked()));
     }
   }
 
   public boolean isBehind() {
-    return left.hasDependantsFrom() || left.hasPoliciesAfter();
+    return left.hasDependantsFrom() || left.hasPoliciesAfter() || left.hasBatchesFrom();
   }
 
   public void doSome() {
@@ -75,5 +87,31 @@ public final class Repairs {
           .askAgain(left.getDependantsFrom(), DEPENDANTS_IN_TICK)
           .ifPresentOrElse(left::setDependantsFrom, left::clearDependantsFrom);
     }
+    if (left.hasBatchesFrom()) {
+      Batches.Slice slice = batches.slice("", left.getBatchesFrom(), BATCHES_IN_TICK, false);
+      tellHeld(slice.ids().longStream().filter(BatchIds::isSpread).boxed().toList());
+      if (slice.next() == 0) {
+        left.clearBatchesFrom();
+      } else {
+        left.setBatchesFrom(slice.next());
+      }
+    }
+  }
+
+  /** Tells the homes of some spread sweeps that are here, or from their home all the others. */
+  public void tellHeld(List<Long> sweeps) {
+    Map<Integer, HeldSweeps.Builder> byHome = new TreeMap<>();
+    for (long id : sweeps) {
+      var held = byHome.computeIfAbsent(BatchIds.home(id), _ -> HeldSweeps.newBuilder());
+      held.addSweeps(id);
+      if (now.isHomeOf(id) && !requireNonNull(batches.find(id)).blocked) {
+        held.addUnblocked(id);
+      }
+    }
+    byHome.forEach(
+        (home, held) -> {
+          Notice.Builder notice = Notice.newBuilder().setHeld(held);
+          outbox.post(home == now.partition ? notice : notice.setTo(home));
+        });
   }
 }

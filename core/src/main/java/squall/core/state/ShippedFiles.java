@@ -3,6 +3,7 @@ package squall.core.state;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import squall.api.JobSpec;
 import squall.core.model.Store;
 
 /** The files shipped with submissions: one copy in a partition, while any batch there uses them. */
@@ -20,9 +21,22 @@ public final class ShippedFiles {
     }
   }
 
+  /** Whether these settings name files that are not here. */
+  public boolean lacks(JobSpec spec) {
+    ByteString digest = spec.getFilesDigestBytes();
+    return !digest.isEmpty() && store.get(Keys.filesUsers(digest)) == null;
+  }
+
+  /** Claims the copy of another batch, unless there is none. */
+  public void share(Batch batch) {
+    if (!batch.header().getFilesLost()) {
+      claim(batch, ByteString.EMPTY);
+    }
+  }
+
   public void release(Batch batch) {
     ByteString digest = batch.spec().getFilesDigestBytes();
-    if (!digest.isEmpty() && addUsers(digest, -1) == 0) {
+    if (!digest.isEmpty() && !batch.header().getFilesLost() && addUsers(digest, -1) == 0) {
       store.delete(Keys.files(digest));
       store.delete(Keys.filesUsers(digest));
     }

@@ -117,7 +117,7 @@ public final class State {
     watches = new Watches(store, now, queues);
 
     policies = new Policies(now, queues, outbox);
-    repairs = new Repairs(now, queues, outbox, policies, dependants, image.getRepairs());
+    repairs = new Repairs(now, batches, queues, outbox, policies, dependants, image.getRepairs());
     started = new StartedImage(store, batches.started(), checkpoints, image.getChunks());
     started.restore(ledger);
     if (image.getFormat() > 0 && image.getFormat() < 4) {

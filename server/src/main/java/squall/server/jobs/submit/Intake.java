@@ -104,7 +104,7 @@ final class Intake {
           "A sweep of the same rows was deleted during this call, which saved nothing. Repeat it.");
     }
     if (reply.getRuling() != Ruling.RULING_ACCEPTED) {
-      throw NOT_FOUND.because("The sweep to rerun has been deleted.");
+      throw NOT_FOUND.because("The sweep to rerun has been deleted, or has lost its files.");
     }
     return reply;
   }

@@ -1,0 +1,92 @@
+package squall.core.command;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import squall.api.Verb;
+import squall.core.proto.Act;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.HeldSweeps;
+import squall.core.proto.Notice;
+import squall.core.state.Batch;
+import squall.core.state.State;
+
+/**
+ * Makes spread sweeps whole after a partition has gone back to an old copy of its log. A sweep's
+ * home and each other partition tell one another that they hold it. One that has deleted it has the
+ * other do so too. One that has lost it asks for its header, and makes its part again.
+ *
+ * <p>The jobs of such a part are cancelled: their rows may be lost too, and so is any cancel or
+ * hold that they were under.
+ */
+final class LostSweeps {
+  private static final String LOST = "its record was lost with a server";
+
+  private final State state;
+  private final Submissions submissions;
+  private final BiConsumer<Batch, Act> actOn;
+
+  /** At a sweep's home, {@code actOn} acts on all its parts. */
+  LostSweeps(State state, Submissions submissions, BiConsumer<Batch, Act> actOn) {
+    this.state = state;
+    this.submissions = submissions;
+    this.actOn = actOn;
+  }
+
+  void hearHeld(HeldSweeps held, int from) {
+    for (long id : held.getSweepsList()) {
+      if (state.batches.find(id) == null) {
+        Notice.Builder answer = Notice.newBuilder().setTo(from).setSweep(id);
+        state.outbox.post(
+            state.prerequisites.wasDeleted(id) ? answer.setDeleted(true) : answer.setLacking(true));
+      }
+    }
+    for (long id : held.getUnblockedList()) {
+      Batch part = state.batches.find(id);
+      if (part != null) {
+        // Its home will not say again whether it may run, so it finds that out for itself.
+        state.dependants.add(part);
+      }
+    }
+  }
+
+  void hearDeleted(long id) {
+    for (Verb verb : List.of(Verb.VERB_CANCEL, Verb.VERB_DELETE)) {
+      Batch part = state.batches.find(id);
+      if (part != null) {
+        actOn.accept(part, Act.newBuilder().setVerb(verb).setReason("it was deleted").build());
+      }
+    }
+  }
+
+  void hearLacking(long id, int from) {
+    Batch part = state.batches.find(id);
+    if (part != null) {
+      submissions
+          .headerWithIndexes(part)
+          .ifPresent(
+              header ->
+                  state.outbox.post(
+                      Notice.newBuilder().setTo(from).setSweep(id).setReinstall(header)));
+    }
+  }
+
+  void reinstall(long id, BatchHeader given) {
+    if (state.batches.find(id) != null || state.prerequisites.wasDeleted(id)) {
+      return;
+    }
+    boolean atHome = state.now.isHomeOf(id);
+    boolean filesLost = atHome && state.files.lacks(given.getSpec());
+    // A home has lost the key with the sweep, so that may name another by now.
+    BatchHeader header = given.toBuilder().clearKey().setFilesLost(filesLost).build();
+    Batch part = submissions.install(id, header, LOST);
+    if (atHome) {
+      state.files.share(part);
+      state.dependants.add(part);
+      state.repairs.tellHeld(List.of(id));
+    }
+    if (filesLost) {
+      Act.Builder cancel = Act.newBuilder().setVerb(Verb.VERB_CANCEL);
+      actOn.accept(part, cancel.setReason("its files were lost with a server").build());
+    }
+  }
+}
