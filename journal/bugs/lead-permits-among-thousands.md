@@ -1,6 +1,8 @@
-Open. A capped queue can wait minutes for its permits beside thousands of others. This is by reading, and was not run.
+# A capped queue waited minutes for its permits beside thousands of others
 
-Permits move at once to jobs that are ahead, or if nothing claims them. They wait only behind jobs that fit no machine, in a queue
-that has run nothing for a minute. Such queues are looked at in turn, with one loan every 100 ms among them all, so that thousands
-with no machines do not flood the logs. If thousands each have fewer permits than partitions with waiting jobs, a turn takes
-minutes. Cancelling the jobs that fit no machine, or a larger cap, ends the wait.
+Shown on `TestCluster`, beside 2,000 capped queues whose jobs fitted no machine. Permits of all such queues moved for ever, so they shared one loan every 100 ms,
+and a queue that had a machine waited its turn among them.
+
+Since [t-core-1](t-core-1.md), permits move on only for a queue that a machine calls for, and those take their turns apart. Each server looks at 500 of the others a second.
+
+Test: `UnusedPermitsTest.aQueueGetsItsPermitsSoonBesideThousandsThatFitNoMachine`.

@@ -46,8 +46,8 @@ public final class Front {
     FrontParts parts = FrontParts.start(loop, cluster, config);
     partitions = parts.partitions();
     Courier courier = new Courier(parts);
-    new PermitBroker(parts, courier).start();
     sessions = new Sessions(parts);
+    new PermitBroker(parts, courier, sessions.dispatcher()).start();
     new Shepherd(parts, sessions).start();
     new Heaps(parts).start();
     new Preemptions(parts, sessions).start();

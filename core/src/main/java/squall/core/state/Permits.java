@@ -22,6 +22,9 @@ final class Permits {
   private int lendTo;
   private int promised;
 
+  /** Only for servers to hear of, in hints. */
+  int calls;
+
   /** By partition: permits that have left this one and are not yet in a notice. */
   final Map<Integer, Integer> outgoing = new TreeMap<>();
 
@@ -30,6 +33,7 @@ final class Permits {
     owed = stored.getOwed();
     lendTo = stored.getLendTo();
     promised = stored.getPromised();
+    calls = stored.getCalls();
     for (int i = 0; i < stored.getOutgoingToCount(); i++) {
       outgoing.put(stored.getOutgoingTo(i), stored.getOutgoingCounts(i));
     }
@@ -47,6 +51,7 @@ final class Permits {
         .setOwed(owed)
         .setLendTo(lendTo)
         .setPromised(promised)
+        .setCalls(calls)
         .addAllOutgoingTo(outgoing.keySet())
         .addAllOutgoingCounts(outgoing.values())
         .build();

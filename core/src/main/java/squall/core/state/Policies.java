@@ -94,7 +94,9 @@ public final class Policies {
   }
 
   public void lend(LendPermits loan) {
-    if (isCapped(loan.getQueue()) && loan.getTo() != now.partition) {
+    if (isCapped(loan.getQueue()) && loan.getCall()) {
+      permits(loan.getQueue()).calls++;
+    } else if (isCapped(loan.getQueue()) && loan.getTo() != now.partition) {
       int running = queues.change(loan.getQueue()).running;
       permits(loan.getQueue()).lend(loan.getTo(), loan.getCount(), running);
     }

@@ -93,6 +93,7 @@ public final class QueueState {
     }
     if (permits != null) {
       hint.setSparePermits(permits.spare()).setPromisedPermits(permits.promised());
+      hint.setCalls(permits.calls);
     }
     return hint.build();
   }

@@ -347,6 +347,7 @@ public final class Board implements HintListener {
     family.lines++;
     Line line = new Line(key, family, id, loop.nowMs(), grants);
     queue.lines.add(line);
+    contender.shapes.merge(key.getShape(), 1, Integer::sum);
     if (key.getSweep() != 0) {
       linesBySweep.put(key.getSweep(), line);
     }
@@ -392,6 +393,7 @@ public final class Board implements HintListener {
     linesBySweep.remove(line.key.getSweep(), line);
     preempting.remove(line);
     contender.queue.lines.remove(line);
+    contender.shapes.computeIfPresent(line.key.getShape(), (_, n) -> n > 1 ? n - 1 : null);
     if (contender.pool != null) {
       contender.pool.lines.remove(line);
     }

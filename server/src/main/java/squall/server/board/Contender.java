@@ -2,12 +2,15 @@ package squall.server.board;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import squall.core.proto.Shape;
 import squall.server.board.Line.Rank;
 
 /**
@@ -27,6 +30,9 @@ final class Contender extends Ranking.Member<Contender> {
 
   /** By their sweep, or 0 for the lines that all jobs may share. */
   final Long2ObjectMap<Siblings> siblings = new Long2ObjectOpenHashMap<>(2);
+
+  /** How many of its lines have each shape. */
+  final Map<Shape, Integer> shapes = new LinkedHashMap<>(2);
 
   private final Ranking<Siblings> ranked = new Ranking<>();
 

@@ -57,6 +57,14 @@ final class PermitUse {
     claims.remove(lane);
   }
 
+  void forgetAll() {
+    claims.clear();
+  }
+
+  boolean hasHadSpareSince(long sinceMs) {
+    return spareSinceMs <= sinceMs;
+  }
+
   void judge(long nowMs, BiPredicate<LaneView, LaneView> isAhead) {
     if (hadSpare || served != null) {
       for (LaneView lane : part.claimants()) {

@@ -64,6 +64,17 @@ public final class QueuePart {
     }
   }
 
+  /** Lets every lane claim as many permits as it has jobs. */
+  public void forgetClaims() {
+    if (use != null) {
+      use.forgetAll();
+    }
+  }
+
+  public boolean hasHadSpareSince(long sinceMs) {
+    return use != null && use.hasHadSpareSince(sinceMs);
+  }
+
   void setHint(QueueHint now, long nowMs) {
     hint = now;
     if (!isCapped()) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import squall.core.model.PoolKeys;
 import squall.core.proto.QueueHint;
 import squall.core.proto.QueuePolicy;
+import squall.core.proto.Shape;
 
 /**
  * One queue, added up over all partitions. A pool is kept in the same way: see {@link PoolKeys}.
@@ -25,7 +26,7 @@ public final class QueueView {
   private long unfinished;
   private long running;
   private long runningSlots;
-  private long ranMs = Long.MIN_VALUE;
+  private long calledMs = Long.MIN_VALUE;
 
   /** The partitions in which a hold or a lack of permits stops its jobs. */
   private long closedPartitions;
@@ -65,7 +66,7 @@ public final class QueueView {
     running += now.getRunning() - before.getRunning();
     runningSlots += now.getRunningSlots() - before.getRunningSlots();
 
-    ranMs = before.getRunning() > 0 ? nowMs : ranMs;
+    calledMs = before.hasPolicy() && now.getCalls() > before.getCalls() ? nowMs : calledMs;
     part.setHint(now, nowMs);
     if (part.partition() == Board.POLICY_HOME) {
       policy = now.getPolicy();
@@ -156,9 +157,24 @@ public final class QueueView {
     return running;
   }
 
-  /** Whether it has had a running job since then, on this server's monotonic clock. */
-  public boolean ranSince(long sinceMs) {
-    return running > 0 || ranMs >= sinceMs;
+  /** Whether it has had a call for permits since then, on this server's monotonic clock. */
+  public boolean calledSince(long sinceMs) {
+    return calledMs >= sinceMs;
+  }
+
+  /** Some shapes of its waiting jobs. A pool leaves out queues that are held or at their cap. */
+  public Set<Shape> shapes(int limit) {
+    Set<Shape> shapes = new LinkedHashSet<>(2);
+    for (Contender contender : contenders) {
+      if (!isPool || contender.queue.room() > 0) {
+        for (Shape shape : contender.shapes.keySet()) {
+          if (shapes.add(shape) && shapes.size() == limit) {
+            return shapes;
+          }
+        }
+      }
+    }
+    return shapes;
   }
 
   public long runningSlots() {

@@ -19,6 +19,7 @@ import squall.server.board.LaneView;
 import squall.server.board.QueuePart;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
+import squall.server.dispatch.Dispatcher;
 
 /**
  * Moves the permits of pools and capped queues to the partitions whose jobs should start next.
@@ -39,24 +40,27 @@ public final class PermitBroker {
   /** Queues whose permits are not all where they are wanted are looked at again, in turn. */
   private static final int TURN_MS = 100;
 
-  private static final int ACTIVE_MS = 60_000;
+  private static final int UNCALLED_IN_TURN = 50;
+  private static final int SHAPES_IN_TURN = 500;
 
   private record Loan(String queue, int from) {}
 
   private final FrontParts parts;
   private final Courier courier;
+  private final PermitCalls calls;
   private final Set<Loan> inFlight = new HashSet<>();
   private final SequencedSet<QueueView> changed = new LinkedHashSet<>();
 
-  /** Those that have run jobs lately take their turns apart, so that no crowd delays them. */
-  private final SequencedSet<QueueView> active = new LinkedHashSet<>();
+  /** Those with a call take their turns apart, so that no crowd delays them. */
+  private final SequencedSet<QueueView> called = new LinkedHashSet<>();
 
-  private final SequencedSet<QueueView> idle = new LinkedHashSet<>();
+  private final SequencedSet<QueueView> uncalled = new LinkedHashSet<>();
   private boolean reviewPlanned;
 
-  public PermitBroker(FrontParts parts, Courier courier) {
+  public PermitBroker(FrontParts parts, Courier courier, Dispatcher dispatcher) {
     this.parts = parts;
     this.courier = courier;
+    calls = new PermitCalls(parts, dispatcher);
   }
 
   public void start() {
@@ -84,26 +88,33 @@ public final class PermitBroker {
     planReview();
   }
 
-  /** With no machine for their jobs, permits would move for ever. So idle queues get few loans. */
   private void turn() {
-    takeTurns(active, QUEUES_IN_REVIEW);
-    takeTurns(idle, 1);
+    takeTurns(called, QUEUES_IN_REVIEW);
+    takeTurns(uncalled, UNCALLED_IN_TURN);
     parts.loop().schedule(TURN_MS, this::turn);
   }
 
-  private void takeTurns(SequencedSet<QueueView> queues, int loans) {
-    int limit = inFlight.size() + loans;
-    int turns = Math.min(queues.size(), QUEUES_IN_REVIEW);
-    for (int i = 0; i < turns && inFlight.size() < limit; i++) {
+  private void takeTurns(SequencedSet<QueueView> queues, int most) {
+    int turns = Math.min(queues.size(), most);
+    int shapes = 0;
+    for (int i = 0; i < turns && shapes < SHAPES_IN_TURN; i++) {
       QueueView queue = queues.removeFirst();
-      queue
-          .parts()
-          .forEach(part -> part.judgeClaims(parts.loop().nowMs(), PermitBroker::isMoreDeserving));
-      review(queue);
+      if (review(queue) && calls.isCalled(queue)) {
+        queue
+            .parts()
+            .forEach(part -> part.judgeClaims(parts.loop().nowMs(), PermitBroker::isMoreDeserving));
+        review(queue);
+      }
+      shapes += calls.consider(queue);
     }
   }
 
-  private void review(QueueView queue) {
+  /** Returns whether some lane lacks permits that another partition has. */
+  private boolean review(QueueView queue) {
+    boolean isCalled = calls.isCalled(queue);
+    if (!isCalled) {
+      queue.parts().forEach(QueuePart::forgetClaims);
+    }
     List<LaneView> lacking = new ArrayList<>();
     for (QueuePart part : queue.parts()) {
       LaneView lane =
@@ -128,9 +139,9 @@ public final class PermitBroker {
         }
       }
     }
-    boolean isActive = queue.ranSince(parts.loop().nowMs() - ACTIVE_MS);
-    keepIf(unsettled && isActive, active, queue);
-    keepIf(unsettled && !isActive, idle, queue);
+    keepIf(isCalled, called, queue);
+    keepIf(unsettled && !isCalled, uncalled, queue);
+    return unsettled;
   }
 
   private void review(QueueView queue, QueuePart from, List<LaneView> lacking) {

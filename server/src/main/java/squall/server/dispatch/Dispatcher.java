@@ -2,6 +2,7 @@ package squall.server.dispatch;
 
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -44,6 +45,7 @@ public final class Dispatcher {
   private final Chooser chooser;
   private final LanePicker picker;
   private final Parking parking = new Parking();
+  private final MachineKinds kinds = new MachineKinds();
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
   private final SequencedSet<Line> newWork = new LinkedHashSet<>();
   private final int maxJobsInFlight;
@@ -87,6 +89,21 @@ public final class Dispatcher {
 
   public boolean isHeld() {
     return held;
+  }
+
+  /** Whether any machine has lately had room here. */
+  public boolean hasSeenRoom() {
+    return kinds.any(loop.nowMs());
+  }
+
+  /** Whether such a machine could run some of these shapes, but not all. */
+  public boolean hasSeenMachineForOnlySome(Collection<Shape> shapes) {
+    return kinds.anySuitsOnlySome(shapes, loop.nowMs());
+  }
+
+  /** Whether a machine waits here with room for such a job. */
+  public boolean hasIdleRoomFor(Shape shape) {
+    return !parking.find(shape, pull -> couldTake(pull, shape), 1).isEmpty();
   }
 
   private void revisit(Pull pull) {
@@ -147,6 +164,7 @@ public final class Dispatcher {
     } else if (held || pull.taker.isBackedUp()) {
       parking.remove(pull);
     } else {
+      kinds.note(pull, loop.nowMs());
       long roomAtFirst = pull.slots;
       Chooser.Choice choice;
       while (pull.slots > 0 && (choice = chooser.choose(pull)) != null) {

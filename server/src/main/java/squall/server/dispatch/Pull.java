@@ -57,10 +57,13 @@ public final class Pull {
   private long memoryMib;
   private long suspects;
   private final Map<String, Long> resources = new HashMap<>(0);
-  private Set<String> failedSetups = Set.of();
+  Set<String> failedSetups = Set.of();
 
   int grantsInFlight;
   long openUntilMs;
+
+  /** When {@link MachineKinds} last took note of it. */
+  long notedMs = Long.MIN_VALUE;
 
   /** The wide jobs for which it keeps its slots as they come free. */
   @Nullable ShapeGroup reservedFor;
@@ -174,14 +177,14 @@ public final class Pull {
   }
 
   Fit fitNow() {
-    return new Fit(Math.clamp(memoryMib, 0, wholeMemoryMib()), failedSetups);
+    return new Fit(Math.clamp(memoryMib, 0, wholeMemoryMib(machine)), failedSetups);
   }
 
   Fit fitIfEmpty() {
-    return new Fit(wholeMemoryMib(), failedSetups);
+    return new Fit(wholeMemoryMib(machine), failedSetups);
   }
 
-  private long wholeMemoryMib() {
+  private static long wholeMemoryMib(Hello machine) {
     return machine.getMemoryMib() == 0 ? UNLIMITED : Integer.toUnsignedLong(machine.getMemoryMib());
   }
 
@@ -214,31 +217,35 @@ public final class Pull {
 
   /** Why the machine could not run such a job even if it were empty, or null if it could. */
   public @Nullable Lack lack(Shape shape) {
+    return lack(machine, failedSetups, shape);
+  }
+
+  static @Nullable Lack lack(Hello machine, Set<String> failedSetups, Shape shape) {
     if (shape.getSlots() > machine.getSlots()) {
       return Lack.SLOTS;
     }
-    if (Integer.toUnsignedLong(shape.getMemoryMib()) > wholeMemoryMib()) {
+    if (Integer.toUnsignedLong(shape.getMemoryMib()) > wholeMemoryMib(machine)) {
       return Lack.MEMORY;
     }
-    if (shape.getRequireCount() > 0 && !hasLabels(shape.getRequireMap())) {
+    if (shape.getRequireCount() > 0 && !hasLabels(machine, shape.getRequireMap())) {
       return Lack.LABELS;
     }
     if (shape.getSecretsCount() > 0
         && !machine.getSecretsList().containsAll(shape.getSecretsList())) {
       return Lack.SECRETS;
     }
-    if (shape.getUseCount() > 0 && !hasResources(shape.getUseMap())) {
+    if (shape.getUseCount() > 0 && !hasResources(machine, shape.getUseMap())) {
       return Lack.RESOURCES;
     }
     return Fit.bars(failedSetups, shape.getSetupKey()) ? Lack.SETUP : null;
   }
 
-  private boolean hasResources(Map<String, Integer> use) {
+  private static boolean hasResources(Hello machine, Map<String, Integer> use) {
     return use.entrySet().stream()
         .allMatch(one -> one.getValue() <= machine.getResourcesOrDefault(one.getKey(), 0));
   }
 
-  private boolean hasLabels(Map<String, String> required) {
+  private static boolean hasLabels(Hello machine, Map<String, String> required) {
     return machine.getLabelsMap().entrySet().containsAll(required.entrySet());
   }
 

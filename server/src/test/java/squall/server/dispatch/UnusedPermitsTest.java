@@ -1,5 +1,6 @@
 package squall.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.ToyFleet.job;
 
@@ -9,9 +10,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.ActRequest;
 import squall.api.JobSpec;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.Verb;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
 import squall.server.TestCluster;
 import squall.server.ToyFleet;
 import squall.server.ToyMachine;
@@ -101,6 +106,82 @@ class UnusedPermitsTest {
     assertThat(usual).noneMatch(id -> fleet.job(id).hasResult());
   }
 
+  @ParameterizedTest
+  @CsvSource({"16,0", "0,16", "16,16"})
+  void urgentJobsKeepThePermitsWhileAllWaitForMachines(int cap, int poolSize) {
+    limit(cap, poolSize);
+    fleet.add(2, 20);
+    fleet.submit(spec(60_000).putRequire("board", "late").setPriority(9).setMemoryMib(2), 40);
+    submitEach(40, spec(60_000).putRequire("board", "late"));
+
+    for (int rig = 0; rig < 4; rig++) {
+      cluster.advance(5_000);
+      fleet.add(ToyMachine.hello("rig" + rig, 4).putLabels("board", "late"));
+    }
+    cluster.advance(1_000);
+
+    assertThat(fleet.running()).hasSize(16).allMatch(lease -> lease.getSpec().getPriority() == 9);
+  }
+
+  @Test
+  void aJobThatWaitsForABusyDeviceKeepsNoPermitFromThoseThatNeedNone() {
+    limit(1, 0);
+    fleet.add(ToyMachine.hello("m", 4).putResources("gpu", 1));
+    fleet.submit(job("other", 600_000).putUse("gpu", 1), 1);
+    cluster.advance(1_000);
+    fleet.submit(spec(100).putUse("gpu", 1), 1);
+    cluster.advance(2_000);
+
+    List<String> plain = submitEach(6, spec(100).setPriority(-1));
+    cluster.advance(20_000);
+
+    assertThat(plain).allMatch(id -> fleet.job(id).hasResult());
+  }
+
+  @Test
+  void jobsThatFitNoMachineKeepNoPermitsThoughOtherQueuesFillTheFleet() {
+    limit(2, 0);
+    fleet.sweep(job("other", 500), 10_000);
+    fleet.add(2, 4);
+    fleet.submit(spec(100).putRequire("board", "mistyped").setPriority(9), 5);
+    cluster.advance(2_000);
+
+    List<String> plain = submitEach(12, spec(100));
+    cluster.advance(20_000);
+
+    assertThat(plain).allMatch(id -> fleet.job(id).hasResult());
+  }
+
+  @Test
+  void aQueueGetsItsPermitsSoonBesideThousandsThatFitNoMachine() {
+    fleet.add(1, 8);
+    List<JobSpec> crowd = new ArrayList<>();
+    for (int i = 0; i < 2_000; i++) {
+      cap("crowd" + i, 1);
+      crowd.add(job("crowd" + i, 100).putRequire("board", "mistyped").build());
+    }
+    IntStream.range(0, 4).forEach(_ -> fleet.submit(crowd));
+    limit(1, 0);
+    String unfit = fleet.submit(spec(100).putRequire("board", "mistyped").setPriority(9), 1).get(0);
+    cluster.advance(5_000);
+    for (String id : submitEach(12, spec(60_000).putRequire("board", "late"))) {
+      if (partitionOf(id) == partitionOf(unfit)) {
+        var cancel = ActRequest.newBuilder().setVerb(Verb.VERB_CANCEL);
+        cancel.getSelectorBuilder().setId(id);
+        cluster.call(cluster.front(0).jobs()::act, cancel.build());
+      }
+    }
+
+    fleet.add(ToyMachine.hello("rig", 1).putLabels("board", "late"));
+    cluster.advance(10_000);
+
+    assertThat(fleet.running()).hasSize(1);
+  }
+
+  private static int partitionOf(String job) {
+    return BatchIds.home(requireNonNull(JobId.parse(job, BatchIds.MAX_PARTITIONS)).batch());
+  }
+
   private void assertTrafficFlows() {
     List<String> plain = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
@@ -119,10 +200,14 @@ class UnusedPermitsTest {
     return IntStream.range(0, count).mapToObj(_ -> fleet.submit(job, 1).getFirst()).toList();
   }
 
-  private void limit(int cap, int poolSize) {
+  private void cap(String queue, int jobs) {
     cluster.call(
         cluster.front(1).fleets()::setQueue,
-        SetQueueRequest.newBuilder().setName("q").setMaxRunning(cap).build());
+        SetQueueRequest.newBuilder().setName(queue).setMaxRunning(jobs).build());
+  }
+
+  private void limit(int cap, int poolSize) {
+    cap("q", cap);
     if (poolSize > 0) {
       pool = "seats";
       cluster.call(

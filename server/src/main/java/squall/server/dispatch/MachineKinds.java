@@ -1,0 +1,54 @@
+package squall.server.dispatch;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import squall.api.Hello;
+import squall.core.proto.Shape;
+
+/** The kinds of machine that have lately had room at this server, as far as they fit in a list. */
+final class MachineKinds {
+  private static final int MAX_KINDS = 128;
+  private static final int KEPT_MS = 30_000;
+
+  /** A pull is noted at most this often. */
+  private static final int NOTE_MS = 1_000;
+
+  private record Kind(Hello machine, Set<String> failedSetups) {
+    boolean suits(Shape shape) {
+      return Pull.lack(machine, failedSetups, shape) == null;
+    }
+  }
+
+  /** When each was last seen, the oldest first. */
+  private final LinkedHashMap<Kind, Long> seenMs = new LinkedHashMap<>();
+
+  void note(Pull pull, long nowMs) {
+    if (pull.slots > 0 && pull.notedMs <= nowMs - NOTE_MS) {
+      pull.notedMs = nowMs;
+      seenMs.putLast(
+          new Kind(pull.machine.toBuilder().clearWorker().build(), pull.failedSetups), nowMs);
+      if (seenMs.size() > MAX_KINDS) {
+        seenMs.pollFirstEntry();
+      }
+    }
+  }
+
+  boolean any(long nowMs) {
+    while (!seenMs.isEmpty() && seenMs.firstEntry().getValue() < nowMs - KEPT_MS) {
+      seenMs.pollFirstEntry();
+    }
+    return !seenMs.isEmpty();
+  }
+
+  /** Whether one of them could run some of these shapes, but not all. */
+  boolean anySuitsOnlySome(Collection<Shape> shapes, long nowMs) {
+    return shapes.size() > 1
+        && any(nowMs)
+        && seenMs.keySet().stream()
+            .anyMatch(
+                kind ->
+                    shapes.stream().anyMatch(kind::suits)
+                        && !shapes.stream().allMatch(kind::suits));
+  }
+}
