@@ -10,4 +10,8 @@ clear, unless it names one machine and sees that one safe. Having the command re
 never saw.
 
 Tests: `DrainsTest` and `DrainTest`. Cost: the wait lasts up to 35 s longer after a matching machine vanishes or moves while busy,
-or after an outage. Workers that make only single calls have no stream, so the wait still does not see their jobs.
+or after an outage.
+
+Workers that make only single calls have no stream, and were missed at first. Each server now remembers the leases that it has granted or renewed in that way (`SingleLeases`),
+and their workers are unaccounted for until those end. A renewal does not name its worker, so one at a server that did not grant the lease holds up the wait for any machine.
+Test: `DrainsTest.aWorkerThatMakesSingleCallsIsUnaccountedForWhileItHoldsALease`.

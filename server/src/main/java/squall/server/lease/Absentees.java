@@ -31,7 +31,12 @@ final class Absentees {
 
   /** Also for while leases do not run out, as when a partition has no leader. */
   void suspectAnyone() {
-    anyoneUntilMs = loop.nowMs() + lastsMs;
+    anyoneUntilMs = untilMs(loop.nowMs());
+  }
+
+  /** When a lease that was renewed at this time is sure to have run out. */
+  long untilMs(long renewedMs) {
+    return renewedMs + lastsMs;
   }
 
   void add(Hello hello, long heardMs) {
@@ -39,7 +44,7 @@ final class Absentees {
       suspectAnyone();
     } else {
       bytes += hello.getSerializedSize();
-      known.add(new Absent(hello, heardMs + lastsMs));
+      known.add(new Absent(hello, untilMs(heardMs)));
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Lease;
@@ -53,6 +54,10 @@ final class Acquisition implements Pull.Taker {
     }
     var _ = parts.hints().refresh().thenRun(this::look);
     return reply;
+  }
+
+  boolean mayGetJobsFor(Predicate<Hello> wanted) {
+    return (pull.awaitsGrants() || leases.getLeasesCount() > 0) && wanted.test(room);
   }
 
   /** The caller has gone. */
@@ -122,6 +127,9 @@ final class Acquisition implements Pull.Taker {
     dispatcher.close(pull);
     if (timer != null) {
       timer.cancel();
+    }
+    for (Lease lease : leases.getLeasesList()) {
+      sessions.singleLeases.granted(lease.getJobId(), lease.getEpoch(), room);
     }
     reply.complete(leases.build());
   }

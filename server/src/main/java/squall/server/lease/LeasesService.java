@@ -65,7 +65,14 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
           Renewer.Renewal renewal = sessions.renewer.prepare(request.getLeasesList());
           return () -> {
             CompletableFuture<RenewalAnswer> answer = new CompletableFuture<>();
-            renewal.send(false, joined -> answer.complete(joined.build()));
+            SingleLeases known = sessions.singleLeases;
+            request.getLeasesList().forEach(it -> known.renewed(it.getJobId(), it.getEpoch()));
+            renewal.send(
+                false,
+                joined -> {
+                  joined.getLostList().forEach(it -> known.ended(it.getJobId(), it.getEpoch()));
+                  answer.complete(joined.build());
+                });
             return answer.thenApply(LeasesService::certain);
           };
         });
@@ -73,17 +80,28 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
 
   @Override
   public void saveCheckpoint(CheckpointRequest request, StreamObserver<Done> caller) {
-    report(caller, request.getId(), request.getEpoch(), () -> sessions.reports.checkpoint(request));
+    report(
+        caller,
+        request.getId(),
+        request.getEpoch(),
+        false,
+        () -> sessions.reports.checkpoint(request));
   }
 
   @Override
   public void complete(CompleteRequest request, StreamObserver<Done> caller) {
-    report(caller, request.getId(), request.getEpoch(), () -> sessions.reports.complete(request));
+    report(
+        caller,
+        request.getId(),
+        request.getEpoch(),
+        true,
+        () -> sessions.reports.complete(request));
   }
 
   @Override
   public void release(ReleaseRequest request, StreamObserver<Done> caller) {
-    report(caller, request.getId(), request.getEpoch(), () -> sessions.reports.release(request));
+    report(
+        caller, request.getId(), request.getEpoch(), true, () -> sessions.reports.release(request));
   }
 
   @Override
@@ -92,7 +110,11 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
   }
 
   private void report(
-      StreamObserver<Done> caller, String id, int epoch, Supplier<Reports.Checked> check) {
+      StreamObserver<Done> caller,
+      String id,
+      int epoch,
+      boolean endsLease,
+      Supplier<Reports.Checked> check) {
     Calls.answer(
         parts.loop(),
         caller,
@@ -101,7 +123,13 @@ public final class LeasesService extends LeasesGrpc.LeasesImplBase {
           return () -> {
             CompletableFuture<Ruling> ruling = new CompletableFuture<>();
             sessions.reports.send(report, Reply.completing(ruling));
-            return ruling.thenApply(value -> accepted(value, id, epoch));
+            return ruling.thenApply(
+                value -> {
+                  if (endsLease) {
+                    sessions.singleLeases.ended(id, epoch);
+                  }
+                  return accepted(value, id, epoch);
+                });
           };
         });
   }

@@ -47,6 +47,7 @@ public final class Sessions {
   final Tails tails;
   final SliceEnds sliceEnds;
   final Credits credits;
+  final SingleLeases singleLeases;
 
   /** Messages that have been read and wait for the loop. Any thread may change it. */
   final AtomicLong inboxBytes = new AtomicLong();
@@ -83,6 +84,7 @@ public final class Sessions {
     leaseMs = parts.config().leaseMs();
     board = parts.board();
     absentees = new Absentees(loop, leaseMs);
+    singleLeases = new SingleLeases(loop, absentees);
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
     dispatcher = new Dispatcher(parts, open::size);
@@ -127,6 +129,8 @@ public final class Sessions {
   public boolean mayMiss(Predicate<Hello> wanted) {
     long nowMs = loop.nowMs();
     return absentees.mayInclude(wanted)
+        || singleLeases.mayBeHeldBy(wanted)
+        || acquisitions.stream().anyMatch(call -> call.mayGetJobsFor(wanted))
         || all()
             .anyMatch(it -> !it.isAlive(nowMs) && !it.isSafeToStop() && wanted.test(it.hello()));
   }
@@ -237,6 +241,7 @@ public final class Sessions {
       overloadedUntilMs = loop.nowMs() + leaseMs;
     }
     absentees.forgetOld();
+    singleLeases.forgetOld();
     if (board.anyStalled()) {
       absentees.suspectAnyone();
     }

@@ -5,11 +5,15 @@ import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
 import org.junit.jupiter.api.Test;
+import squall.api.CompleteRequest;
 import squall.api.Drain;
 import squall.api.Fleet;
 import squall.api.FleetRequest;
+import squall.api.Lease;
+import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
 import squall.api.Preemptible;
+import squall.api.RenewRequest;
 import squall.api.RetireRequest;
 import squall.api.SetFleetRequest;
 import squall.server.TestCluster;
@@ -84,6 +88,37 @@ class DrainsTest {
     pull.putLabels("zone", "a");
     assertThat(cluster.call(cluster.front(0).leases()::acquire, pull.build()).getLeasesList())
         .isEmpty();
+  }
+
+  @Test
+  void aWorkerThatMakesSingleCallsIsUnaccountedForWhileItHoldsALease() {
+    fleet.add(hello("other", 1).putLabels("zone", "b"));
+    fleet.submit(job("q", FOR_EVER_MS), 2);
+    cluster.advance(40_000);
+    var pull = LeaseRequest.newBuilder().setWorker("desk").setSlots(1).putLabels("zone", "a");
+    Lease lease = cluster.call(cluster.front(0).leases()::acquire, pull.build()).getLeases(0);
+    drain(Drain.newBuilder().setLabel("zone=a"));
+    assertThat(zone("a").getUnaccounted()).isTrue();
+
+    keepRenewing(lease, 0);
+    assertThat(zone("a").getUnaccounted()).isTrue();
+    assertThat(zone("b").getUnaccounted()).isFalse();
+    keepRenewing(lease, 1);
+    assertThat(zone("a").getUnaccounted()).as("it has moved to another server").isTrue();
+
+    var done = CompleteRequest.newBuilder().setId(lease.getJobId()).setEpoch(lease.getEpoch());
+    cluster.call(cluster.front(1).leases()::complete, done.build());
+    assertThat(zone("a").getUnaccounted()).isFalse();
+  }
+
+  private void keepRenewing(Lease lease, int server) {
+    var ref = LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(lease.getEpoch());
+    var renewal = RenewRequest.newBuilder().addLeases(ref).build();
+    for (int i = 0; i < 6; i++) {
+      assertThat(cluster.call(cluster.front(server).leases()::renew, renewal).getLostList())
+          .isEmpty();
+      cluster.advance(10_000);
+    }
   }
 
   @Test
