@@ -1,9 +1,11 @@
 package squall.server.lease;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Predicate;
 import squall.api.Hello;
 import squall.platform.Loop;
+import squall.replication.Cluster;
 
 /**
  * The workers that may hold leases with no stream to show for them. A lease outlasts its stream, so
@@ -16,14 +18,17 @@ final class Absentees {
   private record Absent(Hello hello, long untilMs) {}
 
   private final Loop loop;
+  private final Cluster cluster;
   private final long lastsMs;
   private final ArrayDeque<Absent> known = new ArrayDeque<>();
+  private List<String> servers = List.of();
   private long bytes;
   private long anyoneUntilMs;
 
   /** A server that starts knows nothing of the workers that it had before. */
-  Absentees(Loop loop, int leaseMs) {
+  Absentees(Loop loop, Cluster cluster, int leaseMs) {
     this.loop = loop;
+    this.cluster = cluster;
     // The lease clock loses some time in an election.
     lastsMs = leaseMs + Math.min(leaseMs / 2, 5_000L);
     suspectAnyone();
@@ -48,13 +53,24 @@ final class Absentees {
     }
   }
 
-  void forgetOld() {
+  /** A server that is no longer a member is not asked about the workers that it had. */
+  private void noticeDepartures() {
+    List<String> now = cluster.members().stream().map(Cluster.Member::name).toList();
+    if (!now.containsAll(servers)) {
+      suspectAnyone();
+    }
+    servers = now;
+  }
+
+  void review() {
+    noticeDepartures();
     while (!known.isEmpty() && known.getFirst().untilMs() < loop.nowMs()) {
       bytes -= known.remove().hello().getSerializedSize();
     }
   }
 
   boolean mayInclude(Predicate<Hello> wanted) {
+    noticeDepartures();
     long nowMs = loop.nowMs();
     return nowMs <= anyoneUntilMs
         || known.stream().anyMatch(it -> nowMs <= it.untilMs() && wanted.test(it.hello()));

@@ -83,7 +83,7 @@ public final class Sessions {
     mailbox = new Mailbox(loop, partitions);
     leaseMs = parts.config().leaseMs();
     board = parts.board();
-    absentees = new Absentees(loop, leaseMs);
+    absentees = new Absentees(loop, parts.cluster(), leaseMs);
     singleLeases = new SingleLeases(loop, absentees);
     thresholds = parts.config().thresholds();
     inboxLimitBytes = parts.config().bufferBytes() / 8;
@@ -240,7 +240,7 @@ public final class Sessions {
     if (slowSweeps >= SLOW_SWEEPS_IN_OVERLOAD) {
       overloadedUntilMs = loop.nowMs() + leaseMs;
     }
-    absentees.forgetOld();
+    absentees.review();
     singleLeases.forgetOld();
     if (board.anyStalled()) {
       absentees.suspectAnyone();
