@@ -2,8 +2,7 @@
 
 A server that had been down granted jobs before it had heard the directory. It now grants none, after a start or after it has
 heard no partition, until it has asked for the settings. If the partitions answer and the directory does not, it goes on after one
-more try of 4 s: the other servers' pulses have brought their copy by then. A cut too short for the partitions' calls to time out
-is not noticed, and such a server applies a drain within a second of the cut's end.
+more try of 4 s: the other servers' pulses have brought their copy by then. For pauses and shorter cuts, see [t-operator-3](t-operator-3.md).
 
 `POST /v1/leases` ignored drains. Such a pull now gets no job, also if it is already waiting. And `--wait` needed every machine
 listed, of which a reply holds 10,000. It now compares two counts.

@@ -49,6 +49,7 @@ public final class Dispatcher {
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
   private final SequencedSet<Line> newWork = new LinkedHashSet<>();
   private final int maxJobsInFlight;
+  private Runnable beforeGrants = () -> {};
   private boolean roundQueued;
   private boolean held;
   private long jobsInFlight;
@@ -87,6 +88,11 @@ public final class Dispatcher {
     this.held = held;
   }
 
+  /** Runs a check before it asks for any jobs. That may {@link #hold} it, or close pulls. */
+  public void beforeGrants(Runnable check) {
+    beforeGrants = check;
+  }
+
   public boolean isHeld() {
     return held;
   }
@@ -119,6 +125,7 @@ public final class Dispatcher {
   }
 
   private void round() {
+    beforeGrants.run();
     roundQueued = false;
     int budget = PULLS_IN_ROUND;
     while (budget > 0 && !newWork.isEmpty() && hasRoom()) {
@@ -195,6 +202,7 @@ public final class Dispatcher {
 
   /** Asks for jobs that will preempt others there. Returns how many, which may be fewer. */
   public int askBeyondRoom(Pull pull, Line line, long wanted) {
+    beforeGrants.run();
     if (held || !hasRoom()) {
       return 0;
     }

@@ -15,6 +15,7 @@ import squall.api.Hello;
 import squall.api.Limits;
 import squall.api.Order;
 import squall.core.model.Codecs;
+import squall.replication.Cluster;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
@@ -35,12 +36,22 @@ final class Drains {
 
   private static final int RETRY_MS = 100;
 
+  private static final int BEAT_MS = 100;
+
+  /** A change is answered without a server that has been silent for a little longer than this. */
+  private static final int PAUSE_MS = 1_500;
+
   private final FrontParts parts;
   private final Sessions sessions;
   private final Survey<Done, Done> reviews;
   private final SharedRead<List<Drain>> latest;
   private Map<String, Drain> inForce = Map.of();
   private boolean catchingUp;
+  private long awakeMs;
+  private boolean alone;
+
+  /** It has run on time since it last caught up. Otherwise a starved server would never grant. */
+  private boolean steady;
 
   Drains(FrontParts parts, Sessions sessions) {
     this.parts = parts;
@@ -57,7 +68,10 @@ final class Drains {
               return completedFuture(done);
             });
     catchUp();
+    awakeMs = parts.loop().nowMs();
+    sessions.dispatcher().beforeGrants(this::noticePause);
     parts.loop().execute(this::keepReviewing);
+    parts.loop().execute(this::beat);
   }
 
   /** With every change that was answered before this call. */
@@ -112,13 +126,35 @@ final class Drains {
     parts.loop().schedule(REVIEW_MS, this::keepReviewing);
   }
 
+  private void beat() {
+    steady |= !catchingUp && parts.loop().nowMs() - awakeMs <= PAUSE_MS;
+    noticePause();
+    boolean wasAlone = alone;
+    alone = parts.cluster().members().stream().filter(Cluster.Member::reachable).count() <= 1;
+    if (alone != wasAlone && !catchingUp) {
+      catchUp();
+    }
+    parts.loop().schedule(BEAT_MS, this::beat);
+  }
+
+  /** After a pause, news of a job may well come before this class's timers do. */
+  private void noticePause() {
+    boolean paused = parts.loop().nowMs() - awakeMs > PAUSE_MS;
+    awakeMs = parts.loop().nowMs();
+    if (paused && steady) {
+      catchUp();
+    }
+  }
+
   /**
-   * A server that was down or cut off may have missed a drain, so it grants nothing until it has
-   * asked. If only the directory is out of reach, the other servers' pulses have told it by then.
+   * A server that was down, paused or cut off may have missed a drain, so it grants nothing until
+   * it has asked. If only the directory is out of reach, the other servers' pulses have told it by
+   * then.
    */
   private void catchUp() {
     if (!catchingUp) {
       catchingUp = true;
+      steady = false;
       sessions.holdGrants(true);
     }
     boolean wasCutOff = hearsNoPartition();

@@ -1,0 +1,13 @@
+# t-operator-3: a drained machine got a job from a server that had been paused
+
+Found by a tester, a model, who paused a worker's server for 2 s, drained the worker and submitted a job. The job ran there.
+
+**Cause.** A drain is answered without a server that is silent for 2 s. That one looked at its drains once a second, and heard of the job first.
+
+**Fix.** Before it asks for any job, a server checks whether it has just stood still for 1.5 s, and if so first asks the directory, as after a start.
+It does the same when it loses or regains all its peers. See `Drains`.
+
+**Test.** `MissedDrainsTest.aServerThatWasPausedDuringADrainGivesThatMachineNoJob`.
+
+**Cost.** One read of the directory before the next grant. A server that stalls again before it has run on time does not ask again, or a starved one would never grant.
+So it may still apply a drain a second late, as may one whose cut ends within 0.2 s of the drain's answer.

@@ -1,0 +1,84 @@
+package squall.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.simulation.Lab.ENDLESS;
+import static squall.simulation.Lab.LEASE_MS;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Done;
+import squall.api.Drain;
+import squall.api.Fleet;
+import squall.api.FleetRequest;
+import squall.api.Lease;
+import squall.api.LeaseReply;
+import squall.api.LeaseRequest;
+import squall.api.SetFleetRequest;
+import squall.platform.sim.Host.Crash;
+import squall.replication.Node;
+import squall.simulation.cluster.Reply;
+import squall.simulation.cluster.Setup;
+import squall.simulation.cluster.SimServer;
+import squall.simulation.cluster.Wire;
+
+/** A drain holds, and its wait is not cut short, whatever becomes of a machine's server. */
+final class MissedDrainsTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aServerThatWasPausedDuringADrainGivesThatMachineNoJob(long seed) {
+    Lab lab = new Lab(seed, Setup.standard(3));
+    SimServer paused = lab.servers().getFirst();
+    SimServer other = lab.anyBut(paused);
+    var pull = LeaseRequest.newBuilder().setWorker("desk").setSlots(1).setWaitMs(20_000).build();
+    List<Reply<LeaseReply>> replies = new ArrayList<>();
+    Wire.Call<LeaseReply> acquire = (front, caller) -> front.leases().acquire(pull, caller);
+    lab.sim.wire().call(paused, acquire, replies::add);
+    lab.sim.runFor(1_000);
+
+    paused.host().pause();
+    lab.sim.runFor(2_500);
+    var drain = SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("desk"));
+    var _ =
+        lab.<Done>callAt(other, (front, caller) -> front.fleets().setFleet(drain.build(), caller))
+            .value();
+    var _ = lab.callAt(other, lab.submission(1, ENDLESS).call()).value();
+    paused.host().resume();
+    lab.sim.runFor(3_000);
+
+    assertThat(replies).map(Reply::code).containsExactly(Status.Code.DEADLINE_EXCEEDED);
+    assertThat(lab.callAt(paused, Lab.acquire(1)).value().getLeasesList()).hasSize(1);
+  }
+
+  @Test
+  void aMachineIsUnaccountedForAfterItsServerHasLeft() {
+    Lab lab = new Lab(Setup.standard(4));
+    SimServer staying = lab.servers().getFirst();
+    SimServer leaving = lab.servers().getLast();
+    lab.busyWorkers(1, 1);
+    lab.sim.runFor(2 * LEASE_MS);
+    assertThat(fleetAt(lab, staying).getUnaccounted()).isFalse();
+    lab.submit(ENDLESS);
+    Lease lease = lab.callAt(leaving, Lab.acquire(1)).value().getLeases(0);
+
+    Node node = Lab.node(staying);
+    lab.sim.servers().retire(leaving, Crash.POWER_LOSS);
+    lab.sim.runFor(3_000);
+    node.removeServer(leaving.name(), true, Runnable::run, _ -> {});
+    lab.sim.await("the server to go", () -> node.members().size() == 3);
+
+    assertThat(fleetAt(lab, staying).getUnaccounted()).isTrue();
+    assertThat(lab.isLive(lease)).isTrue();
+    lab.sim.runFor(2 * LEASE_MS);
+    assertThat(fleetAt(lab, staying).getUnaccounted()).isFalse();
+  }
+
+  private static Fleet fleetAt(Lab lab, SimServer server) {
+    FleetRequest all = FleetRequest.getDefaultInstance();
+    return lab.<Fleet>callAt(server, (front, caller) -> front.fleets().getFleet(all, caller))
+        .value();
+  }
+}
