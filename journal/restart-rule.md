@@ -72,4 +72,7 @@ a lost majority choose exactly one of them. All searches were random walks of 15
 The wait is of a leader that lost an uncommitted entry on another machine, and returns to the first before any new election, while another disk is empty. Its old mark
 makes two of three. That cannot be told from a real loss, so it waits for `--accept-loss`.
 
+The model with these clauses was not kept; the one in the history, under `journal/restart-model`, is from before them. One later change was not searched: the mark now also
+holds the entry that its disk is known to have lost. That can only make a poll wait where it would have ended, and `OldDisksTest` holds it.
+
 The model still leaves out what follows the choice of a survivor, snapshots, and the sole voter's wait, which only delays a poll.
