@@ -113,6 +113,11 @@ public final class FakePartition {
     }
 
     @Override
+    public long vacantMs() {
+      return 0;
+    }
+
+    @Override
     public void watchContinuity(Consumer<Map<String, Long>> listener) {
       listener.accept(Map.of("only", 1L));
     }

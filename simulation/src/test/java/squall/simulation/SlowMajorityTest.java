@@ -1,11 +1,15 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.simulation.Lab.LEASE_MS;
 import static squall.simulation.Lab.PROMISED_MS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +56,34 @@ final class SlowMajorityTest {
     onSlowDisks(seed, 2, 1_500);
   }
 
+  /** About half are late if elections count for nothing. */
+  @Test
+  void mostAreInTimeThoughAnElectionTakesMostOfALease() {
+    assertThat(requeuesOnTwoStarvedServers(2_500).filter(ms -> ms >= PROMISED_MS).count())
+        .isLessThan(18);
+  }
+
+  /** See journal/bugs/fleet-12.md. */
+  @Test
+  @Tag("known-issue")
+  void allAreInTimeThoughElectionsTakeLongerThanALease() {
+    boolean inTime = requeuesOnTwoStarvedServers(3_000).allMatch(ms -> ms < PROMISED_MS);
+
+    assertThatThrownBy(() -> assertThat(inTime).as("every requeue is in time").isTrue())
+        .hasMessageContaining("every requeue is in time");
+  }
+
+  private static LongStream requeuesOnTwoStarvedServers(int waitMs) {
+    return LongStream.rangeClosed(1, 60)
+        .map(seed -> requeueMs(seed, 2, server -> server.starve(waitMs)));
+  }
+
   private static void check(long seed, int slowServers, Consumer<SimServer> slowDown) {
+    assertThat(requeueMs(seed, slowServers, slowDown)).isLessThan(PROMISED_MS);
+  }
+
+  /** It also checks that no healthy worker loses a lease. */
+  private static long requeueMs(long seed, int slowServers, Consumer<SimServer> slowDown) {
     Lab lab = new Lab(seed, Setup.standard(3));
     List<SimWorker> workers = lab.busyWorkers(20, 6);
     List<SimWorker> dead = workers.subList(0, 4);
@@ -62,8 +93,9 @@ final class SlowMajorityTest {
     lab.servers().subList(0, slowServers).forEach(slowDown);
     dead.forEach(SimWorker::vanish);
 
-    assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) == 0)).isLessThan(PROMISED_MS);
+    long requeueMs = lab.msUntil(() -> lab.stillHeldBy(dead) == 0);
     lab.sim.runFor(4 * LEASE_MS);
-    assertThat(lab.stillHeldBy(workers)).isEqualTo(16 * 6);
+    assertThat(lab.stillHeldBy(workers)).as("healthy workers' leases").isEqualTo(16 * 6);
+    return requeueMs;
   }
 }
