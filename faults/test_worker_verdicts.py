@@ -37,6 +37,16 @@ hashlib.md5(image)
 time.sleep(int(sys.argv[2]))
 """
 
+LEAVES_ITS_THREAD = """
+import ctypes, threading, time
+def work():
+    time.sleep(1)
+    table = b"x" * (400 << 20)
+    time.sleep(20)
+threading.Thread(target=work).start()
+ctypes.CDLL(None).pthread_exit(None)
+"""
+
 
 class MemoryTest(WorkerTest):
     def python(self, program: str, *words: object, setup: str = "true") -> str:
@@ -62,6 +72,19 @@ class MemoryTest(WorkerTest):
         self.output(self.python(MAPS, "$SQUALL_SETUP_DIR/image", 3, setup=setup))
         shared = self.python(MAPS, "/dev/shm/image", 60, setup=setup)
         self.assertIn("over its limit", self.output(shared, "failed"))
+
+    def test_the_limit_holds_after_the_first_thread_has_left(self) -> None:
+        self.worker()
+        self.assertIn("over its limit", self.output(self.python(LEAVES_ITS_THREAD), "failed"))
+
+
+class ProgramsTest(WorkerTest):
+    def test_a_program_that_only_the_worker_can_reach_is_passed_over(self) -> None:
+        private = self.host.new_folder("private")
+        (private / "echo").symlink_to("/bin/false")
+        private.chmod(0o700)
+        self.worker("--job-user", "nobody", env={"PATH": f"{private}:{os.environ['PATH']}"})
+        self.assertEqual(self.output(self.one.submitted("--", "echo", "ran")), "ran\n")
 
 
 class StorageTest(WorkerTest):

@@ -35,8 +35,12 @@ public record Command(
     return new Command(arguments, Map.of("PATH", path), Path.of("/"));
   }
 
-  /** Finds the program as a shell would: from this command's own folder and PATH. */
-  public Path program() throws IOException {
+  /**
+   * Finds the program as a shell would: from this command's own folder and PATH.
+   *
+   * @param refused those that the worker can run, and the command has turned out not to
+   */
+  Path program(List<Path> refused) throws IOException {
     String name = arguments.getFirst();
     if (name.contains("/")) {
       return folder.resolve(name);
@@ -44,9 +48,14 @@ public record Command(
     String path = environment.getOrDefault("PATH", DEFAULT_PATH);
     for (String entry : path.split(":", -1)) {
       Path candidate = folder.resolve(entry).resolve(name);
-      if (Files.isRegularFile(candidate) && Files.isExecutable(candidate)) {
+      if (!refused.contains(candidate)
+          && Files.isRegularFile(candidate)
+          && Files.isExecutable(candidate)) {
         return candidate;
       }
+    }
+    if (!refused.isEmpty()) {
+      return refused.getFirst();
     }
     String hint = Files.isRegularFile(folder.resolve(name)) ? ". Write ./" + name : "";
     throw new Spawner.CannotRun("no such program in the PATH " + path + hint);

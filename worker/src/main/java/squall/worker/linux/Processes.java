@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringTokenizer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What /proc says of processes. One that has gone has no children, mark or memory. */
 public final class Processes {
@@ -20,6 +23,13 @@ public final class Processes {
   private static final String ORPHANS = childList(Self.PID, String.valueOf(Self.PID));
 
   private static final int LONGEST_SCRIPT = 1 << 20;
+
+  /** Where each shell keeps its script open. */
+  private static final Map<String, Integer> SCRIPT_DESCRIPTORS = Map.of("bash", 255, "dash", 10);
+
+  /** A program, and options up to one with a c. Some of them take a word, as in -o pipefail. */
+  private static final Pattern SCRIPT_IN_ARGUMENTS =
+      Pattern.compile("[^\0]*\0([-+][-\\w]*\0|(?<=[oO]\0)\\w+\0){0,16}?-[a-zA-Z]*c[a-zA-Z]*\0");
 
   private Processes() {}
 
@@ -71,30 +81,48 @@ public final class Processes {
     return (caught & (1L << (signal.number() - 1))) != 0;
   }
 
+  /** The ID of a thread that still runs, if the first has left. Only such a one shows memory. */
+  public static int livingThread(int pid) {
+    String[] threads = new File("/proc/" + pid + "/task").list();
+    return Stream.of(threads == null ? new String[0] : threads)
+        .map(Integer::valueOf)
+        .filter(thread -> memory(thread).nowKib() > 0)
+        .findFirst()
+        .orElse(pid);
+  }
+
   /**
-   * The script that a bash runs, or its arguments if it has no file, or "". This waits for the
-   * storage that holds the script.
+   * The script that a bash or a dash runs, or its arguments if they hold that, or "". This waits
+   * for the storage that holds the script.
    */
-  public static String bashScript(int pid) {
+  public static String shellScript(int pid) {
     String process = "/proc/" + pid;
     return Self.asOwnerOf(
         process,
         () -> {
           try {
-            Path script = Path.of(process, "fd/255");
-            if (!Files.readSymbolicLink(Path.of(process, "exe")).endsWith("bash")) {
-              return "";
-            }
-            if (!Files.isSymbolicLink(script)) {
-              return read(process + "/cmdline").replace('\0', '\n');
-            }
-            return Files.isRegularFile(script) && Files.size(script) <= LONGEST_SCRIPT
-                ? read(script.toString())
-                : "";
+            Path program = Files.readSymbolicLink(Path.of(process, "exe"));
+            Integer descriptor = SCRIPT_DESCRIPTORS.get(String.valueOf(program.getFileName()));
+            return descriptor == null ? "" : shellScript(pid, descriptor);
           } catch (IOException _) {
             return "";
           }
         });
+  }
+
+  /** A subshell has closed the script, which the shell that it is a copy of still has open. */
+  private static String shellScript(int pid, int descriptor) throws IOException {
+    String arguments = read("/proc/" + pid + "/cmdline");
+    if (SCRIPT_IN_ARGUMENTS.matcher(arguments).lookingAt()) {
+      return arguments.replace('\0', '\n');
+    }
+    Path script = Path.of("/proc/" + pid + "/fd/" + descriptor);
+    if (Files.isRegularFile(script)) {
+      return Files.size(script) <= LONGEST_SCRIPT ? read(script.toString()) : "";
+    }
+    int parent = (int) number(read("/proc/" + pid + "/status"), "PPid:");
+    boolean isCopy = !arguments.isEmpty() && arguments.equals(read("/proc/" + parent + "/cmdline"));
+    return isCopy ? shellScript(parent, descriptor) : "";
   }
 
   static int ownOomScore() {

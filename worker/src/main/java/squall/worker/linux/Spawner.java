@@ -30,8 +30,10 @@ public final class Spawner {
   private static final long UNLIMITED = -1;
   private static final int SIGNALS = 64;
   private static final int SIG_SETMASK = 2;
+  private static final int ENOENT = 2;
   private static final int EIO = 5;
   private static final int ENOEXEC = 8;
+  private static final int EACCES = 13;
 
   /** From Linux 5.9, unless a container forbids it. The range asked for here is empty. */
   private static final boolean CLOSES_RANGES =
@@ -66,7 +68,13 @@ public final class Spawner {
   /** Starts a command that reads {@code input} and writes to {@code output}. */
   public static Child spawn(Command command, long mark, Descriptor input, Descriptor output)
       throws IOException {
-    String program = command.program().toString();
+    return spawn(command, mark, input, output, new ArrayList<>());
+  }
+
+  private static Child spawn(
+      Command command, long mark, Descriptor input, Descriptor output, List<Path> refused)
+      throws IOException {
+    Path program = command.program(refused);
     try (ChildSteps steps = new ChildSteps()) {
       // The mark comes first: the watchdog cannot act while the child still holds its pipe.
       if (mark != UNMARKED) {
@@ -82,9 +90,14 @@ public final class Spawner {
       }
       steps.add(SystemCall.CHDIR, steps.text(command.folder().toString()));
       resetSignals(steps);
-      exec(steps, program, command);
+      exec(steps, program.toString(), command);
       return watch(steps.run());
     } catch (ChildSteps.Failure e) {
+      boolean outOfReach = e.call == SystemCall.EXECVE && (e.errno == EACCES || e.errno == ENOENT);
+      if (outOfReach && !refused.contains(program)) {
+        refused.add(program);
+        return spawn(command, mark, input, output, refused);
+      }
       if (e.errno == EIO && (e.call == SystemCall.EXECVE || e.call == SystemCall.CHDIR)) {
         throw new Unreadable(e);
       }

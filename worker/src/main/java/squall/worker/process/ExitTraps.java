@@ -9,7 +9,8 @@ import squall.worker.linux.Signal;
 
 /**
  * A bash with a trap on EXIT catches every fatal signal, only to run that trap and die. The kernel
- * shows no difference from one that also traps the checkpoint signal, so its script must.
+ * shows no difference from one that also traps the checkpoint signal, so its script must. Any shell
+ * catches INT in the same way.
  */
 final class ExitTraps {
   /** Traps may be set by what these read. */
@@ -22,21 +23,32 @@ final class ExitTraps {
 
   private ExitTraps() {}
 
+  /** Whether it may catch the signal without wanting it. */
+  static boolean mayOnlySeemToHandle(int pid, Signal signal) {
+    return signal == Signal.INT || catchesAll(pid);
+  }
+
   /** Whether it catches signals that hardly any program wants. */
-  static boolean mayHaveOne(int pid) {
+  private static boolean catchesAll(int pid) {
     return Processes.hasHandler(pid, Signal.XCPU) && Processes.hasHandler(pid, Signal.ABRT);
   }
 
   /** Whether the signal would certainly do nothing but end it. Not for the event loop. */
   static boolean wouldOnlyDie(int pid, Signal signal) {
-    return mayHaveOne(pid) && neverTraps(Processes.bashScript(pid), signal);
-  }
-
-  private static boolean neverTraps(String script, Signal signal) {
+    if (!mayOnlySeemToHandle(pid, signal)) {
+      return false;
+    }
+    String script = Processes.shellScript(pid);
     List<List<String>> commands = ShellCommands.of(script).orElse(List.of());
-    return commands.stream().anyMatch(words -> words.getFirst().equals("trap"))
+    boolean explained =
+        catchesAll(pid)
+            ? commands.stream().anyMatch(words -> words.getFirst().equals("trap"))
+            : !commands.isEmpty();
+    // "int" is too common a word to count outside a trap.
+    String named = signal == Signal.INT ? "\\b(SIG)?INT\\b" : "(?i)\\b(SIG)?" + signal + "\\b";
+    return explained
         && commands.stream().noneMatch(words -> mayTrap(words, signal))
-        && !Pattern.compile("(?i)\\b(SIG)?" + signal + "\\b").matcher(script).find();
+        && !Pattern.compile(named).matcher(script).find();
   }
 
   private static boolean mayTrap(List<String> words, Signal signal) {
@@ -52,6 +64,7 @@ final class ExitTraps {
 
   private static boolean mayName(String word, Signal signal) {
     Matcher plain = PLAIN_SIGNAL.matcher(word);
-    return !plain.matches() || plain.group(1).matches("0*" + signal.number());
+    return !plain.matches()
+        || plain.group(1).matches("(?i)(SIG)?" + signal + "|0*" + signal.number());
   }
 }

@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import java.util.ArrayList;
 import java.util.List;
 import squall.worker.linux.MemoryUse;
 import squall.worker.linux.Processes;
@@ -18,8 +19,11 @@ final class MemoryMeter {
   /** Returns the memory that the processes use, or 0 if that is surely within the limit. */
   long sample(List<Integer> pids, int limitMib) {
     long sumKib = 0;
+    List<Integer> threads = new ArrayList<>(pids.size());
     for (int pid : pids) {
       Processes.Memory memory = Processes.memory(pid);
+      threads.add(memory.nowKib() > 0 ? pid : Processes.livingThread(pid));
+      memory = memory.nowKib() > 0 ? memory : Processes.memory(threads.getLast());
       sumKib += memory.nowKib();
       note(memory.peakKib());
     }
@@ -30,7 +34,7 @@ final class MemoryMeter {
       return 0;
     }
     measuredAtKib = sumKib;
-    long exactKib = MemoryUse.kib(pids);
+    long exactKib = MemoryUse.kib(threads);
     note(exactKib);
     return exactKib;
   }

@@ -54,7 +54,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final long RESULT_PATIENCE_MS = 30_000;
 
   /** A signal to save that the job is free to ignore. */
-  private record SaveRequest(long untilMs, long changesBefore) {}
+  private record SaveRequest(Signal signal, long untilMs, long changesBefore) {}
 
   private final Machine machine;
   private final RunnerSettings settings;
@@ -136,7 +136,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
                   waitMs,
                   any -> {
                     if (any) {
-                      saveRequest = new SaveRequest(machine.loop().nowMs() + waitMs, changes);
+                      saveRequest =
+                          new SaveRequest(signal, machine.loop().nowMs() + waitMs, changes);
                     }
                   });
             });
@@ -223,10 +224,15 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     return checkpoint == null ? 0 : checkpoint.changes();
   }
 
-  /** However late, a job that saves and exits or that seems to pass may only have stopped. */
+  /**
+   * However late, a job that saves and exits, seems to pass or dies of the signal may only have
+   * stopped.
+   */
   private boolean mayBeAnsweringRequest(ProcessTree.Result end) {
     return saveRequest != null
         && (isPass(end)
+            || (end.outcome() == Outcome.OUTCOME_UNSPECIFIED
+                && end.exitCode() == 128 + saveRequest.signal().number())
             || machine.loop().nowMs() < saveRequest.untilMs()
             || checkpointChanges() != saveRequest.changesBefore());
   }

@@ -181,7 +181,7 @@ final class ProcessTree {
           ready.forEach(signal::sendTo);
           then.accept(!ready.isEmpty());
         };
-    if (handlers.stream().noneMatch(ExitTraps::mayHaveOne)) {
+    if (handlers.stream().noneMatch(pid -> ExitTraps.mayOnlySeemToHandle(pid, signal))) {
       send.accept(handlers);
       return;
     }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Checkpoint;
 import squall.api.JobSpec;
@@ -226,6 +227,46 @@ class CheckpointFileTest extends Bench {
     assertThat(job.saves).containsExactly("state");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      value = {
+        "USR1 @ bash @ trap : EXIT; main | cat",
+        "USR1 @ bash @ trap : EXIT; out=$(main); echo $out",
+        "USR1 @ bash @ (trap : EXIT; main)",
+        "INT @ sh @ main",
+        "INT @ bash @ main"
+      })
+  void aShellThatOnlySeemsToHandleTheSignalIsNotSentItAtTheEndOfASlice(
+      String signal, String shell, String body) throws Exception {
+    Files.writeString(
+        dir.resolve("wrapper"),
+        "set -e\nmain() { sh -c 'touch $DIR/ready; sleep 2'; echo passed; }\n" + body + "\n:\n");
+    Job job =
+        start(
+            script("exec " + shell + " $DIR/wrapper")
+                .setSpec(JobSpec.newBuilder().setCheckpointSignal(signal)));
+    eventually(() -> Files.exists(dir.resolve("ready")));
+    job.run.askToSaveOrRunOn(0);
+
+    assertThat(job.end().output()).isEqualTo("passed\n");
+    assertThat(job.run.wasToldToSave()).isFalse();
+  }
+
+  @Test
+  void aShellThatTrapsInterruptsIsSentOne() throws Exception {
+    Files.writeString(
+        dir.resolve("wrapper"), SAVE + "trap 'save asked; exit' 2; sleep 60 & echo ready; wait");
+    Job job =
+        start(
+                script("exec sh $DIR/wrapper")
+                    .setSpec(JobSpec.newBuilder().setCheckpointSignal("INT")))
+            .saying("ready");
+    job.run.askToSaveOrRunOn(60_000);
+    job.end();
+    assertThat(job.saves).containsExactly("asked");
+  }
+
   @Test
   void aSaveThatStaysOpenUntilTheNextCountsThen() throws Exception {
     String program =
@@ -282,7 +323,7 @@ class CheckpointFileTest extends Bench {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 77})
+  @ValueSource(ints = {0, 77, 128 + 10})
   void aJobThatStopsLongAfterARequestToSaveHasNotPassed(int exitCode) throws Exception {
     Job job = askedToSaveOrRunOn("trap 'sleep 0.1; exit " + exitCode + "' USR1;", 0);
     assertThat(job.end().exitCode()).isEqualTo(exitCode);
