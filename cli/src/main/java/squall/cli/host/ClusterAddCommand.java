@@ -111,7 +111,9 @@ final class ClusterAddCommand extends ClientCommand {
               + " now permits this host too. Give the new file to tools such as curl and"
               + " Prometheus. Tokens, workers and the other servers need no change.");
     }
-    if (!listed) {
+    if (listed) {
+      confirm(client, folder, server);
+    } else {
       admit(client, folder, server);
     }
     folder.save(grown);
@@ -156,17 +158,41 @@ final class ClusterAddCommand extends ClientCommand {
   private static void admit(SquallClient client, ClusterFolder folder, Server server)
       throws IOException {
     try {
-      client.call(
-          AdminGrpc.getAddServerMethod(),
-          AddServerRequest.newBuilder()
-              .setName(server.name())
-              .setUrl(server.url())
-              .setPeerAddress(server.peerAddress())
-              .setZone(server.zone())
-              .build());
+      add(client, server);
     } catch (SquallException e) {
       folder.withdraw(server);
       throw e;
     }
+  }
+
+  /** The server that listed it may be cut off, and not know that it has been dropped. */
+  private static void confirm(SquallClient client, ClusterFolder folder, Server server) {
+    try {
+      add(client, server);
+    } catch (SquallException e) {
+      if (e.code() == Status.Code.UNAVAILABLE) {
+        throw new CliException(
+            ExitCode.UNAVAILABLE,
+            ("%s is written, but the cluster could not confirm that it lists server %s. You may"
+                 + " start it. If a healthy cluster then lacks it, move the folder away and add it"
+                 + " again.\n"
+                 + "%s")
+                .formatted(folder.root().resolve(server.name()), server.name(), e.getMessage()));
+      }
+      if (e.code() != Status.Code.FAILED_PRECONDITION) {
+        throw e;
+      }
+    }
+  }
+
+  private static void add(SquallClient client, Server server) {
+    client.call(
+        AdminGrpc.getAddServerMethod(),
+        AddServerRequest.newBuilder()
+            .setName(server.name())
+            .setUrl(server.url())
+            .setPeerAddress(server.peerAddress())
+            .setZone(server.zone())
+            .build());
   }
 }

@@ -4,6 +4,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.AdminGrpc;
+import squall.api.ClusterStatus;
 import squall.api.RemoveServerRequest;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
@@ -52,7 +53,7 @@ final class ClusterRemoveCommand extends ClientCommand {
                 + name
                 + " is leaving. Keep it running while 'squall cluster status' lists it.");
     if (wait) {
-      while (isListed(client)) {
+      while (mayBeListed(client)) {
         Thread.sleep(POLL_MS);
       }
       terminal.note("Server " + name + " has left. Stop it, and delete its folder.");
@@ -60,8 +61,10 @@ final class ClusterRemoveCommand extends ClientCommand {
     return ExitCode.OK;
   }
 
-  private boolean isListed(SquallClient client) {
-    return ClusterStatusCommand.read(client).getServersList().stream()
-        .anyMatch(server -> server.getName().equals(name));
+  /** A server that hears no leader may be cut off, and never have heard of this one. */
+  private boolean mayBeListed(SquallClient client) {
+    ClusterStatus status = ClusterStatusCommand.read(client);
+    return status.getServersList().stream().anyMatch(server -> server.getName().equals(name))
+        || status.getPartitionsList().stream().allMatch(it -> it.getLeader().isEmpty());
   }
 }
