@@ -50,6 +50,37 @@ class RestartsTest(FaultTest):
         cluster.await_health()
         self.assertEqual(3, len(cluster.ok("/v1/cluster", via="a")["servers"]))
 
+    def test_a_cut_off_server_does_not_vouch_that_a_lost_one_is_listed(self) -> None:
+        cluster = self.cluster("abcde", "--replicas", 5)
+        cluster.stop("e")
+        shutil.rmtree(cluster.home / "e")
+        cluster.cut("a", "bcd")
+        await_problem(cluster, "b", "remove e --lost")
+        cluster.ok("/v1/cluster/remove", {"name": "e", "lost": True}, via="b")
+        add = ("cluster", "add", "--dir", cluster.home, f"--server=e={address('e')}")
+
+        unsure = cluster.squall(*add, env=cluster.env(via="a"), check=False)
+
+        self.assertEqual(3, unsure.code, unsure)
+        self.assertIn("could not confirm", unsure.err)
+        shutil.rmtree(cluster.home / "e")
+        cluster.squall(*add, env=cluster.env(via="abcd"))
+        cluster.heal()
+        cluster.start("e")
+        cluster.await_health()
+        self.assertEqual(5, len(cluster.ok("/v1/cluster", via="b")["servers"]))
+
+    def test_a_new_clusters_folder_is_refused_on_top_of_an_old_ones(self) -> None:
+        old = self.cluster("a")
+        old.submit(JOB)
+        old.stop("a")
+        shutil.copytree(Cluster(self.host, "a").home / "a", old.home / "a", dirs_exist_ok=True)
+
+        ended = old.squall("server", "--config", old.config("a"), check=False, within_s=60)
+
+        self.assertEqual(2, ended.code, ended)
+        self.assertIn("copied over an old one", ended.out + ended.err)
+
     def test_a_disk_whose_mark_lies_elsewhere_is_trusted_only_once_that_is_gone(self) -> None:
         cluster = Cluster(self.host, "abc")
         first, second = self.host.new_folder("memory"), self.host.new_folder("memory")

@@ -72,6 +72,15 @@ public final class SharedLog {
     return disk.list().stream().filter(name -> name.matches(Segment.PREFIX + "\\d+")).toList();
   }
 
+  /** Whether anything was ever appended. It reads the whole log. */
+  public static boolean hasRecords(Disk disk) throws IOException {
+    AtomicBoolean found = new AtomicBoolean();
+    for (Segment segment : new LogRecovery(disk, 0, (_, _) -> found.set(true)).run()) {
+      segment.file.close();
+    }
+    return found.get();
+  }
+
   /** Called once, before any append. Throws {@link DamageException} unless the log is whole. */
   public void recover(BiConsumer<LogRecord, Place> replay) throws IOException {
     BiConsumer<LogRecord, Place> noting = replay.andThen((record, _) -> noteTerm(record));

@@ -280,7 +280,21 @@ public final class Storage {
     }
   }
 
+  /** A founder's identity is changed before anything is appended. */
+  private void checkLogIsUnused() throws IOException {
+    if (SharedLog.hasRecords(disk)) {
+      throw new IOException(
+          ("The data folder has the file '%s' of a server that never ran, beside the log of one"
+               + " that has. If a new cluster's folder was copied over an old one, move the result"
+               + " away and copy it again. If it is the same cluster, delete that file.")
+              .formatted(IdentityFile.NAME));
+    }
+  }
+
   private Opened open(Identity as) throws IOException {
+    if (as.getFounding()) {
+      checkLogIsUnused();
+    }
     if (!platform.stores().contains(Platform.STORE)) {
       if (as.getFounding() && as.getRestored()) {
         throw Founding.lacks("the folder 'store'");
