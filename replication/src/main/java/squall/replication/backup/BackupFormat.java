@@ -10,11 +10,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import squall.replication.wire.BackupKeys;
+import squall.replication.wire.BackupPart;
 
 /**
  * The layout of a backup: a fixed line, the format's number, and then frames. A frame is a length,
@@ -28,7 +31,22 @@ final class BackupFormat {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** Only a part with one very large value is longer. */
+  private static final int PIECE_BYTES = 16 << 20;
+
   private BackupFormat() {}
+
+  /** A part, as pieces that each fit in a message and a frame. */
+  static List<BackupPart> pieces(BackupPart whole) {
+    List<BackupPart> pieces = new ArrayList<>();
+    ByteString rest = whole.getKeys();
+    for (; rest.size() > PIECE_BYTES; rest = rest.substring(PIECE_BYTES)) {
+      ByteString piece = rest.substring(0, PIECE_BYTES);
+      pieces.add(whole.toBuilder().clearIndex().setKeys(piece).setContinued(true).build());
+    }
+    pieces.add(whole.toBuilder().setKeys(rest).build());
+    return pieces;
+  }
 
   static ByteString beginning() {
     return MAGIC.concat(ByteString.copyFrom(ByteBuffer.allocate(4).putInt(FORMAT).flip()));

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import squall.replication.wire.BackupHeader;
 import squall.replication.wire.BackupPart;
@@ -22,6 +24,7 @@ public final class BackupReader {
   private final String name;
   private final BackupHeader header;
   private final BitSet wholePartitions = new BitSet();
+  private final Map<Integer, ByteString> begun = new HashMap<>();
   private long position;
   private int checksum;
 
@@ -58,11 +61,14 @@ public final class BackupReader {
 
   /** Null at the end, once the backup is known to be whole. */
   public @Nullable BackupPart next() throws IOException {
-    ByteString body = frame();
-    if (!body.isEmpty()) {
+    for (ByteString body = frame(); !body.isEmpty(); body = frame()) {
       BackupPart part = BackupPart.parseFrom(body);
       wholePartitions.set(part.getPartition(), part.getIndex() > 0);
-      return part;
+      ByteString keys = begun.merge(part.getPartition(), part.getKeys(), ByteString::concat);
+      if (!part.getContinued()) {
+        begun.remove(part.getPartition());
+        return part.toBuilder().setKeys(keys).build();
+      }
     }
     if (in.read() >= 0) {
       throw damaged("it goes on after its end, at byte " + position);

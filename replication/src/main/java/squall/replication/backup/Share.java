@@ -1,7 +1,9 @@
 package squall.replication.backup;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
@@ -31,7 +33,7 @@ final class Share {
   private final List<Consumer<ShareReply>> waiting = new ArrayList<>();
   private long nextPart;
   private @Nullable ShareReply previous;
-  private @Nullable ShareReply ahead;
+  private final Queue<ShareReply> ahead = new ArrayDeque<>();
   private int unanswered;
   private boolean closed;
 
@@ -144,25 +146,29 @@ final class Share {
     if (part.getIndex() > 0) {
       finish(cut);
     }
-    ahead = ShareReply.newBuilder().setPart(part).setLast(cuts.isEmpty()).build();
+    for (BackupPart piece : BackupFormat.pieces(part)) {
+      boolean last = cuts.isEmpty() && !piece.getContinued();
+      ahead.add(ShareReply.newBuilder().setPart(piece).setLast(last).build());
+    }
     answerIfRead();
   }
 
   private void fail(String why) {
     close();
-    ahead = problem(why);
+    ahead.add(problem(why));
     answerIfRead();
   }
 
   private void answerIfRead() {
-    ShareReply read = ahead;
-    if (read != null && !waiting.isEmpty()) {
+    if (!ahead.isEmpty() && !waiting.isEmpty()) {
+      ShareReply read = ahead.remove();
       waiting.forEach(reply -> reply.accept(read));
       waiting.clear();
       previous = read;
-      ahead = null;
       nextPart++;
-      readAhead();
+      if (ahead.isEmpty()) {
+        readAhead();
+      }
     }
   }
 
