@@ -8,10 +8,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Attempt;
+import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.platform.sim.Host.Crash;
 import squall.simulation.client.Script;
 import squall.simulation.client.SimWorker;
+import squall.simulation.client.Submission;
 import squall.simulation.cluster.SimServer;
 
 /** Whatever happens to leaders, a live worker keeps its leases and a dead one's run out. */
@@ -161,6 +165,29 @@ final class FailoverTest {
       // Its last renewal may be a second old.
       assertThat(lab.msUntil(() -> lab.stillHeldBy(dead) < 2)).isBetween(29_000L, 31_000L);
       assertThat(lab.stillHeldBy(workers.subList(1, 3))).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void stepsOfTheWallClockNeitherFireAJobsTimeoutNorDelayIt() {
+    for (long stepMs : List.of(HOUR_MS, -HOUR_MS)) {
+      Lab lab = new Lab(1);
+      lab.worker(2);
+      List<JobSpec> jobs =
+          List.of(
+              Script.lasting(50_000).job(1, "0").setTimeoutMs(60_000).build(),
+              Lab.ENDLESS.job(1, "1").setTimeoutMs(60_000).build());
+      List<String> ids = lab.sim.ask(Submission.plain(1, jobs).call()).value().getIdsList();
+      SimServer leader = lab.leaderOf(0);
+
+      lab.stage.after(5_000, () -> leader.host().jumpWallClock(stepMs));
+      lab.stage.after(10_000, () -> lab.anyBut(leader).host().jumpWallClock(-stepMs));
+      lab.stage.after(15_000, () -> leader.crash(Crash.KILL, 1_000));
+
+      assertThat(lab.msUntil(() -> lab.truth.unfinished() == 0)).isBetween(60_000L, 61_000L);
+      assertThat(ids.stream().map(lab::job).flatMap(job -> job.getAttemptsList().stream()))
+          .extracting(Attempt::getOutcome)
+          .containsExactly(Outcome.OUTCOME_SUCCEEDED, Outcome.OUTCOME_TIMEOUT);
     }
   }
 

@@ -25,6 +25,8 @@ public enum Check {
   MAY_START,
   /** A job is tried again as often as it asked, and no more. */
   RETRIES,
+  /** No job is timed out, as none runs for its limit, whatever its slices and wall clocks do. */
+  TIMEOUTS,
   /** All replicas apply the same entries in the same order, across every crash. */
   ONE_LOG,
   /** A replica that saved, restarted or took a snapshot holds what one that never did holds. */

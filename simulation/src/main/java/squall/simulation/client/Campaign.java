@@ -26,6 +26,9 @@ public final class Campaign {
   /** Just enough jobs that a sweep is dealt over all partitions. */
   private static final int SPREAD = 1_025;
 
+  /** Longer than any job or pause, and shorter than most jumps of a wall clock. */
+  private static final int TIMEOUT_MS = 300_000;
+
   /** A grant, a start and a result, each of which may wait for a beat of 50 ms. */
   private static final int THREE_BEATS_MS = 150;
 
@@ -195,7 +198,8 @@ public final class Campaign {
             .setQueue(stage.any(QUEUES))
             .setSlots(stage.oneIn(10) ? 2 : 1)
             .setRetries(stage.oneIn(3) ? stage.between(1, 2) : 0)
-            .setKeepCheckpoint(stage.oneIn(4));
+            .setKeepCheckpoint(stage.oneIn(4))
+            .setTimeoutMs(TIMEOUT_MS);
     if (stage.oneIn(5)) {
       int longestMs = ALL_FINALLY_MS / jobs;
       spec.setFinallyScript(

@@ -13,6 +13,7 @@ import squall.simulation.check.Trace;
 import squall.worker.Ending;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
+import squall.worker.Slices;
 
 /** Runs each job's {@link Script} on timers. */
 final class ScriptRunner implements Runner {
@@ -50,6 +51,12 @@ final class ScriptRunner implements Runner {
         ownsThem, Check.MAY_START, "%s began with the devices %s.", lease.getJobId(), devices);
     Copy copy = new Copy(new Progress(lease), devices, events);
     copy.work();
+    long timeoutMs = lease.getSpec().getTimeoutMs();
+    if (timeoutMs > 0) {
+      scheduler.schedule(
+          Math.max(0, timeoutMs - Slices.spentMs(lease)),
+          () -> copy.end(Ending.of(Outcome.OUTCOME_TIMEOUT, KILLED, "")));
+    }
     return copy;
   }
 
