@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import squall.replication.Tuning;
 import squall.server.FrontConfig;
 import squall.server.Thresholds;
+import squall.simulation.client.Campaign;
 import squall.simulation.cluster.Setup;
 import squall.simulation.fault.Fault;
 
@@ -44,18 +45,28 @@ record Plan(
     Setup setup = setup(random);
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     Collections.shuffle(faults, random);
+    int faultKinds = pick(random, 1, 2, 3, 4, 6, 10, faults.size());
+    int stormMs = setup.leaseMs() + random.nextInt(2_000, 12_000);
+    int faultGapMs = pick(random, 300, 700, 1_500, 2_500);
+    int submitGapMs = setup.leaseMs() / pick(random, 8, 15, 30);
+    int workers = random.nextInt(12) == 0 ? random.nextInt(8, 16) : random.nextInt(1, 4);
+    int unrulyWorkers = pick(random, 0, 1, 1, 2);
+    double mishapChance = pick(random, 0, 0, 2, 15) / 100.0;
+    boolean spreadSweep = random.nextInt(8) == 0;
+    boolean steering = random.nextBoolean();
+    boolean caps = random.nextInt(4) == 0;
     return new Plan(
-        setup,
-        faults.stream().limit(pick(random, 1, 2, 3, 4, 6, 10, faults.size())).sorted().toList(),
-        setup.leaseMs() + random.nextInt(2_000, 12_000),
-        pick(random, 300, 700, 1_500, 2_500),
-        setup.leaseMs() / pick(random, 8, 15, 30),
-        random.nextInt(12) == 0 ? random.nextInt(8, 16) : random.nextInt(1, 4),
-        pick(random, 0, 1, 1, 2),
-        pick(random, 0, 0, 2, 15) / 100.0,
-        random.nextInt(8) == 0,
-        random.nextBoolean(),
-        random.nextInt(4) == 0,
+        caps ? setup.withRoomForPools(Campaign.POOLS.size()) : setup,
+        faults.stream().limit(faultKinds).sorted().toList(),
+        stormMs,
+        faultGapMs,
+        submitGapMs,
+        workers,
+        unrulyWorkers,
+        mishapChance,
+        spreadSweep,
+        steering,
+        caps,
         random.nextInt(4) == 0,
         setup.bufferBytes() == SMALL_BUFFER_BYTES && random.nextInt(3) == 0,
         setup.replicas() > 1 && random.nextInt(4) == 0);

@@ -60,12 +60,11 @@ public final class Steerer {
             .setName(stage.any(Campaign.QUEUES))
             .setMaxRunning(stage.oneIn(5) ? 0 : stage.between(2, 6))
             .build();
-    wire.<Queue>offer(
+    wire.<Queue>demand(
         "A cap",
         Check.MAY_START,
         (front, caller) -> front.fleets().setQueue(request, caller),
-        _ -> {},
-        () -> stage.trace().count("caps refused for memory", 1));
+        _ -> {});
   }
 
   public void sizePool(String pool) {

@@ -1,8 +1,10 @@
 package squall.simulation.cluster;
 
+import squall.core.model.Footprints;
 import squall.replication.Tuning;
 import squall.server.FrontConfig;
 import squall.server.Thresholds;
+import squall.server.board.MemoryBudget;
 
 /** How a simulated cluster is founded. */
 public record Setup(int servers, int replicas, int partitions, FrontConfig front, Tuning tuning) {
@@ -34,22 +36,43 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
   }
 
   public Setup withLeaseMs(int ms) {
-    return withFront(ms, backlogLimit(), bufferBytes());
+    return withFront(ms, backlogLimit(), bufferBytes(), front.thresholds());
   }
 
   public Setup withBacklogLimit(long jobs) {
-    return withFront(leaseMs(), jobs, bufferBytes());
+    return withFront(leaseMs(), jobs, bufferBytes(), front.thresholds());
   }
 
   public Setup withBufferBytes(long bytes) {
-    return withFront(leaseMs(), backlogLimit(), bytes);
+    return withFront(leaseMs(), backlogLimit(), bytes, front.thresholds());
   }
 
   public Setup withTuning(Tuning other) {
     return new Setup(servers, replicas, partitions, front, other);
   }
 
-  private Setup withFront(int leaseMs, long backlogLimit, long bufferBytes) {
+  /**
+   * A pool takes memory for good, in each partition and again on the board. A small memory grows by
+   * just that much, so that no setting need be refused for good and jobs have as little as ever.
+   */
+  public Setup withRoomForPools(int pools) {
+    if (hasRoomForManyLanes()) {
+      return this;
+    }
+    double bytes = 2.0 * partitions * pools * Footprints.QUEUE / MemoryBudget.FOR_MANY_LANES;
+    Thresholds small = front.thresholds();
+    Thresholds larger =
+        new Thresholds(
+            small.manyWorkers(),
+            small.smallFleetSlots(),
+            small.jobsInFlight(),
+            small.smallQueueSlices(),
+            small.startedShare(),
+            small.lanesShare() + bytes / front.heapBytes());
+    return withFront(leaseMs(), backlogLimit(), bufferBytes(), larger);
+  }
+
+  private Setup withFront(int leaseMs, long backlogLimit, long bufferBytes, Thresholds thresholds) {
     FrontConfig other =
         new FrontConfig(
             leaseMs,
@@ -57,7 +80,7 @@ public record Setup(int servers, int replicas, int partitions, FrontConfig front
             bufferBytes,
             front.heapBytes(),
             front.heavySaveBytesPerSecond(),
-            front.thresholds());
+            thresholds);
     return new Setup(servers, replicas, partitions, other, tuning);
   }
 

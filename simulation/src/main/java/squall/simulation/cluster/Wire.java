@@ -93,14 +93,16 @@ public final class Wire {
     insist(call, reply -> requireOk(what, check, reply, done));
   }
 
-  /** The same, but it gives up if a server has no memory for more queues or waiting jobs. */
+  /** The same, but it gives up if the seed's small memory for waiting jobs is full. */
   public <T> void offer(
       String what, Check check, Call<T> call, Consumer<Reply<T>> done, Runnable noRoom) {
+    Predicate<Reply<T>> givesUp =
+        reply -> reply.isShortOfMemoryForWaitingJobs() && !stage.setup().hasRoomForManyLanes();
     insist(
         call,
-        Reply::isShortOfMemoryForWaitingJobs,
+        givesUp,
         reply -> {
-          if (reply.isShortOfMemoryForWaitingJobs()) {
+          if (givesUp.test(reply)) {
             noRoom.run();
           } else {
             requireOk(what, check, reply, done);
