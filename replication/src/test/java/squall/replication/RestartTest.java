@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.SimDisk;
 import squall.replication.SimCluster.Box;
 
@@ -78,22 +78,47 @@ class RestartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void aProcessRestartAMinuteAfterAnotherServerWentRecoversAndThatOneIsTakenBackFromTheLog(
-      int servers) {
-    var slow = SimCluster.of(servers, 5, 3, Tuning.DEFAULT);
+  @CsvSource({"3, 3, false", "5, 3, false", "5, 5, true"})
+  void aRestartAMinuteAfterAnotherServerWentRecoversAndThatOneIsTakenBackFromTheLog(
+      int servers, int replicas, boolean reboots) {
+    var slow = SimCluster.of(servers, 5, replicas, Tuning.DEFAULT);
     Box gone = slow.box("a");
     Box restarted = slow.box("b");
     gone.losePower();
     slow.world.runFor(60_000);
     slow.write(restarted, 3);
 
-    restarted.kill();
+    if (reboots) {
+      restarted.losePower();
+    } else {
+      restarted.kill();
+    }
     restarted.start();
 
     slow.within(3000, restarted.node()::caughtUp);
     slow.write(restarted, 1);
     gone.start();
+    assertThat(slow.settle().partitions()).allMatch(p -> p.voters().size() == replicas);
+    assertThat(gone.node().counters().snapshotsInstalled()).isZero();
+  }
+
+  @Test
+  void aRebootAMinuteAfterAnotherOfThreeWentWaitsAndRecoversOnceThatOneIsBack() {
+    var slow = SimCluster.of(3, 5, 3, Tuning.DEFAULT);
+    Box gone = slow.box("a");
+    Box rebooted = slow.box("b");
+    gone.losePower();
+    slow.world.runFor(60_000);
+    slow.write(rebooted, 3);
+
+    rebooted.losePower();
+    rebooted.start();
+    slow.world.runFor(60_000);
+    assertThat(rebooted.node().caughtUp()).isFalse();
+    gone.start();
+
+    slow.within(3000, rebooted.node()::caughtUp);
+    slow.write(rebooted, 1);
     assertThat(slow.settle().partitions()).allMatch(partition -> partition.voters().size() == 3);
     assertThat(gone.node().counters().snapshotsInstalled()).isZero();
   }
