@@ -1,5 +1,7 @@
 package squall.replication;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,6 +37,8 @@ final class Storm {
 
   /** Servers that have lost data, or whose data is damaged, and that may not have caught up. */
   private final Set<Box> tainted = new LinkedHashSet<>();
+
+  private final Multiset<Box> failedReads = HashMultiset.create();
 
   private final List<Runnable> faults = new ArrayList<>();
   private @Nullable Box lost;
@@ -183,6 +187,7 @@ final class Storm {
     for (Box box : random.nextBoolean() ? cluster.boxes() : List.of(any())) {
       note(box + " will fail a read");
       box.host.disk().failReads(1);
+      failedReads.add(box);
     }
   }
 
@@ -368,7 +373,8 @@ final class Storm {
     note(halt.host() + " halted: " + halt.reason());
     Box box = cluster.box(halt.host().address());
     boolean damaged = halt.reason().contains("is damaged") && tainted.contains(box);
-    boolean unread = halt.reason().contains("A read of this server's data failed");
+    boolean unread =
+        halt.reason().contains("A read of this server's data failed") && failedReads.remove(box);
     if (!damaged
         && !unread
         && !(halt.reason().contains("of main") && halt.reason().contains("No space"))) {
