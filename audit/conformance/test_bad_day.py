@@ -43,13 +43,21 @@ class BadDayTest(CommandCase):
 
     def test_a_job_that_kills_six_machines_is_failed_without_another_run(self) -> None:
         job = self.script(f"touch {self.scratch}/ran", "--require", "doomed=yes")
-        for _ in range(6):
-            self.assertEqual([], self.lost(*self.take(1, labels={"doomed": "yes"})))
-        machine = self.cluster.add_worker("seventh", "--label", "doomed=yes")
-        self.addCleanup(machine.stop)
+        self.lose_on([f"desk-{number}" for number in range(6)], "doomed")
         (ended,) = self.results(job, code=1)
         self.assertEqual("OUTCOME_KILLS_MACHINES", ended["result"]["outcome"])
         self.assertFalse((self.scratch / "ran").exists())
+
+    def test_one_machine_that_stalls_six_times_fails_no_job(self) -> None:
+        job = self.script("echo ran", "--require", "stalling=yes")
+        self.lose_on(["desk"] * 6, "stalling")
+        self.assertEqual(["ran\n"], self.outputs(job))
+
+    def lose_on(self, machines: list[str], label: str) -> None:
+        """Each takes the job, renews once and falls silent. Then a real worker starts."""
+        for name in machines:
+            self.assertEqual([], self.lost(*self.take(1, worker=name, labels={label: "yes"})))
+        self.addCleanup(self.cluster.add_worker(label, "--label", f"{label}=yes").stop)
 
 
 class LostServerTest(CommandCase):

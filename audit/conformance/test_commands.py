@@ -64,12 +64,12 @@ class CommandsTest(CommandCase):
         self.squall("status", f"{sweep}:2", code=2)
 
     def test_rows_come_from_files_as_spreadsheets_save_them(self) -> None:
-        tricky = 'x, "y"\n$(z) {index}'
+        tricky = 'x, "y"\n$(z), {index}'
         files = {
-            "bom.csv": 'name,n\r\n"x, ""y""\n$(z) {index}",007\r\n,\r\n\r\né,4.10\r\n'.encode(
+            "bom.csv": 'name,n\r\n"x, ""y""\n$(z), {index}",007\r\n,\r\n\r\né,4.10\r\n'.encode(
                 "utf-8-sig"
             ),
-            "wide.tsv": 'name\tn\r\n"x, ""y""\n$(z) {index}"\t007\r\n\t\r\né\t4.10'.encode(
+            "wide.tsv": 'name\tn\r\n"x, ""y""\n$(z), {index}"\t007\r\n\t\r\né\t4.10'.encode(
                 "utf-16"
             ),
             "rows.jsonl": (
@@ -82,6 +82,13 @@ class CommandsTest(CommandCase):
                 path = self.file(name, content)
                 sweep = self.submit("--each", path, "--", "sh", "-c", script, "sh", "{name}")
                 self.assertEqual([f"1|{tricky}|007|1|", "1|é|4.10|2|"], self.outputs(sweep))
+
+    def test_a_value_whose_lines_look_like_rows_is_taken_only_as_is(self) -> None:
+        path = self.file("ditto.csv", b'name,n\r\n"x, ""y""\n$(z) {index}",007\r\n')
+        command = ("--", "printf", "%s", "{name}")
+        self.squall("submit", "--each", path, *command, code=2)
+        sweep = self.submit("--each", path, "--as-is", *command)
+        self.assertEqual(['x, "y"\n$(z) {index}'], self.outputs(sweep))
 
     def test_arguments_reach_the_job_as_they_were_typed(self) -> None:
         words = ["@" + self.file("args", b"other"), "--help", "--", "", "é漢", "a b", "$HOME", "*"]
