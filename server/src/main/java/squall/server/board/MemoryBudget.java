@@ -162,26 +162,29 @@ public final class MemoryBudget {
    * For a call that gives settings to a queue or a pool, which is null if the board lacks it.
    * Settings take memory in every partition, and stay when all jobs have ended, so they must never
    * take the last of the room. Yet a few always fit, so that a queue that floods can be stopped.
+   * The jobs of a pool cannot run before it has a size, so only other settings can keep that out.
    */
   public void checkRoomForSettings(@Nullable QueueView queue) {
     if (queue == null
-        || (!queue.hasSettings() && laneRoom != LaneRoom.LANE_ROOM_FOR_ALL && hasManySettings())) {
+        || (!queue.hasSettings()
+            && laneRoom != LaneRoom.LANE_ROOM_FOR_ALL
+            && settingsTakeOver(queue.isPool() ? FOR_MANY_LANES : FOR_FEW_SETTINGS))) {
       checkRoom(FOR_MANY_LANES);
     }
   }
 
-  private boolean hasManySettings() {
+  private boolean settingsTakeOver(double part) {
     long count =
         Stream.concat(board.queues().stream(), board.pools().stream())
             .filter(QueueView::hasSettings)
             .count();
     long bytesInPartition = count * Footprints.QUEUE;
-    return bytesInPartition > FOR_FEW_SETTINGS * PARTITION_LANES_BYTES
+    return bytesInPartition > part * PARTITION_LANES_BYTES
         || heaps.values().stream()
             .anyMatch(
                 heap ->
                     bytesInPartition * (partitions + heap.getPartitionsCount())
-                        > FOR_FEW_SETTINGS * thresholds.lanesShare() * heap.getBytes());
+                        > part * thresholds.lanesShare() * heap.getBytes());
   }
 
   private void checkRoom(double part) {

@@ -19,6 +19,7 @@ import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.LeaseRequest;
 import squall.api.RenewRequest;
+import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.api.SubmitRequest;
 import squall.api.Verb;
@@ -184,6 +185,40 @@ final class MemoryShortageTest {
     assertRefused(429, () -> desk.submit(priorities(220, 1)));
 
     assertThat(desk.act(Verb.VERB_HOLD, queue("flood"))).isEqualTo(220);
+  }
+
+  @Test
+  void aPoolWhoseJobsFillTheMemoryCanBeMadeBesideManySettings() {
+    IntStream.range(0, 30).forEach(this::setWeight);
+    IntConsumer submit =
+        priority -> {
+          desk.submit(job("test").setPool("boards").setPriority(priority));
+          desk.cluster.advance(100);
+        };
+    assertRefused(429, () -> IntStream.range(0, FLOOD).forEach(submit));
+
+    sizePool("boards");
+
+    assertThat(desk.lease(1)).hasSize(1);
+  }
+
+  @Test
+  void poolsThatHaveJobsLeaveRoomToo() {
+    SubmitRequest.Builder each = SubmitRequest.newBuilder();
+    IntStream.range(0, 300).forEach(i -> each.addJobs(job("test").setPool("p" + i)));
+    List<String> jobs = desk.submit(each);
+    desk.cluster.advance(100);
+
+    assertRefused(429, () -> IntStream.range(0, 300).forEach(i -> sizePool("p" + i)));
+
+    jobs.forEach(job -> desk.act(Verb.VERB_CANCEL, id(job)));
+    desk.cluster.advance(100);
+    assertThat(desk.submit(job("plain"))).isNotEmpty();
+  }
+
+  private void sizePool(String name) {
+    SetPoolRequest request = SetPoolRequest.newBuilder().setName(name).setSize(1).build();
+    desk.cluster.call(desk.cluster.front(0).fleets()::setPool, request);
   }
 
   static FrontConfig small() {
