@@ -1,6 +1,7 @@
 """Submitters, readers and cancellers. A job's last argument is a mark that no other job has."""
 
 import itertools
+import secrets
 import time
 from collections import deque
 
@@ -38,14 +39,13 @@ class User:
         return call.reply
 
     def admin_token(self) -> tuple[str, str]:
-        """A name and its secret. A try whose answer is lost takes its name with it."""
-        for name in itertools.islice(self._marks, 5):
-            call = self.api.persist("/v1/tokens", {"name": name, "role": "ROLE_ADMIN"}, _INSIST_S)
-            if call.ok:
-                return name, call.reply["secret"]
-            if call.status != 409:
-                break
-        raise RuntimeError(f"It never succeeded: {call}")
+        """A name and its secret."""
+        request = self.token_request({"role": "ROLE_ADMIN"})
+        return request["name"], self.insist("/v1/tokens", request)["secret"]
+
+    def token_request(self, rights: Json) -> Json:
+        """The secret is drawn here, so that the call can be repeated."""
+        return {"name": self.mark(), "secret": f"sq_{secrets.token_urlsafe(32)}"} | rights
 
     def job(self, mark: str) -> Json:
         return {
