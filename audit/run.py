@@ -151,10 +151,10 @@ def _inflict(hand: Hand, plan: Plan) -> bool:
 def _take_census(crowd: Crowd, deleters: list[Deleter]) -> None:
     for deleter in deleters:
         deleter.clear()
-    unrecorded = {deleter.name for deleter in deleters}
     api, note = crowd.cluster.api(), crowd.cluster.recorder.note
     eventually(lambda: is_idle(api.settle("/v1/query/count", {})), _DRAIN_S)
     note("census", jobs=[job["id"] for job in api.all_jobs()])
-    note("actions", actions=[one for one in api.all_actions() if one["by"] not in unrecorded])
+    actions = [one for one in api.all_actions() if one["by"] not in crowd.unrecorded]
+    note("actions", actions=actions)
     for sweep in crowd.sweeps:
         api.settle(f"/v1/sweeps/{sweep}")

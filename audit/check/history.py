@@ -97,6 +97,11 @@ class Job:
         """If so, its grants and reports are not in the record."""
         return self.worker_kind in ("real", "finally")
 
+    def real_exit_code(self, epoch: int) -> int:
+        """What its command exits with on a real worker."""
+        env = self.spec["env"]
+        return 0 if epoch > int(env.get("FAILS_UNTIL", epoch)) else int(env["CODE"])
+
 
 def epoch_of(fields: Json) -> int:
     return int(fields.get("epoch", 0))
@@ -181,7 +186,7 @@ class History:
             case ["actions"] if not call.refused:
                 verb = call.body["verb"].removeprefix("VERB_").lower()
                 self._note_action(call, verb, call.body["selector"])
-            case ["queues"] if not call.refused:
+            case ["queues"] if call.request and not call.refused:
                 self._note_action(call, "set queue", {"queue": call.body["name"]})
             case ["pools"] if call.request and not call.refused:
                 self.pools[call.body["name"]].append(Action("set pool", {}, [call]))

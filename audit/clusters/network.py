@@ -3,7 +3,7 @@
 import ctypes
 import os
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Collection
 
 _CLONE_NEWNET = 0x40000000
 
@@ -30,9 +30,14 @@ class Network:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self._nft(_TABLE)
 
-    def cut(self, some: Iterable[int], others: Iterable[int]) -> None:
-        ends = [(peer_host(one), peer_host(other)) for other in others for one in some]
-        pairs = ", ".join(f"{a} . {b}, {b} . {a}" for a, b in ends)
+    def cut(self, some: Collection[int], others: Collection[int]) -> None:
+        self._drop([pair for a in some for b in others for pair in ((a, b), (b, a))])
+
+    def cut_one_way(self, senders: Collection[int], receivers: Collection[int]) -> None:
+        self._drop([(sender, receiver) for sender in senders for receiver in receivers])
+
+    def _drop(self, routes: list[tuple[int, int]]) -> None:
+        pairs = ", ".join(f"{peer_host(a)} . {peer_host(b)}" for a, b in routes)
         self._nft(f"add element ip audit cut {{ {pairs} }}")
 
     def heal(self) -> None:

@@ -2,7 +2,17 @@
 
 from collections.abc import Callable
 
-from audit.faults import backups, changes, crashes, cuts, machines, overload, restarts, slowness
+from audit.faults import (
+    backups,
+    changes,
+    crashes,
+    cuts,
+    disk_calls,
+    machines,
+    overload,
+    restarts,
+    slowness,
+)
 from audit.faults.hand import Hand
 
 FAULTS: dict[str, Callable[[Hand], None]] = {
@@ -20,6 +30,9 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         crashes.old_disk,
         crashes.damaged_disk,
         crashes.ambush,
+        disk_calls.failing_reads,
+        disk_calls.hung_reads,
+        disk_calls.hung_syncs,
         restarts.restart_while_away,
         restarts.long_absence,
         restarts.reboot_all,
@@ -30,14 +43,18 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
         cuts.cut_off,
         cuts.cut_all,
         cuts.cut_link,
+        cuts.cut_one_way,
         cuts.dwindle,
+        cuts.late_settings,
         overload.flood,
         overload.flood_under_fire,
         overload.callers_leave,
+        overload.deaf_callers,
         slowness.half_core_start,
         slowness.quarter_core_start,
         slowness.starve,
         slowness.stutter,
+        slowness.stutter_beside_healthy,
         changes.rolling_restart,
         changes.add_and_remove,
         changes.move_under_fire,
@@ -49,6 +66,8 @@ FAULTS: dict[str, Callable[[Hand], None]] = {
     )
 }
 
+_SLOWING = (disk_calls.__name__, overload.__name__, slowness.__name__)
+
 
 def needs_network(name: str) -> bool:
     return FAULTS[name].__module__ == cuts.__name__
@@ -56,7 +75,7 @@ def needs_network(name: str) -> bool:
 
 def inflict(hand: Hand, name: str) -> bool:
     """Returns whether the cluster became whole again."""
-    hand.note("fault", name=name)
+    hand.note("fault", name=name, slows=FAULTS[name].__module__ in _SLOWING)
     FAULTS[name](hand)
     whole = hand.expect_whole(f"all recover from {name}")
     hand.pause(0.5, 2)

@@ -4,9 +4,15 @@ import time
 
 from audit.faults.hand import Hand
 from audit.load.bystanders import KeyProber
+from audit.load.users import User
 
 # Long enough that a group which gave up on silent members would have done so.
 _LONG_AWAY_S = 40
+
+_SETTINGS = (
+    ("pool", "--size", "pools", "size"),
+    ("queue", "--max-running", "queues", "maxRunning"),
+)
 
 
 def cut_off(hand: Hand) -> None:
@@ -38,6 +44,18 @@ def cut_link(hand: Hand) -> None:
     hand.heal()
 
 
+def cut_one_way(hand: Hand) -> None:
+    """First one server's packets reach nobody, and then nobody's reach it."""
+    one, *others = hand.pick()
+    for senders, receivers in (([one], others), (others, [one])):
+        hand.note("away", servers=[one])
+        hand.network.cut_one_way(senders, receivers)
+        hand.pause(8, 12)
+        hand.expect_answers("the majority answers for every partition")
+        hand.heal()
+        hand.expect_whole("all recover from a cut")
+
+
 def dwindle(hand: Hand) -> None:
     """The largest minority is long cut off, then one more. The first return as that one dies."""
     last, *first = hand.pick(1 + hand.cluster.shape.minority)
@@ -52,3 +70,21 @@ def dwindle(hand: Hand) -> None:
         hand.heal()
     hand.expect_answers("servers that were long away make a majority")
     hand.start(last)
+
+
+def late_settings(hand: Hand) -> None:
+    """A command may ask a server that is cut off before another. The next command must stand."""
+    user = User(hand.crowd)
+    token, secret = user.admin_token()
+    hand.crowd.unrecorded.add(token)
+    for command, option, path, field in _SETTINGS * 3:
+        name = user.mark()
+        hand.cut_off(*hand.pick(1))
+        words = (command, name, "--token", secret, option)
+        for value in ("50", "1"):
+            hand.expect_success(hand.cluster.squall(*words, value))
+        hand.heal()
+        hand.expect_whole("all recover from a cut")
+        hand.pause(2, 3)
+        (found,) = user.insist(f"/v1/{path}?name={name}")[path]
+        hand.expect("the later of two settings stands", found.get(field) == 1, str(found))

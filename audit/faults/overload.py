@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from audit.faults.hand import Hand
-from audit.load.floods import Burster, Leaver, Stuffer
+from audit.load.floods import Burster, DeafCaller, Leaver, Stuffer
 from audit.load.users import User
 
 _FLOODERS: dict[type[Burster | Stuffer], int] = {Burster: 4, Stuffer: 60}
@@ -41,6 +41,19 @@ def callers_leave(hand: Hand) -> None:
     hand.pause(4, 5)
     done = leaver.effects()
     hand.expect("the calls of callers that have left are dropped", not done, ", ".join(done))
+
+
+def deaf_callers(hand: Hand) -> None:
+    """They have no token, send requests without end, and read no reply."""
+    (server,) = hand.pick(1)
+    over = threading.Event()
+    for path in ("/healthz", "/metrics", "/", "/v1/cluster"):
+        hand.crowd.repeat(DeafCaller(hand.crowd, server, path).step, over)
+    try:
+        hand.pause(25, 30)
+        hand.expect_serving("a server serves beside callers that do not read", server)
+    finally:
+        hand.crowd.end(over)
 
 
 @contextmanager

@@ -28,7 +28,8 @@ _QUOTA = "while kill -0 $PPID && kill -STOP $0 && sleep $1 && kill -CONT $0; do 
 
 def starve(hand: Hand) -> None:
     """The slow one shares a single core with busy loops."""
-    with _bare_majority(hand) as (slow, orphans), _crowded(hand, hand.cluster.servers[slow]):
+    deaths = hand.cluster.shape.minority
+    with _vanishing(hand, deaths) as (slow, orphans), _crowded(hand, hand.cluster.servers[slow]):
         served_s = 0
         while _goes_on(served_s, orphans):
             time.sleep(1)
@@ -37,7 +38,16 @@ def starve(hand: Hand) -> None:
 
 def stutter(hand: Hand) -> None:
     """The slow one stands still for 1 to 4 s and runs for 1 to 4 s, again and again."""
-    with _bare_majority(hand) as (slow, orphans):
+    _stutter(hand, hand.cluster.shape.minority)
+
+
+def stutter_beside_healthy(hand: Hand) -> None:
+    """The same with no server dead, so that the others have a majority throughout."""
+    _stutter(hand, 0)
+
+
+def _stutter(hand: Hand, deaths: int) -> None:
+    with _vanishing(hand, deaths) as (slow, orphans):
         served_s = 0.0
         while _goes_on(served_s, orphans):
             hand.freeze(slow)
@@ -85,9 +95,9 @@ def _goes_on(served_s: float, orphans: Orphans) -> bool:
 
 
 @contextmanager
-def _bare_majority(hand: Hand) -> Iterator[tuple[int, Orphans]]:
-    """A machine vanishes with its jobs just as the largest minority dies. Others save much."""
-    slow, *dead = hand.pick(1 + hand.cluster.shape.minority)
+def _vanishing(hand: Hand, deaths: int) -> Iterator[tuple[int, Orphans]]:
+    """A machine vanishes with its jobs just as so many servers die. Others save much."""
+    slow, *dead = hand.pick(1 + deaths)
     orphans = Orphans(hand.crowd)
     hand.kill(*dead)
     hand.crowd.repeat(orphans.step, orphans.requeued)

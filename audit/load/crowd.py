@@ -21,6 +21,8 @@ class Crowd:
         self.submitted: list[str] = []
         self.granted: deque[str] = deque(maxlen=20)
         self.sweeps: list[str] = []
+        # The tokens whose actions the record lacks.
+        self.unrecorded: set[str] = set()
         # Set as an action on a queue is about to be sent.
         self.steering = threading.Event()
         self.winding_down = threading.Event()

@@ -22,6 +22,7 @@ class Deleter(User):
     def __init__(self, crowd: Crowd) -> None:
         super().__init__(crowd)
         self.name, secret = self.admin_token()
+        crowd.unrecorded.add(self.name)
         cluster = crowd.cluster
         recorder = cluster.extra_recorder(self.name)
         self.api, self._second = (

@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Callable
+from contextlib import closing, suppress
 
 from audit.api import Api
 from audit.load.crowd import Crowd
@@ -11,6 +12,8 @@ from audit.record import NO_ANSWER, Call, Json
 
 _CALLS_IN_A_BURST = 500
 _STUFFING = b" " * (6 << 20)
+
+_DEAF_S = 25
 
 _LEAVERS = 24
 _NEW_CONNECTIONS = 4
@@ -53,6 +56,24 @@ class Stuffer(Flooder):
     def step(self) -> None:
         self.begin(self.api, _STUFFING)()
         time.sleep(3 - time.monotonic() % 3)
+
+
+class DeafCaller:
+    """Its calls are not recorded, since it never learns their answers."""
+
+    def __init__(self, crowd: Crowd, server: int, path: str) -> None:
+        self._addresses = crowd.cluster.addresses
+        self._url = self._addresses.urls[server]
+        self._requests = f"GET {path} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode() * 500
+
+    def step(self) -> None:
+        """It gives up a connection that the server closes or stops reading."""
+        with closing(self._addresses.link(self._url, 5)) as link, suppress(OSError):
+            deadline = time.monotonic() + _DEAF_S
+            while time.monotonic() < deadline:
+                link.send(self._requests)
+                time.sleep(0.02)
+        time.sleep(0.5)
 
 
 class Leaver(User):
