@@ -7,7 +7,9 @@ cd "$(dirname "$0")/.."
 source tools/skip.sh
 
 # The longest come first.
-PARTS=(java examples python cpython dashboard audit manual release monitoring lint selftest faults)
+PARTS=(java examples python cpython dashboard audit manual release monitoring lint selftest)
+# These judge time, so each has all the cores, and shares them out among its tests.
+LAST_PARTS=(faults conformance)
 CORES_FOR_A_PART=4
 # Otherwise files would come and go in the folders that the release part is packing.
 export PYTHONDONTWRITEBYTECODE=1
@@ -23,13 +25,21 @@ on_linux() {
   fi
 }
 
-python_module() {
+with_python() {
   if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then
     PYTHONPATH=$PWD/clients/python/src:$PWD/clients/python/tests:$PWD/deploy:$PWD/examples/firmware \
-      python3 -m "$@"
+      "$@"
   else
     skip "this part, which needs Python 3.10 or later"
   fi
+}
+
+python_module() {
+  with_python python3 -m "$@"
+}
+
+conformance() {
+  printf '%s\n' audit/conformance/test_*.py | xargs -n 1 -P "$at_once" python3 -m unittest
 }
 
 unittest() {
@@ -67,11 +77,12 @@ run_part() {
     monitoring) tool_tests monitoring promtool ;;
     python) unittest clients/python/tests ;;
     audit) on_linux unittest audit/tests --top-level-directory . ;;
+    conformance) on_linux with_python conformance ;;
     faults) on_linux python_module faults ;;
     dashboard) tools/web/test.sh ;;
     release) on_linux tools/test-release.sh ;;
     lint) tools/lint.sh ;;
-    *) echo "There is no such part. Choose from: ${PARTS[*]}." >&2 && return 2 ;;
+    *) echo "There is no such part. Choose from: ${PARTS[*]} ${LAST_PARTS[*]}." >&2 && return 2 ;;
   esac
 }
 
@@ -104,19 +115,22 @@ report_part() {
 if [[ ${1:-} == --part ]]; then
   report_part "$3" "$2"
 else
-  (($#)) || set -- "${PARTS[@]}"
+  (($#)) || set -- "${PARTS[@]}" "${LAST_PARTS[@]}"
   verdicts=$(mktemp)
   trap 'echo; cat "$verdicts"; rm "$verdicts"' EXIT
-  status=0 together=()
+  status=0 together=() last=()
   for part; do
-    [[ $part == faults ]] || together+=("$part")
+    if [[ " ${LAST_PARTS[*]} " == *" $part "* ]]; then
+      last+=("$part")
+    else
+      together+=("$part")
+    fi
   done
   if ((${#together[@]})); then
     printf '%s\n' "${together[@]}" | xargs -n 1 -P "$at_once" tools/selftest.sh --part "$verdicts" || status=1
   fi
-  # Its tests share out all the cores among themselves.
-  if ((${#together[@]} < $#)); then
-    tools/selftest.sh --part "$verdicts" faults || status=1
+  if ((${#last[@]})); then
+    printf '%s\n' "${last[@]}" | xargs -n 1 tools/selftest.sh --part "$verdicts" || status=1
   fi
   exit "$status"
 fi

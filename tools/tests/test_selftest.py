@@ -20,7 +20,7 @@ def run_without_tools(part: str, ci: str) -> subprocess.CompletedProcess[str]:
 
 
 class SkipTest(unittest.TestCase):
-    PARTS = ("lint", "dashboard", "python", "monitoring", "faults")
+    PARTS = ("lint", "dashboard", "python", "monitoring", "faults", "conformance")
 
     def test_a_part_that_lacks_its_tools_is_skipped_and_not_passed(self) -> None:
         for part in self.PARTS:
