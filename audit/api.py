@@ -46,6 +46,8 @@ class Addresses:
     urls: list[str]
     members: list[int]
     tls: ssl.SSLContext | None = None
+    # Every caller waits at least this long for an answer.
+    least_timeout_s: float = 0
 
     def link(self, url: str, timeout_s: float) -> HTTPConnection:
         if self.tls:
@@ -62,6 +64,7 @@ class Api:
         self.token = token
         self._addresses = addresses
         self._links = [addresses.link(url, timeout_s) for url in addresses.urls]
+        self._timeout_s = timeout_s
         self._recorder = recorder
         self._turns = itertools.count(random.randrange(len(addresses.members)))
 
@@ -89,6 +92,9 @@ class Api:
         if self.token.secret:
             headers["Authorization"] = f"Bearer {self.token.secret}"
         start, unsent = self._recorder.now(), None
+        link.timeout = max(self._timeout_s, self._addresses.least_timeout_s)
+        if link.sock:
+            link.sock.settimeout(link.timeout)
         try:
             link.request("GET" if body is None else "POST", path, body, headers)
         except (OSError, HTTPException) as failure:

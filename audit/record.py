@@ -53,6 +53,10 @@ class Call:
         return 400 <= self.status < 500
 
     @property
+    def hinted(self) -> bool:
+        return (self.retry_after or "").isdigit() and bool(self.reply.get("retryAfterMs"))
+
+    @property
     def body(self) -> Json:
         return self.request or {}
 
@@ -77,6 +81,11 @@ class Note:
 class Record:
     calls: list[Call]
     notes: list[Note]
+
+    def moment(self, unix_ms: str) -> float:
+        """A time that a server wrote down, on the record's clock."""
+        run = self.noted("run")[0]
+        return int(unix_ms) / 1000 - float(run.facts["unix_s"]) + run.at
 
     def noted(self, kind: str) -> list[Note]:
         return [note for note in self.notes if note.kind == kind]

@@ -1,57 +1,86 @@
 """Checks on the attempts that an ended job shows, and on the verdict that follows from them."""
 
-import math
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.check.history import History, Job, epoch_of
+from audit.check.outages import Span, until_recovery
 from audit.record import Json
 
 _SHOWN = 20
 _LEAST_SKIPPED = 1000
+_SETTLED_S = 10
 _DEFAULT_RETRY_ON_LIMIT = 10
 
 
 def _ended(history: History) -> Iterator[tuple[Job, Json]]:
     for job in history.jobs.values():
-        if job.endings and not job.on_real_workers:
+        if job.endings:
             yield job, job.endings[-1][1]
 
 
 def attempts(history: History) -> Iterator[str]:
     """Each attempt names its holder, and ended as that holder reported."""
-    skips_from = min((note.at for note in history.record.noted("forgot")), default=math.inf)
+    lapses, starts = _lapses(history), _real_starts(history)
     for job, view in _ended(history):
         shown = {epoch_of(attempt): attempt for attempt in view.get("attempts", [])}
-        if not _are_all(view, job, skips_from):
+        if not _are_all(view, job, lapses, starts[job.id]):
             yield f"{job.id} ended at epoch {epoch_of(view)}, but shows the attempts {list(shown)}"
         for call, lease in job.grants:
             attempt = shown.get(epoch_of(lease))
             if attempt and attempt.get("worker") != call.body.get("worker"):
                 yield f"{job.id} shows {attempt}, but see {call}"
         for attempt in shown.values():
-            if not _as_reported(job, attempt):
+            if not (_as_run if job.on_real_workers else _as_reported)(job, attempt):
                 yield f"{job.id} shows {attempt}, which is not what its holder reported"
 
 
-def _are_all(view: Json, job: Job, skips_from: float) -> bool:
-    """Epochs rise by one. They may skip once a server has forgotten, but `attempt` may not."""
+def _lapses(history: History) -> list[Span]:
+    """From when a server forgot, or died while replicas moved, until a little after recovery."""
+    notes = history.record.noted("forgot") + history.record.noted("moving under fire")
+    spans = (until_recovery(history.record, note.at) for note in notes)
+    return [(first, last + _SETTLED_S) for first, last in spans]
+
+
+def _real_starts(history: History) -> dict[str, list[int]]:
+    epochs: dict[str, list[int]] = defaultdict(list)
+    for note in history.record.noted("start"):
+        epochs[note.facts["job"]].append(note.facts["epoch"])
+    return epochs
+
+
+def _are_all(view: Json, job: Job, lapses: list[Span], starts: list[int]) -> bool:
+    """Epochs rise by one. Those of a job that lived through a lapse may skip, but not `attempt`."""
     shown = [epoch_of(attempt) for attempt in view.get("attempts", [])]
     grants = {epoch_of(lease): (call, lease) for call, lease in job.grants}
     epochs = shown if len(shown) == _SHOWN else [0, *shown]
 
     def follows(earlier: int, later: int) -> bool:
         seen, _ = grants.get(later, job.endings[0])
-        return later - earlier == 1 or (later - earlier > _LEAST_SKIPPED and seen.end > skips_from)
+        return later - earlier == 1 or (
+            later - earlier > _LEAST_SKIPPED
+            and any(first < seen.end and job.sent < last for first, last in lapses)
+        )
 
     hidden = {grants[e][1]["attempt"] - place for place, e in enumerate(shown, 1) if e in grants}
     return (
         len(shown) <= _SHOWN
         and epochs[-1] == epoch_of(view)
         and all(follows(*pair) for pair in pairwise(epochs))
-        and all(epoch in shown for epoch in grants if epochs[0] < epoch <= epochs[-1])
+        and all(epoch in shown for epoch in (*grants, *starts) if epochs[0] < epoch <= epochs[-1])
         and (len(hidden) <= 1 if len(shown) == _SHOWN else hidden <= {0})
     )
+
+
+def _as_run(job: Job, attempt: Json) -> bool:
+    """A real worker's reports are not in the record, but the command's exit code is known."""
+    outcome, epoch = attempt.get("outcome", "").removeprefix("OUTCOME_"), epoch_of(attempt)
+    if outcome not in ("SUCCEEDED", "FAILED"):
+        return outcome in ("LOST", "RELEASED") and epoch != job.winner
+    code = job.real_exit_code(epoch)
+    agrees = attempt.get("exitCode", 0) == code and (code == 0) == (outcome == "SUCCEEDED")
+    return agrees and (code != 0 or epoch == job.winner)
 
 
 def _as_reported(job: Job, attempt: Json) -> bool:

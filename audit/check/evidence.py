@@ -1,6 +1,7 @@
 """How much the checks had to go on. A check with no evidence has shown nothing."""
 
 from collections import Counter
+from collections.abc import Iterator
 
 from audit.check import answers, backups, caps, cursors, leases, paces, queues, real_jobs
 from audit.check.history import History, epoch_of, sequence_of
@@ -40,11 +41,13 @@ def _of_jobs(history: History) -> dict[str, float]:
         "real attempts resumed": sum(note.facts["step"] > 0 for note in starts),
         "leases lost by the unharmed worker": len(real_jobs.healthy_losses(history, started=True)),
         "grants that never reached it": len(real_jobs.healthy_losses(history, started=False)),
-        "longest requeue, s": round(max((s for s, _ in leases.silences(history)), default=0), 1),
-        "longest by its attempt, s": round(
-            max((s for s, _ in leases.expiries(history)), default=0), 1
-        ),
+        "longest requeue, s": _longest(leases.silences(history)),
+        "longest by its attempt, s": _longest(leases.expiries(history)),
     }
+
+
+def _longest(silences: Iterator[leases.Silence]) -> float:
+    return round(max((one.served_s for one in silences), default=0), 1)
 
 
 def _of_campaigns(history: History) -> dict[str, float]:

@@ -123,6 +123,7 @@ class History:
         self.jobs: dict[str, Job] = {}
         self.counts: list[tuple[Call, Json]] = []
         self.tokens: dict[str, Json] = {}
+        self.revokes: dict[str, list[Call]] = defaultdict(list)
         self.pools: dict[str, list[Action]] = defaultdict(list)
         self._actions: dict[object, Action] = {}
         self._by_id: dict[str, list[Job]] = defaultdict(list)
@@ -146,6 +147,9 @@ class History:
         else:
             jobs = list(self.jobs.values())
         return [job for job in jobs if passes(job.spec, selector)]
+
+    def may_be_revoked(self, token: str, by: float) -> bool:
+        return any(revoke.start < by for revoke in self.revokes.get(token, []))
 
     def _job(self, job_id: str) -> Job:
         if job_id not in self.jobs:
@@ -192,6 +196,8 @@ class History:
                 self.pools[call.body["name"]].append(Action("set pool", {}, [call]))
             case ["tokens"] if call.ok and call.request:
                 self.tokens[call.body["name"]] = call.body
+            case ["tokens", "revoke"] if not call.refused:
+                self.revokes[call.body["name"]].append(call)
 
     def _note_action(self, call: Call, verb: str, selector: Json) -> None:
         key = call.body.get("key") or id(call)

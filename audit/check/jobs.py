@@ -63,9 +63,9 @@ def _is_its_holders(job: Job, seen: Call, view: Json) -> bool:
     ):
         return False
     if job.worker_kind == "finally":
-        return verdict[0] == int(job.spec["env"]["CODE"]) and mark_of(job.spec) in verdict[1]
+        return verdict[0] == job.real_exit_code(epoch) and mark_of(job.spec) in verdict[1]
     if job.on_real_workers:
-        return verdict == (0, f"{mark_of(job.spec)} {epoch}\n")
+        return verdict == (job.real_exit_code(epoch), f"{mark_of(job.spec)} {epoch}\n")
     reports = [call for call in job.completes if epoch_of(call.body) == epoch]
     return any(
         (call.body["exitCode"], call.body["output"]) == verdict and call.start < seen.end

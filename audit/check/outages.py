@@ -35,6 +35,19 @@ def isolations(record: Record, server: int) -> list[Span]:
     return _while(record, "cut off", "waking", lambda missing: server in missing)
 
 
+def slow_spells(record: Record) -> list[Span]:
+    """When a fault slowed a server's processor or disk, or flooded it."""
+    return [
+        until_recovery(record, one.at) for one in record.noted("fault") if one.facts.get("slows")
+    ]
+
+
+def until_recovery(record: Record, start: float) -> Span:
+    """The next fault comes only once all have recovered."""
+    later = (note.at for note in record.noted("fault") if note.at > start)
+    return start, min(later, default=math.inf)
+
+
 def overlaps(spans: list[Span], start: float, end: float) -> list[float]:
     return [max(0, min(end, last) - max(start, first)) for first, last in spans]
 

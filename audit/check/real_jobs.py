@@ -6,11 +6,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 from audit.check.history import History
+from audit.check.leases import DEFAULT_LEASE_S, lease_of
+from audit.check.outages import overlaps, slow_spells
 from audit.load.real_workers import STEADY_WORKER
 from audit.record import Call, Json
-
-# With shorter leases, a busy machine can starve a healthy worker for a whole one.
-_DEFAULT_LEASE_S = 30
 
 
 def resumption(history: History) -> Iterator[str]:
@@ -33,11 +32,11 @@ def _behind(start: Json, read: Call) -> Iterator[str]:
         yield f"{start} is behind the checkpoint {saved[0]!r}, seen in {read}"
 
 
-def healthy_losses(history: History, started: bool) -> list[str]:
+def healthy_losses(history: History, started: bool) -> list[tuple[str, Json]]:
     """The unharmed worker's expired leases. One that it never started was lost on its way."""
     starts = {(note.facts["job"], note.facts["epoch"]) for note in history.record.noted("start")}
     return [
-        f"{job.id}: the unharmed worker lost {attempt}"
+        (job.id, attempt)
         for job in history.jobs.values()
         for _, view in job.views[-1:]
         for attempt in view.get("attempts", [])
@@ -47,8 +46,13 @@ def healthy_losses(history: History, started: bool) -> list[str]:
 
 
 def calm_workers(history: History) -> Iterator[str]:
-    if any(run.facts["lease_s"] >= _DEFAULT_LEASE_S for run in history.record.noted("run")):
-        yield from healthy_losses(history, started=True)
+    """Slow servers may take a whole lease to answer, if it is shorter than the default."""
+    record = history.record
+    lease_s, slow = lease_of(record), slow_spells(record)
+    for job_id, attempt in healthy_losses(history, started=True):
+        lost = record.moment(attempt["endedMs"])
+        if lease_s >= DEFAULT_LEASE_S or not any(overlaps(slow, lost - lease_s, lost)):
+            yield f"{job_id}: the unharmed worker lost {attempt}"
 
 
 def provisional(history: History) -> Iterator[str]:
@@ -59,6 +63,6 @@ def provisional(history: History) -> Iterator[str]:
             yield f"a job ran again after its worker died in finally: {note.facts}"
         for _, view in job.endings[:1]:
             result = view.get("result", {})
-            same = result.get("exitCode", 0) == int(job.spec["env"]["CODE"])
+            same = result.get("exitCode", 0) == job.real_exit_code(note.facts["epoch"])
             if not same or not result.get("finallyFailed"):
                 yield f"{job.id} lost its worker in finally, and has the result {result}"

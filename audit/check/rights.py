@@ -22,6 +22,14 @@ def tokens(history: History) -> Iterator[str]:
             yield f"wrong for the token {token}: {call}"
 
 
+def token_repeats(history: History) -> Iterator[str]:
+    """The caller draws a token's secret, so every try at making it shows that one."""
+    for call in history.record.calls:
+        drawn = call.body.get("secret")
+        if call.path == "/v1/tokens" and call.ok and drawn and call.reply.get("secret") != drawn:
+            yield f"another secret came back: {call}"
+
+
 def _allowed(history: History, token: Json, call: Call) -> bool:
     if call.request is None:
         return True
@@ -46,15 +54,14 @@ def _allowed(history: History, token: Json, call: Call) -> bool:
 def revocation(history: History) -> Iterator[str]:
     """A token works at once, and until it is revoked. Only an absent server may learn it late."""
     calls = history.record.calls
-    revokes = {c.body["name"]: c for c in calls if c.path == "/v1/tokens/revoke" and not c.refused}
     away = {server: absences(history.record, server) for server in {call.server for call in calls}}
     for call in calls:
-        revoke = revokes.get(call.caller)
-        if call.status == 401 and not (revoke and revoke.start < call.end):
+        if call.status == 401 and not history.may_be_revoked(call.caller, call.end):
             yield f"a good token was not known: {call}"
-        late = call.ok and revoke and revoke.ok and revoke.end < call.start
-        if revoke and late and not any(overlaps(away[call.server], revoke.start, call.end)):
-            yield f"{call} was let in after {revoke}"
+        for revoke in history.revokes.get(call.caller, []):
+            late = call.ok and revoke.ok and revoke.end < call.start
+            if late and not any(overlaps(away[call.server], revoke.start, call.end)):
+                yield f"{call} was let in after {revoke}"
 
 
 @dataclass(frozen=True)
@@ -67,10 +74,9 @@ def action_record(history: History) -> Iterator[str]:
     """Each action is on record once, with its token and its time, and nothing else is."""
     yield from _submitters(history)
     for note in history.record.noted("actions"):
-        (run,) = history.record.noted("run")
         shown: dict[str, list[float]] = defaultdict(list)
         for entry in note.facts["actions"]:
-            at = int(entry["atMs"]) / 1000 - run.facts["unix_s"] + run.at
+            at = history.record.moment(entry["atMs"])
             shown[_label(entry["by"], entry["what"], entry.get("selector", {}))].append(at)
         deeds = _deeds(history)
         for label in {*shown, *deeds}:

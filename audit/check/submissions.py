@@ -44,11 +44,11 @@ def whole(history: History) -> Iterator[str]:
 def refusals(history: History) -> Iterator[str]:
     copies = _copies(history)
     for one in history.submissions:
-        if all(map(_not_saved, one.calls)) and copies[mark_of(one.specs[0])]:
+        if all(map(not_saved, one.calls)) and copies[mark_of(one.specs[0])]:
             yield f"saved although refused: {one.calls[0]}"
 
 
-def _not_saved(call: Call) -> bool:
+def not_saved(call: Call) -> bool:
     """Some 503s say so too, and a user will believe them."""
     return call.refused or "This call was not saved" in call.reply.get("message", "")
 

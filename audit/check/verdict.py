@@ -76,6 +76,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "backup-contents": backups.contents,
     "backup-fencing": backups.fencing,
     "tokens": rights.tokens,
+    "token-repeats": rights.token_repeats,
     "revocation": rights.revocation,
     "action-record": rights.action_record,
     "statuses": answers.statuses,

@@ -9,9 +9,13 @@ from audit.faults.hand import RECOVERY_S, Hand
 from audit.load.bystanders import Commander, PatientSubmitter
 from audit.record import Json
 
+# Longer than a server lets a call wait for its partition.
+_PATIENCE_IN_A_ROLL_S = 5
+
 
 def rolling_restart(hand: Hand) -> None:
     over = threading.Event()
+    hand.cluster.addresses.least_timeout_s = _PATIENCE_IN_A_ROLL_S
     hand.note("rolling")
     for user in (Commander, Commander, PatientSubmitter, PatientSubmitter):
         hand.crowd.repeat(user(hand.crowd).step, over)
@@ -21,6 +25,7 @@ def rolling_restart(hand: Hand) -> None:
         hand.expect_serving("a restarted server serves", server)
     hand.crowd.end(over)
     hand.note("rolled")
+    hand.cluster.addresses.least_timeout_s = 0
 
 
 def add_and_remove(hand: Hand) -> None:
@@ -36,6 +41,7 @@ def move_under_fire(hand: Hand) -> None:
     """A server is added and another removed at once, and servers die while the replicas move."""
     leaver, *stayers = hand.pick()
     joiner = hand.cluster.vacancy
+    hand.note("moving under fire")
     _add(hand, joiner)
     hand.expect_serving("a new server serves", joiner)
     with ThreadPoolExecutor() as background:
@@ -55,6 +61,7 @@ def move_under_fire(hand: Hand) -> None:
 def lost_for_good(hand: Hand) -> None:
     (lost,) = hand.pick(1)
     hand.kill(lost)
+    hand.note("forgot", servers=[lost])
     eventually(lambda: _state_of(hand, lost) == "unreachable", RECOVERY_S)
     hand.expect_success(_remove(hand, lost, "--lost"))
     _add(hand, hand.cluster.vacancy)
@@ -88,7 +95,6 @@ def _retire(hand: Hand, server: int) -> None:
     hand.cluster.servers[server].stop()
     hand.cluster.erase(server)
     hand.cluster.rename(server)
-    hand.note("forgot", servers=[server])
     hand.note("gone", servers=[server])
 
 

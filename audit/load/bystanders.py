@@ -9,6 +9,12 @@ from audit.record import BY_COMMAND, Call, Json
 
 _PATIENCE_S = 30
 _STATUS_BY_EXIT_CODE = {0: 200, 3: 503}
+_READS: list[tuple[str, Json | None]] = [
+    ("/v1/query/actions", {}),
+    ("/v1/query/fleet", {}),
+    ("/v1/query/group", {"name": "spot"}),
+    *((f"/v1/{what}", None) for what in ("pools", "queues", "tokens")),
+]
 
 
 class PatientSubmitter(Submitter):
@@ -33,7 +39,7 @@ class Commander(User):
 
 
 class KeyProber(User):
-    """Sends old, new and contested keys to every server at once, and then repeats each."""
+    """Sends reads and old, new and contested keys to every server at once, then repeats each."""
 
     @contextmanager
     def probing(self) -> Iterator[None]:
@@ -51,13 +57,17 @@ class KeyProber(User):
 
     def prepare(self) -> None:
         old_job, old_sweep, new_job, new_sweep = (self.mark() for _ in range(4))
-        self._requests = [self._jobs(old_job), self._sweep(old_sweep)]
+        self._requests: list[tuple[str, Json | None]] = [
+            self._jobs(old_job),
+            self._sweep(old_sweep),
+        ]
         self.insist(*self._requests[0])
         cancel = {"verb": "VERB_CANCEL", "selector": {"id": self.insist(*self._requests[1])["id"]}}
         self._requests += [
             *(self._jobs(key) for key in (old_job, new_job, new_job)),
             *(self._sweep(key) for key in (old_sweep, new_sweep, new_sweep)),
             ("/v1/actions", cancel | {"key": self.mark()}),
+            *_READS,
         ]
 
     def _jobs(self, key: str) -> tuple[str, Json]:
@@ -67,7 +77,7 @@ class KeyProber(User):
         job = self.job(self.mark() + "-{index}")
         return "/v1/sweeps", {"key": key, "job": job, "indexes": "1-20"}
 
-    def _send(self, path: str, request: Json, server: int) -> None:
+    def _send(self, path: str, request: Json | None, server: int) -> None:
         api = self.crowd.cluster.api(timeout_s=_PATIENCE_S)
         api.call(path, request, server)
         api.close()

@@ -1,4 +1,4 @@
-"""`squall worker` processes that run a checkpointing command, while they are killed and frozen."""
+"""`squall worker` processes that run jobs of several kinds, while they are killed and frozen."""
 
 import signal
 import time
@@ -7,23 +7,31 @@ from audit.api import FINAL, state_of
 from audit.load.crowd import Crowd
 from audit.load.users import User
 
-STEPS = 30
 STEADY_WORKER = "steady"
 REAL_WORKERS = {"kind": "real"}
 
 # A checkpoint is "EPOCH STEP". Each attempt writes down the step that it was given.
-_SCRIPT = f"""
+_SCRIPT = """
 step=0
 [ -e "$SQUALL_CHECKPOINT" ] && read -r writer step < "$SQUALL_CHECKPOINT"
 echo "$SQUALL_JOB_ID $SQUALL_EPOCH $step" >> "$STARTS"
-while [ "$step" -lt {STEPS} ]; do
+while [ "$step" -lt "$STEPS" ]; do
   sleep 0.2
   step=$((step + 1))
   echo "$SQUALL_EPOCH $step" > "$SQUALL_CHECKPOINT.new"
   mv "$SQUALL_CHECKPOINT.new" "$SQUALL_CHECKPOINT"
 done
 echo "$0 $SQUALL_EPOCH"
+[ "$SQUALL_EPOCH" -gt "$FAILS_UNTIL" ] || exit "$CODE"
 """
+
+# A job passes after many checkpoints, or it fails once or twice and has one retry.
+_KINDS = (
+    {"STEPS": "30", "FAILS_UNTIL": "0"},
+    {"STEPS": "30", "FAILS_UNTIL": "0"},
+    {"STEPS": "0", "FAILS_UNTIL": "1"},
+    {"STEPS": "0", "FAILS_UNTIL": "2"},
+)
 
 
 class RealFleet(User):
@@ -43,7 +51,8 @@ class RealFleet(User):
             job = {
                 "command": ["sh", "-c", _SCRIPT, self.mark()],
                 "require": REAL_WORKERS,
-                "env": {"STARTS": str(self._starts)},
+                "retries": 1,
+                "env": {"STARTS": str(self._starts), "CODE": "3"} | self.dice.choice(_KINDS),
             }
             self._unfinished += self.api.call("/v1/jobs", {"jobs": [job]}).reply.get("ids", [])
         for job_id in list(self._unfinished):

@@ -10,7 +10,10 @@ _MAX_PRIORITY = 5
 
 
 class Tenant(User):
-    """Each step makes a token, uses it at once, revokes it, and uses it again."""
+    """Each step makes a token, uses it at once, revokes it, and uses it again.
+
+    It makes both changes twice, as after a lost reply, and last repeats the making once more.
+    """
 
     def __init__(self, crowd: Crowd) -> None:
         super().__init__(crowd)
@@ -18,15 +21,17 @@ class Tenant(User):
 
     def step(self) -> None:
         own, foreign = self._waiting_job(_PREFIX + "ci"), self._waiting_job("release")
-        name = self.mark()
-        limits = {"role": "ROLE_USER", "queuePrefix": _PREFIX, "maxPriority": _MAX_PRIORITY}
+        limits: Json = {"role": "ROLE_USER", "queuePrefix": _PREFIX, "maxPriority": _MAX_PRIORITY}
         rights = self.dice.choice((limits, limits, {"role": "ROLE_READ_ONLY"}))
-        made = self.api.call("/v1/tokens", {"name": name} | rights)
-        if made.ok:
-            self._limited.token = Token(name, made.reply["secret"])
+        making = self.token_request(rights)
+        revoking = {"name": making["name"], "key": self.mark()}
+        self._limited.token = Token(making["name"], making["secret"])
+        for path, request in (("/v1/tokens", making), ("/v1/tokens/revoke", revoking)):
+            self.insist(path, request)
             self._try_all(own, foreign)
-            self.api.call("/v1/tokens/revoke", {"name": name})
-            self._try_all(own, foreign)
+            self.insist(path, request)
+        self.api.settle("/v1/tokens", making)
+        self._limited.call(f"/v1/jobs/{own}")
         for job_id in (own, foreign):
             self.insist(f"/v1/jobs/{job_id}")
             self.insist(f"/v1/jobs/{job_id}/cancel", {})

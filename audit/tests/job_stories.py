@@ -29,10 +29,36 @@ def turned_away() -> Story:
     return held().checkpoint(1, 1, "one", 429)
 
 
-def lost_at(second: int) -> Story:
+def lost_at(second: int, lease_s: int = 30, slow: bool = False) -> Story:
     shown = [attempts("lost")[0] | {"endedMs": str(1000 * second)}]
-    story = Story().note("run", unix_s=0, lease_s=5).submit().grant(1).wait(second)
-    return story.cancel(view("cancelled", 1, attempts=shown))
+    job = view("cancelled", 1, attempts=shown)
+    return begun(lease_s, slow).submit().grant(1).wait(second).cancel(job).census(job)
+
+
+def begun(lease_s: int, slow: bool) -> Story:
+    return Story().note("run", unix_s=0, lease_s=lease_s).note("fault", slows=slow)
+
+
+def ran(*endings: str | int, fails_until: int = 0, story: Story | None = None) -> Story:
+    """A job with one retry, whose every attempt a real worker began."""
+    env = {"CODE": "3", "FAILS_UNTIL": str(fails_until)}
+    story = (story or Story()).submit(job=spec(require={"kind": "real"}, retries=1, env=env))
+    job = ended(*endings, output=f"first {len(endings)}\n")
+    for attempt in job["attempts"]:
+        attempt["endedMs"] = "1000"
+        story.note("start", job=JOB, epoch=attempt["epoch"], step=0)
+    return story.census(job | {"flaky": 3 in endings and endings[-1] == 0})
+
+
+def lost_by_the_unharmed(lease_s: int, slow: bool = False) -> Story:
+    story = ran("lost", 0, story=begun(lease_s, slow))
+    story.record.calls[-1].reply["jobs"][0]["attempts"][0]["worker"] = "steady"
+    return story
+
+
+def without_attempt(story: Story, place: int) -> Story:
+    del story.record.calls[-1].reply["jobs"][0]["attempts"][place]
+    return story
 
 
 def stuttered(story: Story, pauses: int) -> Story:
@@ -44,10 +70,9 @@ def stuttered(story: Story, pauses: int) -> Story:
     return story
 
 
-def skipped(rebooted: bool = True, attempt: int = 1) -> Story:
-    story = (
-        queued().note("forgot" if rebooted else "waking", servers=[0]).grant(5000, attempt=attempt)
-    )
+def skipped(rebooted: bool = True, attempt: int = 1, story: Story | None = None) -> Story:
+    story = story or queued().note("forgot" if rebooted else "waking", servers=[0])
+    story.grant(5000, attempt=attempt)
     shown = [attempts("cancelled")[0] | {"epoch": 5000}]
     job = view("cancelled", 5000, attempts=shown)
     return story.cancel(job).census(job)
@@ -57,7 +82,6 @@ def sweep(story: Story, **counts: int) -> Story:
     return story.call("/v1/sweeps/s1", None, 200, total=3, **counts)
 
 
-LOST_ATTEMPT = {"epoch": 1, "worker": "steady", "outcome": "OUTCOME_LOST"}
 TWO_JOBS = {"jobs": [spec(), spec("second")]}
 OTHER = spec("second")
 
@@ -140,8 +164,19 @@ PLANTED: dict[str, dict[str, Story]] = {
         .grant(2, 1, "other"),
     },
     "attempts": {
+        "a job that came long after a reboot skips": skipped(
+            story=Story().note("forgot", servers=[0]).wait(1).note("fault").wait(11).submit()
+        ),
+        "an epoch skips after a clean removal": skipped(story=queued().note("gone", servers=[0])),
+        "a real worker's attempt is left out": without_attempt(ran("lost", 0), 0),
+        "a real worker's success is dropped": ran(0, 0),
+        "a real command fails that cannot": ran(3, 0),
         "an epoch skips after a restart": skipped(rebooted=False),
         "an attempt is left out": skipped(attempt=2),
+    },
+    "retries": {
+        "a real job fails with a retry left": ran(3, fails_until=2),
+        "a real job is tried too often": ran(3, 3, 0, fails_until=2),
     },
     "resumption": {
         "one that was turned away is resumed from": turned_away().wait(6).grant(2, 1, "one"),
@@ -160,10 +195,9 @@ PLANTED: dict[str, dict[str, Story]] = {
         .note("start", job=JOB, epoch=1, step=0),
     },
     "calm-workers": {
-        "a healthy worker loses a lease": queued()
-        .note("run", lease_s=30)
-        .note("start", job=JOB, epoch=1, step=0)
-        .read(view("queued", 1, attempts=[LOST_ATTEMPT]))
+        "a healthy worker loses a lease": lost_by_the_unharmed(30),
+        "slow servers do not excuse it": lost_by_the_unharmed(30, slow=True),
+        "it loses a short one": lost_by_the_unharmed(5),
     },
     "full-term": {
         "it ends early": held().wait(4).read(view("queued", 1)),
@@ -173,6 +207,8 @@ PLANTED: dict[str, dict[str, Story]] = {
     "requeue": {
         "an orphan is stuck": held().wait(61).read(view("running", 1)),
         "only its attempt shows it": lost_at(61),
+        "a short lease runs three times too long": lost_at(16, lease_s=5),
+        "on slow servers it is over 30 s late": lost_at(36, lease_s=5, slow=True),
         "a server's pauses do not excuse it": stuttered(lost_at(71), 5),
     },
     "checkpoint-reads": {
@@ -187,6 +223,8 @@ PLANTED: dict[str, dict[str, Story]] = {
         "a 500": Story().submit(500),
         "a good token gets 401": Story().submit(401),
         "a 429 has no hint": Story().submit(429),
+        "a token's repeat is told that it exists": Story().call("/v1/tokens", {"name": "ci"}, 409),
+        "a revoke's repeat finds no token": Story().call("/v1/tokens/revoke", {"name": "ci"}, 404),
     },
     "outcomes": {"no recovery": Story().note("outcome", what="all recover", met=False, detail="")},
     "finished": {
@@ -196,9 +234,10 @@ PLANTED: dict[str, dict[str, Story]] = {
 }
 
 LAWFUL: dict[str, Story] = {
-    "a server's pauses do not count": stuttered(lost_at(71), 6).census(
-        view("cancelled", 1, attempts=attempts("lost"))
-    ),
+    "a server's pauses do not count": stuttered(lost_at(71), 6),
+    "slow servers requeue a short lease late": lost_at(34, lease_s=5, slow=True),
+    "slow servers cost a healthy worker a short lease": lost_by_the_unharmed(5, slow=True),
+    "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
     "an epoch skips after a reboot": skipped(),
     "a zombie is refused": moved()
     .renew(1, lost=True)

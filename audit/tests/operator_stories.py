@@ -39,9 +39,13 @@ def dwindled(shape: str, early: list[int], seconds: float, *late: int) -> Story:
     return story.note("away", servers=late).note("stopped", servers=late).wait(1)
 
 
-def starved(status: int) -> Story:
-    story = Story().wait(2).call("/healthz", None, status).wait(22)
-    return story.note("starved", server=0, listening=0)
+def starved(*statuses: int) -> Story:
+    """Each server gives these answers."""
+    story = Story().wait(2)
+    for status in statuses:
+        for _ in range(3):
+            story.call("/healthz", None, status)
+    return story.wait(22).note("starved", server=0, listening=0)
 
 
 def roll(status: int, restarting: int = 2, message: str = "") -> Story:
@@ -63,7 +67,15 @@ PLANTED: dict[str, dict[str, Story]] = {
         "a reader submits": minted(Story(), role="ROLE_READ_ONLY").submit(job=spec(queue="team-x")),
         "its own queue is refused": minted(Story()).submit(403, job=spec(queue="team-x")),
     },
+    "token-repeats": {
+        "a repeat gets another secret": Story().call(
+            "/v1/tokens", TEAM | {"secret": "drawn"}, secret="other"
+        ),
+    },
     "revocation": {
+        "a late repeat brings it back": minted(revoked(queued()).by("admin")).read(
+            view("queued", 0)
+        ),
         "a new token is not known": minted(Story()).submit(401),
         "a revoked one works": revoked(queued()).read(view("queued", 0)),
     },
@@ -86,19 +98,32 @@ PLANTED: dict[str, dict[str, Story]] = {
         .note("cut off", servers=[0])
         .wait(1)
         .submit(),
+        **{
+            f"one of three answers {path}": without("three", 1, 2).call(path, None)
+            for path in ("/v1/pools", "/v1/queues", "/v1/tokens", "/v1/query/fleet")
+        },
+        "one of three counts jobs": without("three", 1, 2).call("/v1/query/count", {}),
+        "one of three grants a lease": without("three", 1, 2).grant(1),
         "one of four calls a key taken": without("four-tls", 1, 2, 3).submit(409),
         "two of five accept, with two long away": dwindled("five", [3, 4], 40, 2).submit(),
         "one of three accepts, with one long away": dwindled("three", [2], 40, 1).submit(),
     },
     "deadlines": {"a late restart": Story().note("timed", what="it serves", took_s=11, limit_s=10)},
-    "starved-start": {"it listens and does not answer": starved(NO_ANSWER)},
+    "starved-start": {
+        "it listens and does not answer": starved(NO_ANSWER),
+        "it answers four calls in five": starved(NO_ANSWER, 503, 503, 503, 503),
+    },
     "overload": {
         "a flood gets no answer": Story()
         .note("flood", queue="q")
-        .submit(NO_ANSWER, job=spec(queue="q"))
+        .submit(NO_ANSWER, job=spec(queue="q")),
+        "a 503 refuses it with no hint": Story()
+        .note("flood", queue="q")
+        .call("/v1/jobs", {"jobs": [spec(queue="q")]}, 503, message="This call was not saved."),
     },
     "rolling-restart": {
         "another server says 503": roll(503),
+        "another server does not answer in time": roll(NO_ANSWER, message="timed out"),
         "another server hangs up": roll(NO_ANSWER, message="ConnectionResetError"),
     },
 }
@@ -111,6 +136,10 @@ LAWFUL: dict[str, Story] = {
     .by("admin")
     .census(view("cancelled", 0, submittedBy="ci")),
     "a revoked token is refused": revoked(Story()).submit(401).by("admin").census(),
+    "so is a late repeat of its making": revoked(Story())
+    .by("admin")
+    .call("/v1/tokens", TEAM, 409)
+    .census(),
     "a repeated cancel is on record once": cancelled().note("actions", actions=[entry()]),
     "three of five go on": without("five", 3, 4)
     .submit()
