@@ -130,4 +130,37 @@ class ExportTest {
     assertThat(desk.run(report).err()).contains("jobs of s4qo, but not that sweep");
     assertThat(desk.run(report).out()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"record.jsonl", "record.jsonl.gz"})
+  void aRepeatAfterTheDeleteLeavesTheRecord(String name) throws IOException {
+    Path record = dir.resolve(name);
+    assertThat(export("--queue q", record).exitCode()).isZero();
+    cluster.addSweep("s7wg", "", job(1, JOB_STATE_SUCCEEDED));
+    assertThat(export("--queue q", record).exitCode()).isZero();
+    byte[] whole = Files.readAllBytes(record);
+
+    for (String sweep : new String[] {"s7wg", "s4qo"}) {
+      cluster.deleteSweep(sweep);
+      Desk.Run run = export("--queue q", record);
+
+      assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+      assertThat(run.err()).contains("no longer has, such as s");
+      assertThat(record).hasBinaryContent(whole);
+    }
+    cluster.addSweep("s9aa", "", job(1, JOB_STATE_SUCCEEDED));
+    assertThat(export("s9aa", record).exitCode()).isZero();
+  }
+
+  @Test
+  void theRecordOfAJobOutsideSweepsIsLeftToo() {
+    var _ = cluster.addJob("j1-0");
+    Runnable delete = cluster.addJob("j2-0");
+    assertThat(export("", file).exitCode()).isZero();
+    assertThat(export("", file).exitCode()).isZero();
+    delete.run();
+
+    assertThat(export("", file).err()).contains("no longer has, such as j2-0");
+    assertThat(file).content().contains("j2-0");
+  }
 }

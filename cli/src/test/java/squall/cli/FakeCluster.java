@@ -33,6 +33,8 @@ import squall.api.File;
 import squall.api.Files;
 import squall.api.FollowReply;
 import squall.api.FollowRequest;
+import squall.api.GetJobsReply;
+import squall.api.GetJobsRequest;
 import squall.api.GetSweepRequest;
 import squall.api.Ids;
 import squall.api.Job;
@@ -125,6 +127,13 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   public void replace(String sweep, Job.Builder job) {
     job.setId(Ids.ofSweepJob(sweep, job.getIndex()));
     jobs.replaceAll(old -> old.getId().equals(job.getId()) ? job.build() : old);
+  }
+
+  /** Adds a job that is in no sweep. Running the result deletes it. */
+  public Runnable addJob(String id) {
+    Job job = Job.newBuilder().setId(id).setState(JobState.JOB_STATE_SUCCEEDED).build();
+    jobs.add(job);
+    return () -> jobs.remove(job);
   }
 
   public void deleteSweep(String id) {
@@ -222,6 +231,16 @@ public final class FakeCluster extends JobsGrpc.JobsImplBase implements AutoClos
   @Override
   public void getJob(JobRequest request, StreamObserver<Job> to) {
     answer(request, to, () -> select(request.getId()).getFirst());
+  }
+
+  @Override
+  public void getJobs(GetJobsRequest request, StreamObserver<GetJobsReply> to) {
+    GetJobsReply.Builder reply = GetJobsReply.newBuilder();
+    for (String id : request.getIdsList()) {
+      Job absent = Job.newBuilder().setId(id).build();
+      reply.addJobs(jobs.stream().filter(job -> job.getId().equals(id)).findAny().orElse(absent));
+    }
+    answer(request, to, reply::build);
   }
 
   @Override

@@ -49,6 +49,7 @@ final class Export {
   private final SquallClient client;
   private final JsonGenerator json;
   private final Set<String> digestsWritten = new HashSet<>();
+  private final Set<String> sweepsWritten = new HashSet<>();
   private long jobs;
   private long unfinished;
 
@@ -63,13 +64,13 @@ final class Export {
   /**
    * The jobs that were written, and those that had not ended, even if their state kept them out.
    */
-  record Totals(long jobs, long unfinished) {}
+  record Totals(long jobs, long unfinished, Set<String> sweeps) {}
 
   Totals write(Selector selector) throws IOException {
     line("export", _ -> header(selector));
     if (Ids.isSweep(selector.getId())) {
       for (Sweep sweep : family(selector.getId())) {
-        line("sweep", sweep);
+        writeSweep(sweep);
         writeJobs(selector.toBuilder().setId(sweep.getId()).build());
         writeActions(Selectors.of(sweep.getId()));
       }
@@ -78,7 +79,7 @@ final class Export {
         writeSweepsAndJobs(selector);
       } else {
         if (client.job(selector.getId()).hasIndex()) {
-          line("sweep", sweep(Ids.sweepOf(selector.getId())));
+          writeSweep(sweep(Ids.sweepOf(selector.getId())));
         }
         writeJobs(selector);
       }
@@ -86,7 +87,7 @@ final class Export {
     }
     line("end", _ -> totals());
     json.flush();
-    return new Totals(jobs, Math.max(unfinished, unfinishedInAnyState));
+    return new Totals(jobs, Math.max(unfinished, unfinishedInAnyState), sweepsWritten);
   }
 
   /** A sweep and all that descend from it, each after its parent, and otherwise oldest first. */
@@ -129,7 +130,7 @@ final class Export {
   private void writeSweepsAndJobs(Selector selector) throws IOException {
     Map<String, Integer> unwritten = new HashMap<>();
     for (Sweep sweep : sweeps(selector.getQueue(), true)) {
-      line("sweep", sweep);
+      writeSweep(sweep);
       unwritten.put(sweep.getId(), sweep.getTotal());
     }
     for (Job job : list(selector)) {
@@ -173,6 +174,11 @@ final class Export {
       unfinishedInAnyState += all.getQueued() + all.getRunning();
     }
     return client.list(selector);
+  }
+
+  private void writeSweep(Sweep sweep) throws IOException {
+    line("sweep", sweep);
+    sweepsWritten.add(sweep.getId());
   }
 
   private void writeJobs(Selector selector) throws IOException {

@@ -95,6 +95,10 @@ final class ExportCommand extends ClientCommand {
       try (OutputStream out = open(draft, given.toString().endsWith(".gz"))) {
         totals = new Export(client, out).write(selector);
       }
+      // After the listing: a job that is still there was not missed by it.
+      if (before.isPresent()) {
+        checkNothingIsLost(new EarlierExport(client, selector, totals.sweeps()), given);
+      }
       // A quicker export may have results that this one lacks, of jobs that are deleted by now.
       Optional<Version> now = Version.of(file);
       if (now.isPresent() && !now.equals(before)) {
@@ -105,6 +109,16 @@ final class ExportCommand extends ClientCommand {
       return totals;
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  private static void checkNothingIsLost(EarlierExport earlier, Path file) throws IOException {
+    Optional<String> deleted = earlier.findDeleted(file);
+    if (deleted.isPresent()) {
+      throw CliException.usage(
+          "%s is the record of jobs that the cluster no longer has, such as %s, and is left as it"
+              + " is. Name another file, or move this one away.",
+          file, deleted.get());
     }
   }
 
