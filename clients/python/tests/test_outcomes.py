@@ -56,6 +56,12 @@ class OutcomesTest(unittest.TestCase):
                 with self.assertRaises(error):
                     client.call("/v1/actions", DELETE)
 
+    def test_nothing_to_rerun_does_not_hold_for_an_attempt_that_comes_later(self) -> None:
+        with scripted(in_turn(503, 400, 400)) as url, Client(url, "token") as client:
+            for error in (squall.UnavailableError, squall.InvalidError):
+                with self.assertRaises(error):
+                    client.rerun("s1")
+
     def test_an_attempt_that_succeeds_after_another_was_refused_gives_the_answer(self) -> None:
         arrivals, refused = itertools.count(), threading.Event()
 

@@ -43,6 +43,7 @@ def holds_for_every_attempt(path: str, is_post: bool, status: int) -> bool:
     """Whether a refusal shows that no other attempt at the call changes anything either.
 
     Bad input and missing rights are refused at any time, and a job that is gone does not return.
+    But a rerun that finds nothing to do may find something later.
     """
     route = urlsplit(path).path
     if not is_post or _READS_BY_POST.fullmatch(route):
@@ -51,4 +52,6 @@ def holds_for_every_attempt(path: str, is_post: bool, status: int) -> bool:
         return bool(_ON_JOBS.fullmatch(route))
     if status == HTTPStatus.CONFLICT:
         return route in _CONFLICT_ONLY_BY_KEY
+    if status == HTTPStatus.BAD_REQUEST:
+        return route != "/v1/reruns"
     return status != HTTPStatus.UNAUTHORIZED

@@ -66,14 +66,16 @@ final class Failures {
 
   /**
    * Whether a refusal shows that no other attempt at the call changes anything either. Bad input
-   * and missing rights are refused at any time, and a job that is gone does not return.
+   * and missing rights are refused at any time, and a job that is gone does not return. But a rerun
+   * that finds nothing to do may find something later.
    */
   static boolean holdsForEveryAttempt(MethodDescriptor<?, ?> method, SquallException refusal) {
     String name = String.valueOf(method.getBareMethodName());
     return Methods.isRead(method)
         || ADMINS_READS.contains(name)
         || switch (refusal.code()) {
-          case INVALID_ARGUMENT, PERMISSION_DENIED -> true;
+          case PERMISSION_DENIED -> true;
+          case INVALID_ARGUMENT -> !name.equals("Rerun");
           case NOT_FOUND -> ON_JOBS.contains(name);
           case FAILED_PRECONDITION -> CONFLICT_ONLY_BY_KEY.contains(name);
           default -> false;

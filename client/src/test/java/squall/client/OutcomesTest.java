@@ -26,6 +26,7 @@ import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.Pool;
 import squall.api.Queue;
+import squall.api.RerunRequest;
 import squall.api.SetFleetRequest;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
@@ -196,5 +197,16 @@ class OutcomesTest {
                 first.received(SetPoolRequest.class).get(0).getKey()))
         .doesNotContain("")
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void nothingToRerunDoesNotHoldForAnAttemptThatComesLater() {
+    first.on(JobsGrpc.getRerunMethod(), failing(Status.UNAVAILABLE));
+    second.on(JobsGrpc.getRerunMethod(), failing(Status.INVALID_ARGUMENT));
+    RerunRequest rerun = RerunRequest.getDefaultInstance();
+    try (SquallClient client = client(IN_ORDER, first.url(), second.url())) {
+      assertThat(codeOf(() -> client.call(JobsGrpc.getRerunMethod(), rerun)))
+          .isEqualTo(Status.Code.UNAVAILABLE);
+    }
   }
 }
