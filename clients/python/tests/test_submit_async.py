@@ -1,5 +1,6 @@
 """Jobs that share calls."""
 
+import sys
 import threading
 import unittest
 from concurrent.futures import Future
@@ -38,6 +39,23 @@ class SubmitAsyncTest(unittest.TestCase):
             self.assertTrue(all_submitted.wait(60))
             client.close()
         self.assertEqual([future.result(0) for future in follow_ups], ["default"] * 3)
+
+    def test_a_callback_that_exits_stops_no_other_job(self) -> None:
+        watched = threading.Event()
+
+        def saves_once_watched(path: str, request: Json) -> tuple[int, Json]:
+            watched.wait(60)
+            return saves_all(path, request)
+
+        with scripted(saves_once_watched) as url, self.assertLogs("squall") as log:
+            client = Client(url, "token")
+            futures = [client.submit_async(JOB) for _ in range(50)]
+            for future in futures:
+                future.add_done_callback(lambda _: sys.exit("refused"))
+            watched.set()
+            self.assertEqual([future.result(30) for future in futures], ["default"] * 50)
+            client.close()
+        self.assertIn("SystemExit: refused", log.output[0])
 
     def test_jobs_are_sent_though_no_thread_can_start(self) -> None:
         start = threading.Thread.start

@@ -1,10 +1,11 @@
 """Lets jobs that are submitted one by one share calls."""
 
+import logging
 import threading
 from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import Future
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from . import _forks
 from .errors import DeniedError, InvalidError, NotFoundError
@@ -14,6 +15,8 @@ _CALLS_FOR_A_QUEUE = 4
 _JOBS_IN_CALL = 1_000
 _BYTES_IN_CALL = 1 << 20
 _JOBS_WAITING = 20_000
+
+_Outcome = TypeVar("_Outcome")
 
 
 class _Waiting(NamedTuple):
@@ -135,7 +138,15 @@ class Batcher:
                 self._deliver(batch[len(batch) // 2 :])
             else:
                 for waiting in batch:
-                    waiting.future.set_exception(error)
+                    _outlast(waiting.future.set_exception, error)
         else:
             for waiting, job_id in zip(batch, ids, strict=True):
-                waiting.future.set_result(job_id)
+                _outlast(waiting.future.set_result, job_id)
+
+
+def _outlast(settle: Callable[[_Outcome], None], outcome: _Outcome) -> None:
+    """A future lets a callback's SystemExit through, which would end the sender and strand jobs."""
+    try:
+        settle(outcome)
+    except BaseException:
+        logging.getLogger("squall").exception("A callback cannot end the program from its thread.")
