@@ -83,4 +83,20 @@ class ReproduceTest {
     assertThat(reproduce(spec, "REPRODUCE").exitCode()).isEqualTo(ExitCode.USAGE);
     assertThat(reproduce(spec, "SIGNING_KEY=k REPRODUCE").exitCode()).isZero();
   }
+
+  @Test
+  void aJobThatCannotStartIsNotSkipped() throws Exception {
+    Path plain = Files.writeString(dir.resolve("plain"), "true");
+    Path orphan = Files.writeString(dir.resolve("orphan"), "#!/no/such/shell\n");
+    assertThat(orphan.toFile().setExecutable(true)).isTrue();
+    List<Integer> codes = List.of(1, 2, 126, 127);
+
+    for (String program : List.of("no-such-program", plain.toString(), orphan.toString())) {
+      JobSpec.Builder spec = JobSpec.newBuilder().addCommand(program).addAllSkipOn(codes);
+      assertThat(reproduce(spec, "REPRODUCE").exitCode()).as(program).isOne();
+    }
+    JobSpec.Builder starts = script("exit 127").addAllSkipOn(codes);
+    assertThat(reproduce(starts, "REPRODUCE").exitCode()).isZero();
+    assertThat(reproduce(starts.setCwd("/no/such/share"), "REPRODUCE").exitCode()).isOne();
+  }
 }

@@ -1,5 +1,10 @@
 package squall.cli.inspect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import squall.api.Columns;
 import squall.api.CountedThings;
 import squall.api.Job;
@@ -30,6 +37,11 @@ final class DeskScript {
       done\
       """;
 
+  /** The exit codes of env for a program that it cannot start. */
+  private static final List<Integer> CANNOT_START = List.of(126, 127);
+
+  private static final Pattern INTERPRETER = Pattern.compile("#![ \\t]*([^ \\t\\n\\x00]+)");
+
   private DeskScript() {}
 
   static String of(Job job) {
@@ -52,6 +64,7 @@ final class DeskScript {
     }
     script.add("cd ./work" + (spec.getCwd().isEmpty() ? "" : "; cd " + Text.shell(spec.getCwd())));
     return script
+        .add(": >\"$desk/prepared\"")
         .add("exec " + withVariables(variables(job), spec.getCommandList()) + " </dev/null")
         .toString();
   }
@@ -67,9 +80,32 @@ final class DeskScript {
     return needs;
   }
 
-  /** Whether a run in this folder got as far as the job's command. */
-  static boolean isSetUp(JobSpec spec, Path desk) {
-    return spec.getSetupScript().isEmpty() || Files.exists(desk.resolve("setup.done"));
+  /** Whether the first run in this folder ended with the job's exit code, and not the script's. */
+  static boolean hasStarted(JobSpec spec, Path desk, int exitCode, String ownPath) {
+    Path cwd = desk.resolve("work").resolve(spec.getCwd());
+    String program = spec.getCommand(0);
+    String folders = program.contains("/") ? "" : spec.getEnvOrDefault("PATH", ownPath);
+    return Files.exists(desk.resolve("prepared"))
+        && (!CANNOT_START.contains(exitCode)
+            || Splitter.on(':')
+                .splitToStream(folders)
+                .anyMatch(folder -> canStart(cwd.resolve(folder).resolve(program), cwd)));
+  }
+
+  private static boolean canStart(Path program, Path cwd) {
+    if (!isProgram(program)) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(program)) {
+      Matcher interpreter = INTERPRETER.matcher(new String(in.readNBytes(256), UTF_8));
+      return !interpreter.lookingAt() || isProgram(cwd.resolve(interpreter.group(1)));
+    } catch (IOException _) {
+      return true; // A binary need not be readable.
+    }
+  }
+
+  private static boolean isProgram(Path file) {
+    return Files.isRegularFile(file) && Files.isExecutable(file);
   }
 
   private static String require(String variable, String otherwise) {

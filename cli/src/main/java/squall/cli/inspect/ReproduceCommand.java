@@ -73,7 +73,10 @@ final class ReproduceCommand extends ClientCommand {
     // The launcher's own variables, such as the value of --token, are not the job's.
     shell.environment().keySet().retainAll(terminal.environment().keySet());
     int exitCode = shell.start().waitFor();
-    boolean skipped = spec.getSkipOnList().contains(exitCode) && DeskScript.isSetUp(spec, desk);
+    boolean skipped =
+        spec.getSkipOnList().contains(exitCode)
+            && DeskScript.hasStarted(
+                spec, desk, exitCode, terminal.variable("PATH").orElse("/bin:/usr/bin"));
     terminal.note(
         "Here: exit code %d%s. On the cluster: %s."
             .formatted(exitCode, skipped ? " (skipped)" : "", JobText.state(job)));
