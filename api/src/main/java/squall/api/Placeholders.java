@@ -2,6 +2,7 @@ package squall.api;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ public final class Placeholders {
 
   private static final Pattern AFTER_DOLLAR = Pattern.compile("\\$\\{([^{}]+)}");
 
+  private static final Pattern INDEX_IN_ANY_CASE = Pattern.compile("(?i)(?<![$%])\\{(index)}");
+
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{?(\\w+)");
 
   private Placeholders() {}
@@ -29,8 +32,10 @@ public final class Placeholders {
    * if a shell's variable would be taken for one.
    */
   public static void check(JobSpec job, List<String> columns) {
-    job.getCommandList().forEach(text -> refuseShellVariable(text, columns));
-    job.getEnvMap().values().forEach(text -> refuseShellVariable(text, columns));
+    for (String text : Iterables.concat(job.getCommandList(), job.getEnvMap().values())) {
+      refuseShellVariable(text, columns);
+      checkIndexIsInLowerCase(text, columns);
+    }
     refuse("the job's name", job.getName(), columns);
     refuse("the queue's name", job.getQueue(), columns);
     refuse("the working folder", job.getCwd(), columns);
@@ -84,6 +89,18 @@ public final class Placeholders {
                     + " value. For that value write \"$%s\", and give a variable of your own"
                     + " another name.")
                 .formatted(name, name, variable(name)));
+      }
+    }
+  }
+
+  /** A column is replaced in any letter case, so users expect that of the index. */
+  private static void checkIndexIsInLowerCase(String text, List<String> columns) {
+    for (Matcher braces = INDEX_IN_ANY_CASE.matcher(text); braces.find(); ) {
+      String name = braces.group(1);
+      if (!name.equals(Columns.INDEX) && columns.stream().noneMatch(name::equalsIgnoreCase)) {
+        throw new IllegalArgumentException(
+            "{%s} is not replaced. Write {index}, or give a variable of your own another name."
+                .formatted(name));
       }
     }
   }

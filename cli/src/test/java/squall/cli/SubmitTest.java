@@ -6,6 +6,7 @@ import static squall.cli.FakeCluster.job;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,12 @@ class SubmitTest {
           --array 1-500,250 -- true           | does not mark thousands
           --array 1-1,500 -- true             | does not mark thousands
           --product n=1..2,000 -- true        | does not mark thousands
+          --product x=-2..2 -- true           | looks like a range
+          --product x=1..10:2 -- true         | looks like a range
+          --product x=a,0.1..0.5 -- true      | looks like a range
+          --product x={1..9..2} -- true       | looks like a range
+          --product x=a..f -- true            | looks like a range
+          --product x=1-100 -- true           | looks like a range
           --array 1-2 -- sim {INDEX}          | Write {index}
           --product test=a -- sim ${test}     | SQUALL_PARAM_TEST
           --file= -- true                     | variable unset
@@ -178,5 +185,13 @@ class SubmitTest {
     assertThat(desk.run("submit", "--", "sh", "-c", "cat ./pom.xml").err())
         .contains("--file pom.xml");
     assertThat(desk.run("submit", "--file", "pom.xml", "--", "cat", "./pom.xml").err()).isEmpty();
+  }
+
+  @Test
+  void valuesThatOnlyResembleRangesAreKept() {
+    for (String values : List.of("v1.0..v1.1", "../a", "2027-01", "1-2,1-3", "-2,-1")) {
+      Desk.Run run = desk.run("submit", "--dry-run", "--product", "x=" + values, "--", "t", "{x}");
+      assertThat(run.out()).contains(values.substring(values.indexOf(',') + 1));
+    }
   }
 }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 import squall.api.Columns;
 import squall.api.Selector;
 import squall.cli.CliException;
+import squall.core.model.IndexRanges;
 
 /** The options that narrow every command that reads or acts. */
 public final class Filter {
@@ -54,7 +55,7 @@ public final class Filter {
       int colon = id.indexOf(':');
       selector.setId(id.substring(0, colon)).setIndexes(id.substring(colon + 1));
     }
-    Ranges.checkCommas(selector.getIndexes());
+    IndexRanges.checkCommas(selector.getIndexes());
     List<String> conditions = new ArrayList<>();
     for (String condition : where.stream().map(Filter::lowerKey).toList()) {
       Matcher not = UNEQUAL.matcher(condition);

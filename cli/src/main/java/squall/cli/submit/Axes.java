@@ -17,11 +17,19 @@ import squall.cli.Terminal;
 import squall.cli.rows.RowFileOptions;
 import squall.cli.rows.ValueList;
 import squall.cli.select.Pairs;
-import squall.cli.select.Ranges;
+import squall.core.model.IndexRanges;
 
 /** The values of --product: a list with commas, whole numbers such as 1..100, or @FILE. */
 final class Axes {
   private static final Pattern NUMBERS = Pattern.compile("(\\d{1,18})\\.\\.(\\d{1,18})");
+
+  private static final Pattern OTHER_RANGE =
+      Pattern.compile(
+          "\\{?(?:[-+]?\\d[\\d._e]* *\\.\\.[.=<]? *[-+]?\\d[-+\\d._e:"
+              + " ]*|[a-zA-Z]\\.\\.[a-zA-Z])}?");
+
+  /** As for --array. Beside other values it is more likely a name, such as a USB port's. */
+  private static final Pattern INDEXES = Pattern.compile("(\\d{1,18})-(\\d{1,18})(:\\d+)?");
 
   /** A product travels in one request, and every partition stores it. */
   private static final int VALUES = 100_000;
@@ -51,12 +59,19 @@ final class Axes {
 
   private static List<String> values(String name, String text) {
     if (NUMBERS.matcher(text).find()) {
-      Ranges.checkCommas(text);
+      IndexRanges.checkCommas(text);
     }
     List<String> values = new ArrayList<>();
     for (String item : Splitter.on(',').trimResults().split(text)) {
       Matcher numbers = NUMBERS.matcher(item);
       if (!numbers.matches()) {
+        if (OTHER_RANGE.matcher(item).matches() || risesLikeIndexes(text)) {
+          throw CliException.usage(
+              "--product %s: '%s' looks like a range, but those are of whole numbers from 0 up,"
+                  + " with no step, such as 1..100. List the values with commas, or in @FILE, where"
+                  + " each line is taken as it is.",
+              name, item);
+        }
         values.add(item);
         continue;
       }
@@ -73,5 +88,10 @@ final class Axes {
           .forEach(number -> values.add(Strings.padStart(Long.toString(number), width, '0')));
     }
     return values;
+  }
+
+  private static boolean risesLikeIndexes(String text) {
+    Matcher range = INDEXES.matcher(text.strip());
+    return range.matches() && Long.parseLong(range.group(1)) < Long.parseLong(range.group(2));
   }
 }

@@ -23,7 +23,6 @@ import squall.cli.CliException;
 import squall.cli.ConnectionOptions;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
-import squall.cli.rows.Mentions;
 import squall.client.SquallClient;
 
 @Command(
@@ -95,7 +94,6 @@ final class SubmitCommand implements Callable<Integer> {
             terminal, spec, job.columns(), Files.newBuilder().addAllFiles(shipped).build())) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());
-        checkIndexIsInLowerCase(plan);
       }
       Advice.local(plan, shipped).forEach(terminal::warn);
       if (dryRun) {
@@ -105,19 +103,6 @@ final class SubmitCommand implements Callable<Integer> {
       }
       try (SquallClient client = connection.connect()) {
         return submit(client, plan);
-      }
-    }
-  }
-
-  /** A column is replaced in any letter case, so users expect that of the index. */
-  private static void checkIndexIsInLowerCase(Plan plan) {
-    for (String name : Mentions.likelyColumns(plan.job()).toList()) {
-      if (name.equalsIgnoreCase("index")
-          && !name.equals("index")
-          && plan.columns().stream().noneMatch(name::equalsIgnoreCase)) {
-        throw CliException.usage(
-            "{%s} is not replaced. Write {index}, or give a variable of your own another name.",
-            name);
       }
     }
   }

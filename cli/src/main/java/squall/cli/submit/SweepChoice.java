@@ -23,8 +23,8 @@ import squall.cli.Terminal;
 import squall.cli.rows.Mentions;
 import squall.cli.rows.RowFile;
 import squall.cli.rows.RowFileOptions;
-import squall.cli.select.Ranges;
 import squall.client.Rows;
+import squall.core.model.IndexRanges;
 
 /** The options of submit that make a sweep. */
 final class SweepChoice {
@@ -128,7 +128,7 @@ final class SweepChoice {
           request.setJob(withExactColumn(job, rows.columns())).build(), rows, estimates);
     }
     if (array != null) {
-      Ranges.checkCommas(array);
+      IndexRanges.checkCommas(array);
       Plan.Array all = new Plan.Array(request.clone().setIndexes(array).build());
       return estimates.areGiven()
           ? new Plan.Table(request.build(), rowsFor(all.indexes()), estimates)

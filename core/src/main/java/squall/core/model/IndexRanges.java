@@ -18,6 +18,12 @@ public final class IndexRanges {
   private static final Pattern RANGE =
       Pattern.compile("(\\d{1,18})(?: *- *(\\d{1,18})(?: *: *(\\d{1,18}))?)?");
 
+  /** A number that may go on after a comma, and the start of the range that it ends, if any. */
+  private static final Pattern THOUSANDS =
+      Pattern.compile(
+          "(?<![^,: ])(?:([0-9]{1,18}) *(?:-|\\.\\.)"
+              + " *)?([1-9][0-9]{0,2})(?=,([0-9]{3})(?![0-9])(-)?)");
+
   /** Ranges with a step are expanded by every partition. */
   private static final int MAX_STEPPED = 10_000_000;
 
@@ -41,10 +47,11 @@ public final class IndexRanges {
   private IndexRanges() {}
 
   /**
-   * The same as {@link #parse}, for text that is not yet in a log. It also refuses what would keep
-   * partitions from their leases for too long.
+   * The same as {@link #parse}, for text that is not yet in a log. It also refuses what may be
+   * misread, and what would keep partitions from their leases for too long.
    */
   public static RoaringBitmap parseNew(String text) {
+    checkCommas(text);
     List<Range> ranges = ranges(text);
     if (ranges.stream().filter(r -> r.step > 1).mapToLong(Range::pages).sum() > MAX_STEPPED_PAGES) {
       throw new IllegalArgumentException(
@@ -53,6 +60,22 @@ public final class IndexRanges {
               .formatted(MAX_STEPPED_PAGES, MAX_STEPPED_PAGES * Limits.ROWS_IN_PAGE));
     }
     return expand(ranges);
+  }
+
+  /** Refuses 1-3,000,000, which as a list is four numbers. */
+  public static void checkCommas(String text) {
+    for (Matcher number = THOUSANDS.matcher(text); number.find(); ) {
+      long last = Long.parseLong(number.group(2));
+      long next = Long.parseLong(number.group(3));
+      long first = number.group(1) == null ? -1 : Long.parseLong(number.group(1));
+      boolean addsNothing = first >= 0 && (first == last || (first <= next && next <= last));
+      if (number.group(3).startsWith("0") || (addsNothing && number.group(4) == null)) {
+        throw new IllegalArgumentException(
+            ("The comma in '%s,%s' makes a list, and does not mark thousands. Leave it out, or if"
+                    + " you mean a list, put a space after it.")
+                .formatted(number.group(), number.group(3)));
+      }
+    }
   }
 
   /** Throws IllegalArgumentException, with a message for the user, if the text is not valid. */

@@ -352,4 +352,14 @@ class SweepTest {
     assertRefused(400, () -> desk.act(Verb.VERB_CANCEL, id(sweep).setIndexes(wide)))
         .contains("smaller step");
   }
+
+  @Test
+  void whatWouldBeMisreadIsRefusedForEveryClient() {
+    assertRefused(400, () -> desk.submit(array("1-3,000"))).contains("thousands");
+    assertRefused(400, () -> desk.submit(array("1-3").setJob(job("test", "{INDEX}"))))
+        .contains("Write {index}");
+    String id = desk.submit(array("1-1,100-200").setJob(job("sh", "-c", "echo ${INDEX}")));
+    assertThat(desk.count(id(id))).isEqualTo(102);
+    assertRefused(400, () -> desk.count(id(id).setIndexes("1-1,000"))).contains("thousands");
+  }
 }
