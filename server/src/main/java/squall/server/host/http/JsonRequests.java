@@ -16,6 +16,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.CompleteRequest;
 import squall.server.call.Refusal;
@@ -23,6 +24,7 @@ import squall.server.call.Refusal;
 /** Builds a request from a call's body or query, and its path. The Content-Type is ignored. */
 final class JsonRequests {
   private static final int MAX_CAUSE_CHARS = 300;
+  private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
 
   private JsonRequests() {}
 
@@ -34,15 +36,29 @@ final class JsonRequests {
           "This server takes no compressed requests. Leave out Content-Encoding", encoding);
     }
     Message.Builder request = prototype.newBuilderForType();
-    byte[] bytes = call.method() == HttpMethod.GET ? fromQuery(prototype, call) : body;
+    boolean isGet = call.method() == HttpMethod.GET;
+    if (!isGet && !call.queryParams().isEmpty()) {
+      throw invalid("A POST takes its fields in its body, as JSON. Move these there", call.query());
+    }
+    if (isGet && !NO_FIELDS.matcher(new String(body, UTF_8)).matches()) {
+      throw Refusal.Kind.INVALID.because(
+          "A GET takes its fields as query parameters. Move those of the body there.");
+    }
+    byte[] bytes = isGet ? fromQuery(prototype, call) : body;
     if (bytes.length > 0) {
       merge(text(prototype, bytes), request);
     }
-    call.pathParams()
-        .forEach(
-            (name, value) ->
-                request.setField(request.getDescriptorForType().findFieldByName(name), value));
+    call.pathParams().forEach((name, value) -> setFromPath(request, name, value));
     return request.build();
+  }
+
+  private static void setFromPath(Message.Builder request, String name, String value) {
+    FieldDescriptor field = request.getDescriptorForType().findFieldByName(name);
+    if (request.hasField(field) && !request.getField(field).equals(value)) {
+      throw invalid(
+          "`" + name + "` differs from the one in the path", request.getField(field).toString());
+    }
+    request.setField(field, value);
   }
 
   private static byte[] fromQuery(Message prototype, ServiceRequestContext call) {
@@ -56,6 +72,8 @@ final class JsonRequests {
       for (String name : new String[] {field.getName(), field.getJsonName()}) {
         if (field.isRepeated() && query.contains(name)) {
           query.getAll(name).forEach(json.putArray(name)::add);
+        } else if (query.getAll(name).size() > 1) {
+          throw invalid("A parameter that takes one value is given more than once", name);
         }
       }
     }

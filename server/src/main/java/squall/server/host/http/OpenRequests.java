@@ -7,9 +7,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.CombinedChannelDuplexHandler;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -98,7 +100,13 @@ final class OpenRequests extends ChannelInboundHandlerAdapter {
   private final class Http1Counter extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      overHttp1 += message instanceof HttpRequest ? 1 : 0;
+      if (message instanceof HttpRequest request) {
+        overHttp1++;
+        if (HttpUtil.is100ContinueExpected(request)) {
+          // Armeria would switch to HTTP/2 before it asks for the body, and curl then sends none.
+          request.headers().remove(HttpHeaderNames.UPGRADE);
+        }
+      }
       context.fireChannelRead(message);
     }
 

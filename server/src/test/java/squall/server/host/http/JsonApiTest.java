@@ -9,8 +9,10 @@ import static squall.server.host.http.EchoServer.USER;
 import static squall.server.host.http.EchoServer.WORKER;
 
 import com.google.protobuf.util.Values;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
@@ -272,5 +274,45 @@ class JsonApiTest {
   private static void assertReply(HttpResponse<String> reply, int status, String part) {
     assertThat(reply.statusCode()).as(reply.body()).isEqualTo(status);
     assertThat(reply.body()).contains(part);
+  }
+
+  @Test
+  void noPartOfARequestIsPassedOver() {
+    var getWithBody =
+        server.request(USER, "/v1/jobs/j1").method("GET", BodyPublishers.ofString("{\"a\":1}"));
+
+    assertReply(server.post(USER, "/v1/jobs?key=k", "{}"), 400, "in its body");
+    assertReply(server.send(getWithBody).join(), 400, "as query parameters");
+    assertReply(server.get(USER, "/v1/sweeps?queue=a&queue=b"), 400, "more than once");
+    assertReply(server.post(USER, "/v1/jobs/j1/cancel", "{\"id\":\"j2\"}"), 400, "differs");
+    assertReply(server.post(USER, "/v1/jobs/j1/cancel", "{\"id\":\"j1\"}"), 200, "j1");
+  }
+
+  /** As `curl --http2` sends a large body. */
+  @Test
+  void anOfferToUpgradeDoesNotHideTheCallForTheBody() throws IOException {
+    String head =
+        """
+        POST /v1/jobs HTTP/1.1\r
+        Host: localhost\r
+        Authorization: Bearer %s\r
+        Connection: Upgrade, HTTP2-Settings\r
+        Upgrade: h2c\r
+        HTTP2-Settings: AAMAAABkAAQCAAAAAAIAAAAA\r
+        Content-Length: 2\r
+        Expect: 100-continue\r
+        \r
+        """
+            .formatted(USER);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
+      socket.setSoTimeout(60_000);
+      var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(lines.readLine()).startsWith("HTTP/1.1 100");
+
+      socket.getOutputStream().write("{}".getBytes(UTF_8));
+      assertThat(lines.lines().filter(line -> line.startsWith("HTTP")).findFirst())
+          .hasValue("HTTP/1.1 200 OK");
+    }
   }
 }
