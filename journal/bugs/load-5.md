@@ -13,3 +13,4 @@ up for 7 s, and six of `1-20000000:2` for 1.1 s. The cost is the refusal, which 
 multiplication in the job.
 
 The manual and the changelog kept the first limit, until a tester, a model, was refused a sweep that they allowed.
+Another found that `--dry-run` accepted such a range. `DryRunTest` shows that it no longer does.

@@ -70,7 +70,12 @@ final class LocalStart {
       workerParts.add(plan(number, slots, urls, launch(plan(number, slots, urls, 0))));
     }
     cluster = save(token, serverParts, workerParts);
-    readiness.awaitWorkers(cluster);
+    readiness.awaitWorkers(cluster, this::hasLeft);
+    for (LocalCluster.Worker worker : workerParts) {
+      if (hasLeft(worker)) {
+        terminal.note(worker.name() + " was told to leave. 'squall fleet' shows its drain.");
+      }
+    }
     return cluster;
   }
 
@@ -176,7 +181,7 @@ final class LocalStart {
   /** If a part that this start launched has ended, stops the others and says why. */
   private void checkNoneEnded() throws IOException, InterruptedException {
     for (var entry : started.entrySet()) {
-      if (!entry.getValue().isAlive()) {
+      if (!entry.getValue().isAlive() && !hasLeft(entry.getKey())) {
         Processes.stop(List.copyOf(started.keySet()), GRACE);
         LocalCluster.Part part = entry.getKey();
         throw new CliException(
@@ -185,6 +190,14 @@ final class LocalStart {
                 .formatted(part.name(), entry.getValue().exitValue(), part.log(), tail(part)));
       }
     }
+  }
+
+  /** A worker that is under a drain with --now exits with 0 as soon as it joins. */
+  private boolean hasLeft(LocalCluster.Part part) {
+    return part instanceof LocalCluster.Worker
+        && started.entrySet().stream()
+            .filter(entry -> entry.getKey().command().equals(part.command()))
+            .anyMatch(entry -> !entry.getValue().isAlive() && entry.getValue().exitValue() == 0);
   }
 
   private static String tail(LocalCluster.Part part) throws IOException {

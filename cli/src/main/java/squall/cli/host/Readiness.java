@@ -5,8 +5,8 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
 import squall.cli.CliException;
@@ -39,10 +39,14 @@ record Readiness(Terminal terminal, Check meanwhile) {
     }
   }
 
-  void awaitWorkers(LocalCluster cluster) throws IOException, InterruptedException {
-    List<String> names = cluster.workers().stream().map(LocalCluster.Worker::name).toList();
+  void awaitWorkers(LocalCluster cluster, Predicate<LocalCluster.Part> hasLeft)
+      throws IOException, InterruptedException {
     try (SquallClient client = connect(cluster)) {
-      await("the workers to join", () -> names.stream().allMatch(name -> hasJoined(client, name)));
+      await(
+          "the workers to join",
+          () ->
+              cluster.workers().stream()
+                  .allMatch(worker -> hasLeft.test(worker) || hasJoined(client, worker.name())));
     }
   }
 

@@ -95,6 +95,7 @@ sealed interface Plan extends Closeable {
 
     @Override
     public Outline outline(int limit) {
+      var _ = IndexRanges.parseNew(request.getIndexes());
       var first = indexes.stream().limit(limit).mapToObj(index -> new Sample(index, List.of()));
       return new Outline(indexes.getLongCardinality(), first.toList());
     }

@@ -42,6 +42,20 @@ class LocalFolderTest {
   }
 
   @Test
+  void upKeepsItsServersWhenDrainedWorkersLeaveAtOnce() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, "--server-count=1", "--workers=3")) {
+      for (String worker : List.of("worker-1", "worker-2", "worker-3")) {
+        cluster.squall("fleet", "drain", worker, "--now").ok();
+      }
+      cluster.down().ok();
+
+      cluster.up("--workers=3").ok();
+
+      cluster.squall("token", "list").ok();
+    }
+  }
+
+  @Test
   void downStopsItsOwnServerHoweverItWasStartedAndNoOtherFolders() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, "--server-count=1", "--workers=0")) {
       Path copy = Files.createDirectory(dir.resolveSibling("copy"));
