@@ -154,3 +154,16 @@ class SavesTest(WorkerTest):
         self.assertEqual(worker.stop(signal.SIGTERM), 0)
         self.worker()
         self.assertEqual(self.output(job), "saved\n")
+
+    def test_a_save_from_before_the_signal_is_not_taken_for_its_answer(self) -> None:
+        """A write in place is passed on 0.3 s late, and the job has its worker stop before then."""
+        worker = self.worker()
+        text = """
+            [ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"
+            trap 'sleep 2; echo last > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
+            echo periodic > "$SQUALL_CHECKPOINT"
+            kill $PPID; sleep 600 & wait"""
+        job = self.script(text, "--checkpoint-signal=USR1")
+        self.assertEqual(worker.wait(), 0)
+        self.worker()
+        self.assertEqual(self.output(job), "last\n")

@@ -21,3 +21,14 @@ class SetupsTest(WorkerTest):
         sweep = self.script(text, "--array", "1-2", "--setup", setup)
         self.assertIn("miscompare", self.output(f"{sweep}:2", "failed"))
         self.output(f"{sweep}:1")
+
+    def test_a_suite_does_not_resume_from_a_save_that_it_made_without_its_tests(self) -> None:
+        self.worker()
+        text = """
+            [ -s "$SQUALL_CHECKPOINT" ] && exit
+            [ "$SQUALL_ATTEMPT" != 1 ] || rm "$SQUALL_SETUP_DIR/a.test"
+            for test in $(find "$SQUALL_SETUP_DIR" -name '*.test'); do sh $test || exit 1; done
+            echo done > n; mv n "$SQUALL_CHECKPOINT"
+            until [ "$((i += 1))" = 20 ]; do sleep 0.1; done"""
+        job = self.script(text, "--setup", "echo 'echo miscompare; exit 1' > a.test")
+        self.assertIn("miscompare", self.output(job, "failed"))

@@ -47,6 +47,22 @@ threading.Thread(target=work).start()
 ctypes.CDLL(None).pthread_exit(None)
 """
 
+# The kernel takes as long over a process with many gigabytes.
+SLOW_COUNTS = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int open64(const char *path, int flags, int mode) {
+  if (strstr(path, "smaps_rollup")) {
+    mkdir("$T/counting", 0777);
+    sleep(2);
+  }
+  return ((int (*)(const char *, int, int)) dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}
+"""
+
 
 class MemoryTest(WorkerTest):
     def python(self, program: str, *words: object, setup: str = "true") -> str:
@@ -76,6 +92,15 @@ class MemoryTest(WorkerTest):
     def test_the_limit_holds_after_the_first_thread_has_left(self) -> None:
         self.worker()
         self.assertIn("over its limit", self.output(self.python(LEAVES_ITS_THREAD), "failed"))
+
+    def test_a_slow_count_of_one_jobs_memory_stretches_no_time_limit(self) -> None:
+        self.worker(
+            "--slots", 2, env=self.host.preload(SLOW_COUNTS.replace("$T", str(self.host.folder)))
+        )
+        self.python(FORKS.replace("or 3", "or 600"), 0)
+        self.await_file("counting")
+        job = self.script("sleep 20", "--timeout=10s")
+        self.assertIn("timed out", self.output(job, "failed"))
 
 
 class ProgramsTest(WorkerTest):

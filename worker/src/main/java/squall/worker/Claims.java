@@ -420,14 +420,18 @@ final class Claims {
 
     @Override
     public void saved(ByteString checkpoint) {
-      if (claim.closed || claim.last != null) {
-        return;
-      }
-      claim.save(checkpoint);
-      slices.onSave(claim);
-      outbox.post(claim);
+      savedUnasked(checkpoint);
       if (claim.askedToSave) {
         claim.stopForRelease();
+      }
+    }
+
+    @Override
+    public void savedUnasked(ByteString checkpoint) {
+      if (!claim.closed && claim.last == null) {
+        claim.save(checkpoint);
+        slices.onSave(claim);
+        outbox.post(claim);
       }
     }
 

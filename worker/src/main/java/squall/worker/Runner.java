@@ -74,6 +74,11 @@ public interface Runner {
 
     void saved(ByteString checkpoint);
 
+    /** The same for a save that answers no request, since the job made it before any. */
+    default void savedUnasked(ByteString checkpoint) {
+      saved(checkpoint);
+    }
+
     /**
      * The job has come to its end by itself, and only tidying up is left. It is told again when
      * more is known. A runner whose jobs no shutdown can reach need not tell it.

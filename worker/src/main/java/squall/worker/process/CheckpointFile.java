@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.worker.Texts;
@@ -47,8 +46,13 @@ final class CheckpointFile {
     IN_PLACE
   }
 
+  /** Takes the saves that count. */
+  interface Listener {
+    void onSave(ByteString data, boolean madeSinceAsked);
+  }
+
   /** A save that has been read, and waits to see whether its job lives on. */
-  private record Held(Save kind, ByteString data) {}
+  private record Held(Save kind, ByteString data, long number) {}
 
   /** How far a new file has come through the steps of a copy. */
   private enum Copy {
@@ -63,7 +67,7 @@ final class CheckpointFile {
   private final Supervisor supervisor;
   private final FolderEvents events;
   private final Output output;
-  private final Consumer<ByteString> onSave;
+  private final Listener listener;
   private final Runnable unwatch;
 
   /** The save that the file holds, if that has not been read. */
@@ -81,6 +85,7 @@ final class CheckpointFile {
   private long changes;
   private long overwrites;
   private long saves;
+  private long savesWhenAsked = Long.MAX_VALUE;
   private boolean busy;
   private boolean dying;
   private boolean killed;
@@ -98,17 +103,13 @@ final class CheckpointFile {
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
   CheckpointFile(
-      Path path,
-      Supervisor supervisor,
-      FolderEvents events,
-      Output output,
-      Consumer<ByteString> onSave)
+      Path path, Supervisor supervisor, FolderEvents events, Output output, Listener listener)
       throws IOException {
     this.path = path;
     this.supervisor = supervisor;
     this.events = events;
     this.output = output;
-    this.onSave = onSave;
+    this.listener = listener;
     known = FileVersion.of(path);
     unwatch = events.watch(path, this::onEvent);
   }
@@ -121,6 +122,12 @@ final class CheckpointFile {
           "a checkpoint can be renamed only from the job's own folders. Write the new file beside"
               + " $SQUALL_CHECKPOINT, or run the command with TMPDIR=$SQUALL_JOB_DIR.");
     }
+  }
+
+  /** The job is about to be asked to save. */
+  void onAsking() {
+    events.catchUp();
+    savesWhenAsked = saves;
   }
 
   /** From now on only a rename counts, and not that of a file which is still open. */
@@ -203,7 +210,7 @@ final class CheckpointFile {
   /** This also shows that the job outlived its close of the last file. */
   private void onRenamed() {
     if (peeked != null && unread == Save.WHOLE_UNLESS_KILLED) {
-      held = new Held(Save.WHOLE_UNLESS_KILLED, peeked);
+      held = new Held(Save.WHOLE_UNLESS_KILLED, peeked, saves);
       settle();
     }
     peeked = null;
@@ -308,7 +315,7 @@ final class CheckpointFile {
     Held save = held;
     held = null;
     if (save != null && counts(save.kind())) {
-      onSave.accept(save.data());
+      listener.onSave(save.data(), save.number() > savesWhenAsked);
     }
   }
 
@@ -340,7 +347,7 @@ final class CheckpointFile {
       if (saves == savesBefore) {
         unread = null;
       }
-      return new Held(kind, data);
+      return new Held(kind, data, savesBefore);
     } catch (Descriptor.Unavailable _) {
       return null;
     } catch (IOException e) {

@@ -213,6 +213,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         spawned.thenAcceptAsync(
             running -> {
               if (!decided) {
+                requireNonNull(checkpoint).onAsking();
                 action.accept(running, signal.get());
               }
             },
@@ -302,6 +303,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private final List<Path> visible;
     private final Map<String, String> variables;
     private boolean checkpointTooLarge;
+    private int savesInCheck;
+    private boolean droppedASave;
     private final Health.Before before = machine.health().before(lease.getJobId());
     private @Nullable Trouble trouble;
     private long cleaningsBefore;
@@ -390,10 +393,18 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       return command;
     }
 
-    private void onSave(ByteString save) {
+    private void onSave(ByteString save, boolean madeSinceAsked) {
       if (save.size() <= Limits.CHECKPOINT_BYTES) {
-        ranMsAtSave = OptionalLong.of(tree == null ? 0 : tree.ranMs());
-        events.saved(save);
+        long ranMs = tree == null ? 0 : tree.ranMs();
+        ifSetupIsWhole(
+            () -> {
+              ranMsAtSave = OptionalLong.of(ranMs);
+              if (madeSinceAsked) {
+                events.saved(save);
+              } else {
+                events.savedUnasked(save);
+              }
+            });
       } else if (!checkpointTooLarge) {
         checkpointTooLarge = true;
         onDecided(new ProcessTree.Result(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE, 1, 0, 0, 0));
@@ -401,6 +412,26 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
           tree.stop();
         }
       }
+    }
+
+    /** Steps that found no tests must not be saved as done. Checks end in the order of asking. */
+    private void ifSetupIsWhole(Runnable passOn) {
+      SetupCache.Setup used = setup;
+      if (used == null) {
+        passOn.run();
+        return;
+      }
+      savesInCheck++;
+      used.check(
+          whole -> {
+            savesInCheck--;
+            if (whole || used.isOneJobsOwn()) {
+              passOn.run();
+            } else if (!droppedASave) {
+              droppedASave = true;
+              output.note("its setup folder has lost files, so its checkpoints are not saved.");
+            }
+          });
     }
 
     @Override
@@ -451,6 +482,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       closeFiles();
       if (decided && setup != null) {
         setup.checkAfterJob(isPass(result), inDoubt -> conclude(result, inDoubt));
+      } else if (savesInCheck > 0) {
+        requireNonNull(setup).check(_ -> conclude(result, false));
       } else {
         conclude(result, false);
       }

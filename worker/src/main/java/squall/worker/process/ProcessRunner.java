@@ -112,6 +112,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void savedUnasked(ByteString checkpoint) {
+        scheduler.execute(() -> events.savedUnasked(checkpoint));
+      }
+
+      @Override
       public void decided(Ending soFar) {
         scheduler.execute(() -> events.decided(soFar));
       }

@@ -104,7 +104,7 @@ final class ProcessTree {
   private final Output output;
   private final Listener listener;
   private final long beganMs;
-  private final MemoryMeter memory = new MemoryMeter();
+  private final MemoryMeter memory;
   private final List<EventLoop.Timer> timers = new ArrayList<>(2);
   private EventLoop.@Nullable Timer sampler;
   private Outcome outcome = Outcome.OUTCOME_UNSPECIFIED;
@@ -138,6 +138,7 @@ final class ProcessTree {
     this.pipe = pipe;
     this.output = output;
     this.listener = listener;
+    memory = new MemoryMeter(supervisor);
     beganMs = loop.nowMs();
   }
 
@@ -281,10 +282,14 @@ final class ProcessTree {
   }
 
   private void sample(int limitMib) {
-    long usedMib = memory.sample(members(LIMITED_SAMPLE_MS), limitMib) >> 10;
-    if (limitMib > 0 && usedMib > limitMib && !killing) {
-      onOutOfMemory(usedMib, limitMib);
-    }
+    memory.sample(
+        members(LIMITED_SAMPLE_MS),
+        limitMib,
+        usedKib -> {
+          if (limitMib > 0 && usedKib >> 10 > limitMib && !killing && !gone) {
+            onOutOfMemory(usedKib >> 10, limitMib);
+          }
+        });
   }
 
   private void onOutOfMemory(long usedMib, int limitMib) {

@@ -161,7 +161,7 @@ final class SetupCache {
     }
 
     /** Finds out whether all that the script made is still there. If not, no job joins it again. */
-    private void check(Consumer<Boolean> then) {
+    void check(Consumer<Boolean> then) {
       askers.add(then);
       checkIfAsked();
     }

@@ -39,6 +39,7 @@ final class Supervisor {
 
   private static final int REMOVERS = 4;
   private static final int INSPECTORS = 2;
+  private static final int METERS = 2;
   private static final long REMOVE_AGAIN_MS = 5_000;
 
   private record Spawned(long mark, Child root, Descriptor pipe) {}
@@ -55,6 +56,7 @@ final class Supervisor {
   private final Map<Long, ProcessTree> trees = new HashMap<>();
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
   private final ExecutorService inspectors = threads("squall-inspector", INSPECTORS);
+  private final ExecutorService meters = threads("squall-meter", METERS);
   private final Errands starters;
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
   private ObjLongConsumer<ProcessTree> onEachStart = (_, _) -> {};
@@ -173,7 +175,16 @@ final class Supervisor {
 
   /** Has another thread look through the worker's own folders, for as long as that takes. */
   <T> void inspect(Supplier<T> question, Consumer<T> then) {
-    inspectors.execute(
+    answerOn(inspectors, question, then);
+  }
+
+  /** The same for a count of memory, which no look through a folder waits for. */
+  <T> void measure(Supplier<T> question, Consumer<T> then) {
+    answerOn(meters, question, then);
+  }
+
+  private <T> void answerOn(ExecutorService threads, Supplier<T> question, Consumer<T> then) {
+    threads.execute(
         () -> {
           T answer = question.get();
           loop.execute(() -> then.accept(answer));
@@ -184,6 +195,7 @@ final class Supervisor {
   void close() throws InterruptedException {
     removers.shutdown();
     inspectors.shutdown();
+    meters.shutdown();
     starters.close();
   }
 
