@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import squall.api.Condition;
+import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Selector;
 import squall.core.model.BatchIds;
@@ -78,7 +79,25 @@ public final class Scopes {
 
   /** Whether it asks about a column or a tag. */
   public static boolean hasOwnKeys(Scope scope) {
-    return keys(scope).anyMatch(key -> !key.equals(STATE) && !key.equals(NAME));
+    return keys(scope).anyMatch(Scopes::isOwnKey);
+  }
+
+  /** The columns and tags by which it leaves jobs out. */
+  public static List<String> sparingKeys(Scope scope) {
+    Stream<String> keys = scope.getFilter().getWhereNotList().stream().map(Condition::getKey);
+    return keys.filter(Scopes::isOwnKey).distinct().toList();
+  }
+
+  /** Whether a key names one of a job's columns or tags. */
+  public static boolean has(Job job, String key) {
+    Stream<String> columns =
+        job.getParamsMap().keySet().stream().flatMap(name -> Stream.of(name, PARAM + name));
+    return Stream.concat(columns, job.getSpec().getTagsMap().keySet().stream())
+        .anyMatch(name -> fold(name).equals(key));
+  }
+
+  private static boolean isOwnKey(String key) {
+    return !key.equals(STATE) && !key.equals(NAME);
   }
 
   /** The same, but in these states instead. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.ActRequest;
+import squall.api.Condition;
 import squall.api.Lease;
 import squall.api.ListActionsReply;
 import squall.api.ListActionsRequest;
@@ -236,5 +237,40 @@ class ActTest {
     desk.submit(jobs(1_200, "q")).forEach(id -> desk.call(JobsService::cancelJob, request(id)));
 
     assertThat(record(Selector.newBuilder())).hasSize(1_200);
+  }
+
+  private static Selector.Builder allBut(String key, String value) {
+    return queue("default").addWhereNot(Condition.newBuilder().setKey(key).setValue(value));
+  }
+
+  @Test
+  void aSlipInAKeyThatIsToSpareJobsDoesNotTakeTheWholeQueue() {
+    assertThat(desk.act(VERB_CANCEL, allBut("keep", "yes"))).isZero();
+    desk.submit(product(3, 2));
+    String kept = desk.submit(job("x").putTags("Keep", "yes"));
+    desk.submit(job("x").setQueue("other").putTags("kep", "yes"));
+
+    assertRefused(409, () -> desk.act(VERB_CANCEL, allBut("kep", "yes"))).contains("'kep'");
+    assertThat(record(queue("default"))).hasSize(1);
+    assertThat(desk.act(VERB_HOLD, allBut("param.seed", "0"))).isEqualTo(5);
+    assertThat(desk.act(VERB_RELEASE, allBut("name", "none"))).isEqualTo(5);
+    ActRequest.Builder cancel =
+        ActRequest.newBuilder().setVerb(VERB_CANCEL).setSelector(allBut("keep", "yes")).setKey("k");
+    assertThat(desk.act(cancel)).isEqualTo(6);
+
+    desk.act(VERB_CANCEL, id(kept));
+    desk.act(VERB_DELETE, id(kept));
+    assertThat(desk.act(cancel)).as("a repeat").isEqualTo(6);
+  }
+
+  @Test
+  void aKeyThatSparesJobsIsFoundBehindLargeSweeps() {
+    for (int i = 0; i < 8; i++) {
+      desk.submit(array("1-1000"));
+    }
+    assertRefused(409, () -> desk.act(VERB_HOLD, allBut("keep", "yes")));
+    desk.submit(job("x").putTags("keep", "yes"));
+
+    assertThat(desk.act(VERB_HOLD, allBut("keep", "yes"))).isEqualTo(8_000);
   }
 }

@@ -1,6 +1,7 @@
 package squall.server.jobs.act;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.board.Board.POLICY_HOME;
 import static squall.server.call.Refusal.Kind.CONFLICT;
 import static squall.server.call.Refusal.Kind.INVALID;
 
@@ -71,7 +72,13 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
     if (deed.act().getVerb() == Verb.VERB_HOLD && deed.target().isWhole()) {
       parts.memory().checkRoomForSettings(parts.board().queue(queue));
     }
-    return Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run());
+    CompletableFuture<OrderReply> checked =
+        new SparingKeys(finder, deed.target())
+            .check()
+            .thenApply(_ -> OrderReply.getDefaultInstance());
+    return Repeats.orFirstReply(checked, finder, POLICY_HOME, deed.stamp())
+        .thenCompose(
+            _ -> Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run()));
   }
 
   private CompletableFuture<Long> onBatch(Deed deed) {
