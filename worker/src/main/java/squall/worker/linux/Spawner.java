@@ -29,6 +29,8 @@ public final class Spawner {
   private static final int RLIMIT_LOCKS = 10;
   private static final long UNLIMITED = -1;
   private static final int SIGNALS = 64;
+  private static final int AT_FDCWD = -100;
+  private static final int X_OK = 1;
   private static final int SIG_SETMASK = 2;
   private static final int ENOENT = 2;
   private static final int EIO = 5;
@@ -90,22 +92,28 @@ public final class Spawner {
       }
       steps.add(SystemCall.CHDIR, steps.text(command.folder().toString()));
       resetSignals(steps);
+      if (!refused.contains(program)) {
+        // The errors of execve cannot tell a program out of reach from a missing interpreter.
+        steps.add(SystemCall.FACCESSAT, AT_FDCWD, steps.text(program.toString()), X_OK);
+      }
       exec(steps, program.toString(), command);
       return watch(steps.run());
     } catch (ChildSteps.Failure e) {
-      boolean outOfReach = e.call == SystemCall.EXECVE && (e.errno == EACCES || e.errno == ENOENT);
-      if (outOfReach && !refused.contains(program)) {
+      if (e.call == SystemCall.FACCESSAT && (e.errno == EACCES || e.errno == ENOENT)) {
         refused.add(program);
         return spawn(command, mark, input, output, refused);
       }
-      if (e.errno == EIO && (e.call == SystemCall.EXECVE || e.call == SystemCall.CHDIR)) {
+      if (e.errno == EIO
+          && (e.call == SystemCall.EXECVE
+              || e.call == SystemCall.FACCESSAT
+              || e.call == SystemCall.CHDIR)) {
         throw new Unreadable(e);
       }
       if (Libc.isMachineError(e.errno)) {
         throw e;
       }
       throw switch (e.call) {
-        case EXECVE -> new CannotRun(Libc.describe(e.errno));
+        case FACCESSAT, EXECVE -> new CannotRun(Libc.describe(e.errno));
         case CHDIR -> new CannotRun(command.folder() + ": " + Libc.describe(e.errno));
         default -> e;
       };

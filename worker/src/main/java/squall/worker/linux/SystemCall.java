@@ -9,6 +9,7 @@ enum SystemCall {
   DUP3(292, 24),
   EXECVE(59, 221),
   EXIT(60, 93),
+  FACCESSAT(269, 48),
   FCHMODAT(268, 53),
   MKDIRAT(258, 34),
   MOUNT(165, 40),

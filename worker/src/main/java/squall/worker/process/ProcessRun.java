@@ -532,12 +532,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       if (lostSetup) {
         return new Trouble(SETUP_LOST, true, wasCleaned() || !requireNonNull(setup).isOneJobsOwn());
       }
-      if (verdict.succeeded()) {
-        return null;
-      }
-      Trouble shortage = machine.health().explain(verdict, output.tail(), before);
+      Trouble shortage =
+          verdict.succeeded() ? null : machine.health().explain(verdict, output.tail(), before);
       if (shortage == null && wasCleaned()) {
-        return new Trouble("files in the worker's folder were removed while the job ran", true);
+        return new Trouble(
+            "files in the worker's folder were removed while the job ran", true, true);
       }
       return shortage;
     }

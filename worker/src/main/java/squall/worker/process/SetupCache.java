@@ -255,6 +255,7 @@ final class SetupCache {
           new Command(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
       try {
         workspace.restore();
+        seal.toFile().createNewFile();
         ShippedFiles.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
         start =
@@ -309,8 +310,13 @@ final class SetupCache {
 
     private Optional<Manifest> record() {
       try {
-        seal.toFile().createNewFile();
-        return Optional.of(Manifest.of(folder));
+        Manifest made = Manifest.of(folder);
+        if (!seal.toFile().exists()) {
+          output.note("files in the worker's folder were removed while the setup script ran.");
+          return Optional.empty();
+        }
+        made.date(seal);
+        return Optional.of(made);
       } catch (IOException e) {
         output.note("the setup folder could not be kept: " + e.getMessage() + ".");
         return Optional.empty();

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
@@ -11,12 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.File;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.worker.Ending;
 
 /** What a runner puts down to the machine, and what to the job. */
@@ -58,6 +61,66 @@ class TroubleTest extends Bench {
     Job job = start(lease).saying("ready");
     outside("rm work/*/*/setup-*/tests/a; touch go");
     assertThat(job.end().trouble()).isNotNull().asString().contains("setup folder");
+  }
+
+  @Test
+  void aSetupIsNotWholeIfACleanerCameWhileItsScriptRan() throws Exception {
+    Lease.Builder lease = script("true").setSetupKey("k");
+    lease
+        .getSpecBuilder()
+        .setSetupScript("touch test $DIR/unpacked; until [ -e $DIR/go ]; do sleep 0.02; done");
+    Job job = start(lease);
+    outside("until [ -e unpacked ]; do sleep 0.02; done; find work -type f -delete; touch go");
+    assertThat(job.end().outcome()).isEqualTo(Outcome.OUTCOME_SETUP_FAILED);
+    assertThat(job.end().output()).contains("were removed while the setup script ran");
+  }
+
+  /** See journal/bugs/cleaners-and-passes.md. */
+  @Test
+  @Tag("known-issue")
+  void aCleanerThatGoesByAgeIsMissedWhileASetupScriptRuns() throws Exception {
+    Lease.Builder lease = script("true").setSetupKey("k");
+    lease
+        .getSpecBuilder()
+        .setSetupScript(
+            "touch -d 2020-01-01 test; touch $DIR/unpacked; until [ -e $DIR/go ]; do sleep 0.02;"
+                + " done");
+    Job job = start(lease);
+    outside(
+        "until [ -e unpacked ]; do sleep 0.02; done; find work -type f -mtime +7 -delete; touch"
+            + " go");
+    Outcome outcome = job.end().outcome();
+    assertThatThrownBy(
+            () -> assertThat(outcome).as("the outcome").isEqualTo(Outcome.OUTCOME_SETUP_FAILED))
+        .hasMessageContaining("the outcome");
+  }
+
+  @Test
+  void aCleanerThatGoesByAgeIsNotTakenForTheJobItself() throws Exception {
+    Lease.Builder lease = script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; exit 1");
+    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch -d 2020-01-01 test");
+    Job job = start(lease).saying("ready");
+    outside("find work -type f -mtime +7 -delete; touch go");
+    assertThat(job.end().trouble()).isNotNull().asString().contains("setup folder");
+  }
+
+  @Test
+  void aPassProvesNothingIfACleanerCameWhileItRan() throws Exception {
+    Job job =
+        start(script("touch test; echo ready; until [ -e $DIR/go ]; do sleep 0.02; done"))
+            .saying("ready");
+    outside("find work -type f -delete; touch go");
+    assertThat(job.end().trouble()).isNotNull().asString().contains("were removed");
+  }
+
+  @Test
+  void aProgramWhoseInterpreterIsMissingIsNotReplacedByTheNextInThePath() throws Exception {
+    outside(
+        "mkdir new old; echo '#!/gone/python' > new/suite; echo true > old/suite; chmod +x"
+            + " */suite");
+    Lease.Builder lease = script("").clearCommand().addCommand("suite");
+    lease.getSpecBuilder().putEnv("PATH", dir.resolve("new") + ":" + dir.resolve("old"));
+    assertThat(run(lease).outcome()).isEqualTo(Outcome.OUTCOME_LAUNCH_FAILED);
   }
 
   @Test
