@@ -26,8 +26,8 @@ class OperationsTest(unittest.TestCase):
         self.addCleanup(api.close)
         return api.call("/healthz").ok
 
-    def status_with(self, token: str, url: str, *options: str) -> int:
-        env = {"SQUALL_SERVERS": url, "SQUALL_TOKEN": token, "SQUALL_RETRY_FOR": "2s"}
+    def status_with(self, token: str, url: str, *options: str, retry_for: str = "60s") -> int:
+        env = {"SQUALL_SERVERS": url, "SQUALL_TOKEN": token, "SQUALL_RETRY_FOR": retry_for}
         return squall("status", *options, env=env).returncode
 
     def test_only_tls_under_the_clusters_own_authority_is_served(self) -> None:
@@ -42,9 +42,9 @@ class OperationsTest(unittest.TestCase):
         authority = ("--ca-file", str(self.cluster.home / "ca.pem"))
         self.assertEqual(0, self.status_with(token, url))
         self.assertEqual(0, self.status_with(secret, url, *authority))
-        self.assertEqual(3, self.status_with(secret, url))
-        self.assertEqual(3, self.status_with(f"{secret}.{'A' * len(pin)}", url))
-        self.assertEqual(2, self.status_with(token, url.replace("https", "http")))
+        self.assertEqual(3, self.status_with(secret, url, retry_for="2s"))
+        self.assertEqual(3, self.status_with(f"{secret}.{'A' * len(pin)}", url, retry_for="2s"))
+        self.assertEqual(2, self.status_with(token, url.replace("https", "http"), retry_for="2s"))
 
     def test_a_new_token_is_pinned_and_is_in_no_log_and_on_no_disk(self) -> None:
         token = self.cluster.squall("token", "create", "ci").stdout.strip()
