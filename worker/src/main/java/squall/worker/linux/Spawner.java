@@ -29,7 +29,6 @@ public final class Spawner {
   private static final int RLIMIT_LOCKS = 10;
   private static final long UNLIMITED = -1;
   private static final int SIGNALS = 64;
-  private static final int AT_FDCWD = -100;
   private static final int X_OK = 1;
   private static final int SIG_SETMASK = 2;
   private static final int ENOENT = 2;
@@ -94,7 +93,7 @@ public final class Spawner {
       resetSignals(steps);
       if (!refused.contains(program)) {
         // The errors of execve cannot tell a program out of reach from a missing interpreter.
-        steps.add(SystemCall.FACCESSAT, AT_FDCWD, steps.text(program.toString()), X_OK);
+        steps.add(SystemCall.FACCESSAT, ChildSteps.AT_FDCWD, steps.text(program.toString()), X_OK);
       }
       exec(steps, program.toString(), command);
       return watch(steps.run());
