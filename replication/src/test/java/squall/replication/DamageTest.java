@@ -175,6 +175,35 @@ class DamageTest {
   }
 
   @Test
+  void twoPlacesThatStayUnreadableAreRebuiltToo() {
+    SimCluster cluster = written(3);
+    Box b = cluster.box("b");
+    b.kill();
+    b.host.disk().makeUnreadable("identity");
+    b.host.disk().makeUnreadable(b.segments().getLast());
+
+    supervise(cluster, 25_000);
+    assertThat(b.host.isUp()).isFalse();
+
+    supervise(cluster, 15_000);
+    assertThat(b.host.isUp()).isTrue();
+    cluster.settle();
+  }
+
+  @Test
+  void aServerWhoseSyncsHangIsNamed() {
+    SimCluster cluster = written(3);
+    Box a = cluster.box("a");
+    cluster.box("b").host.disk().setHungLoop("log");
+    cluster.propose(a, 0);
+
+    cluster.world.runFor(20_000);
+
+    assertThat(a.view().healthy()).isFalse();
+    assertThat(a.view().problems()).anyMatch(it -> it.contains("a write to its log has not ended"));
+  }
+
+  @Test
   void theOnlyCopyStaysInPlaceHoweverLongItIsUnreadable() {
     SimCluster cluster = written(1);
     Box a = cluster.box("a");

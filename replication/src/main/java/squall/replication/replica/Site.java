@@ -96,6 +96,10 @@ public final class Site {
       return Optional.of(
           "a write to its store has not ended in %d s".formatted(STORE_STALL_MS / 1000));
     }
+    if (!log.failing() && log.waitingMs() >= STORE_STALL_MS) {
+      return Optional.of(
+          "a write to its log has not ended in %d s".formatted(STORE_STALL_MS / 1000));
+    }
     return log.failure()
         .filter(cause -> !cause.contains("No space left") && !cause.contains("quota exceeded"))
         .map(cause -> "its log cannot be written: " + cause);

@@ -2,6 +2,7 @@ package squall.replication.store;
 
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongSupplier;
 import squall.platform.UnreadableException;
 
@@ -12,11 +13,14 @@ import squall.platform.UnreadableException;
 final class FailedReads {
   static final long LASTING_MS = 15_000;
 
-  /** Holds when a read first failed, and on a second line where. */
+  /** Holds two lines for each place: when a read of it first failed, and where. */
   private static final String NOTE = "unreadable";
 
   private final Notes notes;
   private final LongSupplier wallMs;
+
+  /** The lines of the places that this start has found to fail still, and has got past. */
+  private String lasting = "";
 
   FailedReads(Notes notes, LongSupplier wallMs) {
     this.notes = notes;
@@ -29,24 +33,25 @@ final class FailedReads {
   }
 
   void note(UnreadableException failure) {
-    notes.leave(NOTE, wallMs.getAsLong() + "\n" + failure.getMessage());
+    notes.leave(NOTE, lasting + wallMs.getAsLong() + "\n" + place(failure));
   }
 
   void forget() throws IOException {
+    lasting = "";
     notes.remove(NOTE);
   }
 
   /** At a start: returns if the failure has lasted, and otherwise refuses the start. */
   void requireLasting(UnreadableException failure) throws IOException {
     String noted = lastNote();
-    String[] lines = noted.split("\n", 2);
-    Long sinceMs = Longs.tryParse(lines[0]);
+    List<String> lines = noted.lines().toList();
+    int at = lines.indexOf(place(failure));
+    Long sinceMs = at < 1 ? null : Longs.tryParse(lines.get(at - 1));
     long nowMs = wallMs.getAsLong();
-    if (sinceMs == null
-        || sinceMs > nowMs
-        || !lines[lines.length - 1].equals(failure.getMessage())) {
+    if (sinceMs == null || sinceMs > nowMs) {
       note(failure);
     } else if (nowMs - sinceMs >= LASTING_MS && notes.leave(NOTE, noted)) {
+      lasting += sinceMs + "\n" + place(failure) + "\n";
       return;
     }
     throw new IOException(
@@ -55,6 +60,10 @@ final class FailedReads {
                 + " rebuilt from any other copies.")
             .formatted(failure.getMessage(), LASTING_MS / 1000),
         failure);
+  }
+
+  private static String place(UnreadableException failure) {
+    return String.valueOf(failure.getMessage()).replaceAll("\\R", " ");
   }
 
   private String lastNote() throws IOException {
