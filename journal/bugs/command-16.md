@@ -5,6 +5,7 @@ Equal lines fit in many ways, and the longest fit dropped lines with no notice.
 
 A live look now keeps back an unfinished end until the next. That mends the doubling, with workers of any version. Where a full look fits the last in several ways, the command says that output may be missing.
 
-Those lines are still not printed. That needs an offset from the worker in each tail, and a stored one in each result for the last look, and was not done. `SQUALL_OUTPUT` has the whole output.
+The worker now also tells how many bytes came before each look, and before the output of each failure that is retried. The command joins looks by that. It falls back on the text
+with an older worker, where the output is not UTF-8, and for the last look at any other attempt. So equal lines of a job's last half second may still be missing, with a notice: a result stores no offset. That part is open.
 
-Tests: `OutputFollowerTest`. No cost.
+Tests: `OutputFollowerTest` and `faults/test_worker_output.py`. Cost: five new fields.

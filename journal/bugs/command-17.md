@@ -1,5 +1,12 @@
-Open. A running job that is cancelled keeps none of its output. The cancel ends the attempt before the worker hears of it, and the servers take no report for an attempt that has ended.
-Keeping it needs a new rule for how a report applies, which was not tried. `--finally` can upload `SQUALL_OUTPUT`.
+# A cancelled job kept none of its output
+
+The cancel ends the attempt before the worker hears of it, and the servers took no report for an attempt that has ended.
+
+Once the job is gone, the worker now sends its last KiB in a release that is marked `cancelled`. That is refused like any other, so old servers and the fence are as they were. But if its epoch is the one that was cancelled,
+the text is stored beside the job's record, and shown as that attempt's `detail`. The first text stays.
+
+Tests: `faults/test_worker_output.py` and `LeasesTest.aCancelledAttemptKeeps…`. Cost: one report for each running job that is cancelled and has printed something. The output shows only after
+the worker has stopped the job, so an export that is taken before then lacks it.
 
 # Other small faults, which are mended
 

@@ -4,17 +4,20 @@
 
 **Cause.** `Judge` hands quick failures back as `MACHINE_IN_DOUBT`, which uses no retry and marks nothing, even when the machine is never found bad.
 
-**Fix.** `Doubts` remembers what this process handed back. If such a job passes here, that counts as one failure. Where `--retries` cover it, the result carries the new `failed_before`, and
-the pass is flaky. Otherwise the worker reports the earlier failure as the result. The provisional result of a finally script follows the same rule. A machine that fails
-a job during its quarantine is shown to be bad, and forgets its doubts, so its victims pass cleanly once it is mended.
+**Fix.** The servers note each `MACHINE_IN_DOUBT` release whose command failed, in its attempt, and a later pass on any machine is flaky. The last such attempt stays among the 20 that are
+kept, so this needs nothing of the worker that passes. A release now carries its exit code, so that a pass whose folder was removed, or a code in `--skip-on` or `--retry-on`, marks nothing.
+
+`Doubts` also remembers what this process handed back. If such a job passes here, that counts as one failure, and where `--retries` do not cover it the worker reports the earlier failure as the
+result. The provisional result of a finally script follows the same rule. A machine that fails a job during its quarantine forgets its doubts, so its victims pass once it is mended.
 
 **What failed.** The first version charged a retry for each hand-back. A machine whose mount came up 40 s late, on a full fleet, then failed 20 sound jobs even with three retries. Now they count as one. And if some job failed
 twice here with no success between, that is taken for an outage: the passes stand, and are flaky. After an outage that is over within one round, jobs with no retries do fail, as they would with no guard at all.
 
-**Tests.** `BadMachineTest.failuresCountAfterAll…` and `theVictimsOfAMachine…`; `LeasesTest.aPassIsFlakyIf…`.
+We looked for evidence that would clear a broken machine's victims, and found none. A quarantine is no such evidence: four tests that fail only the first time put a sound machine into one.
+Nor is a failed try during it, which a fifth such test supplies. And the victims' results are final before more is known. Running each job again under the same lease would overwrite the outside files
+that users name by epoch. So only trouble that the job cannot have caused, such as a disk that was full before it, leaves a pass unmarked.
 
-**What is left.** A job that is handed back and then passes on *another* machine is a clean pass, though the first machine may turn out to be sound. Results are final before that is known.
-Two ways out were weighed. Running each job again under the same lease, before handing it back, would overwrite the outside files that users name by epoch, and could resume from an old checkpoint. Marking
-every such pass flaky marks a broken machine's victims. `BadMachineTest.failuresOnASoundMachineAreNotErasedByPassesElsewhere` shows it, and is expected to fail.
+**Tests.** `faults/test_worker_blame.py`, `LeasesTest.aFailureInDoubt…`, `BadMachineTest.failuresCountAfterAll…` and `FailuresTest.aFailureThatWasHandedBack…`. Two tests asked that a broken
+machine's victims pass unmarked. They now ask that they pass, and `WorkerProcessTest` that exactly those are flaky.
 
-**Cost.** One new field in `CompleteRequest`. Up to 10,000 remembered failures of 1,000 characters. A failure that is reported late has only that much output, and no result data.
+**Cost.** A broken machine makes a few dozen jobs flaky each time that it is tried, and so does a job that fills a disk to its neighbours. One new field in `ReleaseRequest`, and one in `Attempt`. Up to 10,000 remembered failures of 1,000 characters. A failure that is reported late has only that much output, and no result data.

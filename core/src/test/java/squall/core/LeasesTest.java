@@ -13,6 +13,7 @@ import static squall.core.proto.Ruling.RULING_NO_SUCH_JOB;
 import static squall.core.proto.Ruling.RULING_OLD_SEQUENCE;
 import static squall.core.proto.Ruling.RULING_STALE;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -313,19 +314,104 @@ class LeasesTest {
     assertThat(shard.lease().getLosses()).isEqualTo(losses);
   }
 
-  @Test
-  void aPassIsFlakyIfItsWorkerSaysThatAnEarlierAttemptFailed() {
-    JobId job = shard.submitOne(spec());
-    Verdict.Builder pass =
-        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).setFailedBefore(true);
+  @ParameterizedTest
+  @CsvSource({
+    "4, true, 1, true",
+    "4, false, 0, true",
+    "4, true, 0, false",
+    "4, true, 75, false",
+    "4, true, 77, false",
+    "3, false, 0, false"
+  })
+  void aFailureInDoubtMakesAPassFlakyHoweverLongAgoItWas(
+      byte format, boolean exited, int exitCode, boolean flaky) {
+    shard.format = format;
+    JobId job = shard.submitOne(spec().addRetryOn(75).addSkipOn(77));
+    Verdict.Builder doubt =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT).setExitCode(exitCode);
     shard.apply(
-        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), pass).setProvisional(true)));
-    shard.letLeasesLapse();
-    Lease next = shard.lease();
-    assertThat(next.getProvisional().getFailedBefore()).isTrue();
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(next, pass)));
+        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), doubt).setExited(exited)));
+    for (int i = 0; i < 25; i++) {
+      shard.release(shard.lease());
+    }
+    shard.complete(shard.lease(), 0, "");
 
-    assertThat(shard.job(job).getFlaky()).isTrue();
+    assertThat(shard.job(job).getFlaky()).isEqualTo(flaky);
+    assertThat(shard.job(job).getAttemptsList()).hasSize(20);
+    assertThat(shard.job(job).getAttempts(0).getFailedInDoubt()).isEqualTo(flaky);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, false, 1 1 1 1 1 1, 6",
+    "4, false, 20 22 19 20 23 21, 6",
+    "4, false, 1 9 25 3 15 1 22 8 28 2, 0",
+    "4, false, 1 9 25 3 15 1 22 8 28 2 12 25 1 9 25 3, 6",
+    "4, true, 1 1 1 1 1 1, 0",
+    "3, false, 1 1 1 1 1 1, 0"
+  })
+  void shutdownsCountAsLossesIfTheyComeAtOnePointOrWithoutEnd(
+      byte format, boolean saves, String afterSeconds, int losses) {
+    shard.format = format;
+    shard.submitOne(spec());
+    for (String seconds : Splitter.on(' ').split(afterSeconds)) {
+      Lease lease = shard.lease();
+      shard.advance(1_000 * Integer.parseInt(seconds));
+      if (saves) {
+        shard.checkpoint(lease, lease.getEpoch(), "step");
+      }
+      shutDown(lease);
+      shard.advance(10_000);
+    }
+
+    assertThat(shard.lease().getLosses()).isEqualTo(losses);
+  }
+
+  @Test
+  void aJobThatFleesFromShutdownToShutdownWaitsForTheWaveToPass() {
+    shard.submitOne(spec());
+    for (int i = 0; i < 3; i++) {
+      shutDown(shard.lease());
+    }
+    shard.advance(9_000);
+    assertThat(shard.lease(1)).isEmpty();
+    shard.advance(1_000);
+    assertThat(shard.lease(1)).hasSize(1);
+  }
+
+  @Test
+  void aCancelledAttemptKeepsTheFirstOutputThatItsHolderSendsUntilItIsDeleted() {
+    JobId job = shard.submitOne(spec());
+    Lease lost = shard.lease();
+    shard.letLeasesLapse();
+    Lease lease = shard.lease();
+    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+
+    sendLastWords(lost, "of another attempt");
+    assertThat(sendLastWords(lease, "no board")).isEqualTo(Ruling.RULING_CANCELLED);
+    sendLastWords(lease, "changed");
+    assertThat(shard.job(job).getAttemptsList())
+        .map(Attempt::getDetail)
+        .containsExactly("", "no board");
+    assertThat(shard.job(job).hasResult()).isFalse();
+
+    shard.act(job.batch(), Act.newBuilder().setVerb(Verb.VERB_DELETE));
+    assertThat(sendLastWords(lease, "late")).isEqualTo(Ruling.RULING_NO_SUCH_JOB);
+  }
+
+  private Ruling sendLastWords(Lease lease, String output) {
+    Verdict.Builder release =
+        Verdict.newBuilder()
+            .setOutcome(Outcome.OUTCOME_RELEASED)
+            .setOutput(ByteString.copyFromUtf8(output));
+    return shard
+        .apply(Commands.newBuilder().addFinishes(shard.finish(lease, release).setCancelled(true)))
+        .getFinishes(0);
+  }
+
+  private void shutDown(Lease lease) {
+    Verdict.Builder release = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, release).setShutDown(true)));
   }
 
   @Test

@@ -70,6 +70,9 @@ final class Claim {
   /** Its job's exit was put down to the machine's leaving. */
   boolean voided;
 
+  /** Its machine is being shut down with no notice, and its job may have asked for that. */
+  boolean metShutdown;
+
   /** When its job's processes came to that end, if it has any. */
   long decidedAtMs = Long.MIN_VALUE;
 
@@ -91,6 +94,11 @@ final class Claim {
 
   /** The lease is over as far as the servers go: lost, or ended by an answered report. */
   boolean closed;
+
+  boolean cancelled;
+
+  /** The end of its job's output, once that has ended. */
+  String lastWords = "";
 
   /** The newest save that the servers have not accepted. */
   @Nullable CheckpointRequest checkpoint;
@@ -221,7 +229,7 @@ final class Claim {
             .setOutcome(ending.outcome())
             .setExitCode(ending.exitCode())
             .setFinallyFailed(thisAttempt.finallyFailed())
-            .setFailedBefore(charge != null)
+            .setOutputOffset(ending.outputOffset())
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());
     Outputs.put(complete, ending.output());
@@ -237,6 +245,18 @@ final class Claim {
     return Report.newBuilder().setComplete(complete).build();
   }
 
+  /** A claim on the same lease that has no job, and only reports the output of a cancelled one. */
+  Claim epilogue() {
+    Claim epilogue =
+        new Claim(Lease.newBuilder().setJobId(jobId()).setEpoch(ref.getEpoch()).build());
+    Report.Builder report =
+        release(Outcome.OUTCOME_RELEASED, lastWords, Ending.exited(0, "")).toBuilder();
+    report.getReleaseBuilder().setCancelled(true);
+    epilogue.unstarted = null;
+    epilogue.last = report.build();
+    return epilogue;
+  }
+
   Report release(Outcome outcome, String detail, Ending usage) {
     ReleaseRequest.Builder release =
         ReleaseRequest.newBuilder()
@@ -245,9 +265,14 @@ final class Claim {
             .setOutcome(outcome)
             .setDetail(Texts.detail(detail))
             .setUnstarted(commandAtMs == Long.MAX_VALUE)
+            .setShutDown(metShutdown && outcome == Outcome.OUTCOME_RELEASED)
             .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())
             .setPeakMemoryMib(usage.peakMemoryMib());
+    if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT
+        && usage.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
+      release.setExitCode(usage.exitCode());
+    }
     return Report.newBuilder().setRelease(release).build();
   }
 }

@@ -217,16 +217,29 @@ final class Claims {
     Claim claim = byJob.get(question.getJobId());
     Runner.Run run = claim == null ? null : claim.run;
     Tail.Builder answer = question.toBuilder();
-    return (run == null ? answer.setAbsent(true) : answer.setOutput(run.tail())).build();
+    if (run == null) {
+      return answer.setAbsent(true).build();
+    }
+    OutputEnd end = run.outputEnd();
+    return answer.setOutput(end.text()).setOffset(end.offset()).build();
   }
 
-  /** Voids the verdicts that the same shutdown may have caused. */
-  void onShutdown() {
+  /**
+   * Voids the verdicts that the same shutdown may have caused.
+   *
+   * @param mayBeAskedFor a job could have caused it, as by calling for a reboot
+   */
+  void onShutdown(boolean mayBeAskedFor) {
+    boolean unexplained = mayBeAskedFor && !leaving;
     shuttingDown = true;
     for (Claim claim : byJob.values()) {
       if (claim.run != null && claim.run.hasToldWorkerToStop()) {
         claim.signals.onStoppedWorker();
+        unexplained = false;
       }
+    }
+    for (Claim claim : byJob.values()) {
+      claim.metShutdown |= unexplained && claim.unstarted == null;
     }
     voidFreshVerdicts();
   }
@@ -282,8 +295,8 @@ final class Claims {
       if (verdict == null || verdict.trouble() != null) {
         release(claim, UNUSED);
       } else {
-        String output = claim.run == null ? verdict.output() : claim.run.abandon();
-        finish(claim, claim.completion(verdict.withOutput(output)));
+        Ending ending = claim.run == null ? verdict : verdict.withOutput(claim.run.abandon());
+        finish(claim, claim.completion(ending));
       }
     }
   }
@@ -368,10 +381,24 @@ final class Claims {
       losses.onOutlived(claim.ref);
     }
     claim.closed = true;
+    claim.cancelled |= reason == Outcome.OUTCOME_CANCELLED;
     claim.checkpoint = null;
     neverStart(claim);
     claim.stop(reason);
     forgetIfDone(claim);
+  }
+
+  /** A shutdown just after a suspect's exit would be held against it and the next one alike. */
+  private void keepSuspectsApart(Claim ended) {
+    if (ended.suspect && scheduler.nowMs() < ended.verdictStandsAtMs()) {
+      room.keepSuspectsPlace(1);
+      scheduler.schedule(
+          ended.verdictStandsAtMs() - scheduler.nowMs(),
+          () -> {
+            room.keepSuspectsPlace(-1);
+            onChange.run();
+          });
+    }
   }
 
   private void neverStart(Claim claim) {
@@ -382,8 +409,14 @@ final class Claims {
   }
 
   private void forgetIfDone(Claim claim) {
-    if (claim.closed && claim.run == null && claim.predecessor == null) {
-      byJob.remove(claim.jobId(), claim);
+    boolean done = claim.closed && claim.run == null && claim.predecessor == null;
+    if (done
+        && byJob.remove(claim.jobId(), claim)
+        && claim.cancelled
+        && !claim.lastWords.isEmpty()) {
+      Claim epilogue = claim.epilogue();
+      byJob.put(claim.jobId(), epilogue);
+      outbox.post(epilogue);
     }
     onChange.run();
   }
@@ -456,8 +489,10 @@ final class Claims {
     public void ended(Ending ending) {
       claim.run = null;
       claim.endedAtMs = scheduler.nowMs();
+      claim.lastWords = Texts.detail(ending.output());
       running--;
       room.free(claim);
+      keepSuspectsApart(claim);
       if (!claim.use.isEmpty()) {
         devices.giveBack(claim);
         byJob.values().forEach(Claims.this::startIfReady);

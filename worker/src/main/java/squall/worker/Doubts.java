@@ -58,7 +58,7 @@ final class Doubts {
     spell = new Spell();
   }
 
-  /** The machine has been shown to be at fault. */
+  /** The machine seems to be at fault after all, so passes on it stand. */
   void clear() {
     byJob.clear();
   }

@@ -10,6 +10,7 @@ import squall.api.Outcome;
  *
  * @param outcome unspecified if the exit code decides; else a timeout, a failed setup and so on
  * @param exitCode 128 plus the signal's number if a signal killed it
+ * @param outputOffset how many bytes came before {@code output}
  * @param data what it wrote to SQUALL_RESULT
  * @param finallyFailed its finally script failed, or has not run to its end
  * @param trouble set if the machine may be to blame for how it ended
@@ -18,6 +19,7 @@ public record Ending(
     Outcome outcome,
     int exitCode,
     String output,
+    long outputOffset,
     Struct data,
     long cpuMs,
     int peakMemoryMib,
@@ -31,15 +33,25 @@ public record Ending(
 
   /** An attempt with no result data and no measured usage. */
   public static Ending of(Outcome outcome, int exitCode, String output) {
-    return new Ending(outcome, exitCode, output, Struct.getDefaultInstance(), 0, 0, false, null);
+    return new Ending(outcome, exitCode, output, 0, Struct.getDefaultInstance(), 0, 0, false, null);
   }
 
   public Ending with(Trouble met) {
-    return new Ending(outcome, exitCode, output, data, cpuMs, peakMemoryMib, finallyFailed, met);
+    return new Ending(
+        outcome, exitCode, output, outputOffset, data, cpuMs, peakMemoryMib, finallyFailed, met);
   }
 
-  Ending withOutput(String text) {
-    return new Ending(outcome, exitCode, text, data, cpuMs, peakMemoryMib, finallyFailed, trouble);
+  Ending withOutput(OutputEnd end) {
+    return new Ending(
+        outcome,
+        exitCode,
+        end.text(),
+        end.offset(),
+        data,
+        cpuMs,
+        peakMemoryMib,
+        finallyFailed,
+        trouble);
   }
 
   /** Whether it succeeded, or counts as skipped. */

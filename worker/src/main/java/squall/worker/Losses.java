@@ -39,7 +39,8 @@ final class Losses {
   /** Whether the servers count the loss of this lease only if it has been renewed. */
   boolean needsRenewal(Lease lease) {
     return lease.getLosses() >= Limits.LOSSES_TO_SUSPECT
-        || lostAttempts(lease).stream().anyMatch(it -> it.getWorker().equals(worker));
+        || lostAttempts(lease).stream()
+            .anyMatch(it -> !it.getShutDown() && it.getWorker().equals(worker));
   }
 
   /** Why the job is to be failed without being run, or "". */
@@ -51,8 +52,9 @@ final class Losses {
     if (lease.getLosses() < Limits.LOSSES_TO_FAIL || vanished(lease) < Limits.LOSSES_TO_FAIL) {
       return "";
     }
-    return "The last %d machines that ran this job vanished before it made progress."
-        .formatted(vanished(lease));
+    boolean shutDown = lostAttempts(lease).stream().anyMatch(Attempt::getShutDown);
+    return "The last %d machines that ran this job %s before it made progress."
+        .formatted(vanished(lease), shutDown ? "were shut down or vanished" : "vanished");
   }
 
   /**
@@ -67,7 +69,7 @@ final class Losses {
       LeaseRef ref =
           LeaseRef.newBuilder().setJobId(lease.getJobId()).setEpoch(attempt.getEpoch()).build();
       boolean diedHere = attempt.getWorker().equals(worker) && !outlived.contains(ref);
-      if (!diedHere && !names.add(attempt.getWorker())) {
+      if (!attempt.getShutDown() && !diedHere && !names.add(attempt.getWorker())) {
         machines--;
       }
     }
@@ -77,7 +79,7 @@ final class Losses {
 
   private static List<Attempt> lostAttempts(Lease lease) {
     return lease.getAttemptsList().stream()
-        .filter(it -> it.getOutcome() == Outcome.OUTCOME_LOST)
+        .filter(it -> it.getShutDown() || it.getOutcome() == Outcome.OUTCOME_LOST)
         .toList();
   }
 }

@@ -30,6 +30,11 @@ final class Room {
     used.add(claim, -1);
   }
 
+  /** Takes the place for a suspect alone, or with -1 frees it. */
+  void keepSuspectsPlace(int change) {
+    used.suspects += change;
+  }
+
   int busySlots() {
     return (int) Math.min(used.slots, settings.slots());
   }

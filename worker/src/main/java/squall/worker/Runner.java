@@ -46,8 +46,8 @@ public interface Runner {
     /**
      * Returns the output to record for a job whose tidying up the worker can no longer wait for.
      */
-    default String abandon() {
-      return tail();
+    default OutputEnd abandon() {
+      return outputEnd();
     }
 
     /**
@@ -65,6 +65,11 @@ public interface Runner {
 
     /** The end of its output so far. */
     String tail();
+
+    /** The same, with its place in the whole. */
+    default OutputEnd outputEnd() {
+      return new OutputEnd(tail(), 0);
+    }
   }
 
   /** What an attempt reports, on the worker's scheduler. */

@@ -93,7 +93,13 @@ public final class Worker {
 
   /** Leaves at once, on a signal that may have reached the jobs too. */
   public void shutDown() {
-    claims.onShutdown();
+    claims.onShutdown(true);
+    leave(Duration.ZERO);
+  }
+
+  /** The same on Ctrl-C, which no init system sends. */
+  public void interrupt() {
+    claims.onShutdown(false);
     leave(Duration.ZERO);
   }
 

@@ -338,7 +338,7 @@ final class FakeCluster implements Witness {
       } else if (result.getExitCode() != 0) {
         job.endAttempt(Outcome.OUTCOME_FAILED, JobState.JOB_STATE_FAILED);
       } else {
-        job.flaky = result.getFailedBefore();
+        job.flaky = job.outcomes().contains(Outcome.OUTCOME_MACHINE_IN_DOUBT);
         job.endAttempt(Outcome.OUTCOME_SUCCEEDED, JobState.JOB_STATE_SUCCEEDED);
       }
       return true;

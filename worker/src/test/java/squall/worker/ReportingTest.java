@@ -226,6 +226,7 @@ class ReportingTest {
 
     assertThat(machine.messages())
         .flatMap(WorkerMessage::getTailsList)
-        .containsExactly(known.setOutput("so far").build(), unknown.setAbsent(true).build());
+        .containsExactly(
+            known.setOutput("so far").setOffset(0).build(), unknown.setAbsent(true).build());
   }
 }

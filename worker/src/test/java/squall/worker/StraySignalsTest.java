@@ -7,6 +7,7 @@ import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_SUCCEEDED;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,38 @@ class StraySignalsTest {
     assertThat(culprit.outcomes()).last().isEqualTo(OUTCOME_KILLS_MACHINES);
     assertThat(neighbour.executions).isEqualTo(10);
     assertThat(neighbour.state).isEqualTo(JOB_STATE_QUEUED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"init, true", "job, false", "keyboard, false", "cloud, false"})
+  void onlyAShutdownThatNothingExplainsIsHeldAgainstTheJobs(String cause, boolean held) {
+    cluster.sweep(2, 600_000);
+    FakeMachine machine = machine();
+    machine.copies.getFirst().toldWorkerToStop = cause.equals("job");
+    if (cause.equals("cloud")) {
+      machine.worker.leave(Duration.ofMinutes(2));
+    }
+    if (cause.equals("keyboard")) {
+      machine.worker.interrupt();
+    } else {
+      machine.worker.shutDown();
+    }
+    time.advance(1_000);
+
+    assertThat(machine.reports())
+        .map(report -> report.getRelease().getShutDown())
+        .containsExactly(held, held);
+  }
+
+  @Test
+  void aSuspectStartsOnlyWhenNoShutdownCanVoidTheExitOfTheLast() {
+    List<FakeJob> suspects = cluster.sweep(2, 1_500);
+    suspects.forEach(job -> job.losses = 3);
+    machine();
+    time.advance(1_400);
+    assertThat(suspects).map(job -> job.executions).containsExactly(1, 0);
+    time.advance(500);
+    assertThat(suspects).map(job -> job.executions).containsExactly(1, 1);
   }
 
   @ParameterizedTest

@@ -74,7 +74,7 @@ final class LogsCommand extends ClientCommand {
     LogsReply logs =
         attempt == null
             ? client.call(JobsGrpc.getGetLogsMethod(), request)
-            : ofAttempt(client, client.job(id), attempt);
+            : ofAttempt(client, client.job(id), attempt).toBuilder().clearOffset().build();
     if (attempt == null
         && !logs.getLive()
         && client.job(id).getState() == JobState.JOB_STATE_RUNNING) {
@@ -101,6 +101,7 @@ final class LogsCommand extends ClientCommand {
     boolean gaveResult = job.hasResult() && job.getResult().getEpoch() == chosen.getEpoch();
     return LogsReply.newBuilder()
         .setOutput(gaveResult ? job.getResult().getOutput() : chosen.getDetail())
+        .setOffset(chosen.getDetailOffset())
         .build();
   }
 
@@ -153,8 +154,7 @@ final class LogsCommand extends ClientCommand {
 
   private void printNews(OutputFollower output, LogsReply look) throws IOException {
     boolean wasUnsure = output.unsure();
-    String news =
-        look.getLive() ? output.liveNews(look.getOutput()) : output.news(look.getOutput());
+    String news = output.news(look);
     if (output.skipped()) {
       terminal.note("Some output is missing here: only its end is kept.");
     } else if (output.unsure() && !wasUnsure) {
@@ -162,7 +162,7 @@ final class LogsCommand extends ClientCommand {
           "Some output may be missing from here on: it repeats itself, and only its end is kept.");
     }
     if (!news.isEmpty()) {
-      print(look.toBuilder().setOutput(news).build());
+      print(look.toBuilder().setOutput(news).clearOffset().build());
     }
   }
 

@@ -40,6 +40,9 @@ public final class JobText {
 
   /** Such as "exit code 3" or "out of memory". */
   public static String ending(Outcome outcome, int exitCode) {
+    if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT && exitCode != 0) {
+      return "exit code " + exitCode + ", " + Text.word(outcome);
+    }
     return outcome == Outcome.OUTCOME_FAILED || outcome == Outcome.OUTCOME_UNSPECIFIED
         ? "exit code " + exitCode
         : Text.word(outcome);

@@ -74,7 +74,7 @@ final class WorkerProcess implements Observer {
               ? new Worker(settings, scheduler, link, runner, link, this)
               : rehearsing(rehearsal, link, runner);
       scheduler.execute(worker::start);
-      StopSignals.listen(senderMark -> onSignal(worker, runner, senderMark));
+      StopSignals.listen((mark, isInterrupt) -> onSignal(worker, runner, mark, isInterrupt));
       runner.onJobsSignalled(worker::onJobsSignalled);
       new StallWatch(scheduler, runner::onJobsThread, () -> onStall(worker)).start();
       greet(runner);
@@ -131,13 +131,13 @@ final class WorkerProcess implements Observer {
     scheduler.execute(() -> worker.leave(left));
   }
 
-  private void onSignal(Worker worker, ProcessRunner runner, long senderMark) {
+  private void onSignal(Worker worker, ProcessRunner runner, long senderMark, boolean isInterrupt) {
     runner.noteStopFrom(senderMark);
     if (!signalled) {
       signalled = true;
       onNote("Told to stop: handing jobs back.");
     }
-    scheduler.execute(worker::shutDown);
+    scheduler.execute(isInterrupt ? worker::interrupt : worker::shutDown);
   }
 
   private void onStall(Worker worker) {

@@ -172,7 +172,8 @@ class WorkerProcessTest extends OnACluster {
             "1-100");
 
     assertThat(yard.endedSweep(sweep))
-        .allMatch(job -> job.getState() == JOB_STATE_SUCCEEDED && !job.getFlaky());
+        .allMatch(job -> job.getState() == JOB_STATE_SUCCEEDED)
+        .allMatch(job -> job.getFlaky() == (job.getAttemptsCount() > 1));
     eventually(() -> !quarantined().isEmpty());
     assertThat(quarantined()).containsExactly("bad");
     assertThat(cluster.squall("fleet").ok()).contains("no libsim");

@@ -105,6 +105,9 @@ public final class Leases {
   public Ruling finish(Finish finish) {
     Started job = holder(finish.getBatch(), finish.getIndex(), finish.getEpoch());
     if (job == null) {
+      if (finish.getCancelled()) {
+        keepLastWords(finish);
+      }
       return Ruling.RULING_STALE;
     }
     if (finish.getProvisional()) {
@@ -115,16 +118,27 @@ public final class Leases {
     if (!isRelease(verdict) || verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
       ledger.dropProvisionalResult(job);
     }
+    if (now.format() >= 4 && finish.getShutDown() && !job.progressed()) {
+      requeueAfterShutdown(job, attempt(job, verdict).setShutDown(true));
+      return Ruling.RULING_ACCEPTED;
+    }
     if (now.format() >= 4 && hasRun(job, verdict)) {
       ledger.forgetLosses(job);
     }
-    if (isRelease(verdict) && verdict.getSliced() && job.batch.sliceMs() != 0) {
+    if (now.format() >= 4 && isFailureInDoubt(job.batch.spec(), finish)) {
+      ledger.requeue(job, attempt(job, verdict).setFailedInDoubt(true), 0);
+    } else if (isRelease(verdict) && verdict.getSliced() && job.batch.sliceMs() != 0) {
       ledger.endSlice(job, attempt(job, verdict));
     } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
       long endedMs = ledger.wallMsFor(job) - ledger.withheldMs(job, verdict);
-      ledger.requeue(job, attempt(job, verdict).setEndedMs(endedMs), pauseMs(job));
+      Attempt.Builder failure = attempt(job, verdict).setEndedMs(endedMs);
+      if (now.format() >= 4) {
+        int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();
+        failure.setDetailOffset(finish.getOutputOffset() + cut);
+      }
+      ledger.requeue(job, failure, pauseMs(job));
     } else {
       ledger.finish(job, verdict);
       if (verdict.getOutcome() != Outcome.OUTCOME_SUCCEEDED) {
@@ -134,10 +148,41 @@ public final class Leases {
     return Ruling.RULING_ACCEPTED;
   }
 
+  private void keepLastWords(Finish finish) {
+    if (whyStale(finish.getBatch(), finish.getIndex()) != Ruling.RULING_CANCELLED) {
+      return;
+    }
+    Ended record = records.find(finish.getBatch(), finish.getIndex());
+    if (record != null && record.hasVerdict() && record.getEpoch() == finish.getEpoch()) {
+      records.addLastWords(
+          finish.getBatch(), finish.getIndex(), tail(finish.getVerdict().getOutput()));
+    }
+  }
+
+  private void requeueAfterShutdown(Started job, Attempt.Builder attempt) {
+    long tookMs = ledger.wallMsFor(job) - job.startedWallMs();
+    if (Shutdowns.isLoss(tookMs, job.losses(), ledger.earlierAttempts(job))) {
+      ledger.countLoss(job);
+    } else {
+      ledger.forgetLosses(job);
+    }
+    ledger.requeue(job, attempt, job.isSuspect() ? Shutdowns.SUSPECTS_PAUSE_MS : 0);
+  }
+
   private static boolean hasRun(Started job, Verdict verdict) {
     return verdict.getOutcome() == Outcome.OUTCOME_RELEASED
         && job.confirmed()
         && !verdict.getUnstarted();
+  }
+
+  /** A pass elsewhere does not show that the machine was at fault: a flaky job passes too. */
+  private static boolean isFailureInDoubt(JobSpec spec, Finish finish) {
+    Verdict verdict = finish.getVerdict();
+    int code = verdict.getExitCode();
+    boolean harmless =
+        code == 0 || spec.getSkipOnList().contains(code) || spec.getRetryOnList().contains(code);
+    return verdict.getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT
+        && !(finish.getExited() && harmless);
   }
 
   /** Only a job's own exit can skip it: not a timeout, whatever code that left. */

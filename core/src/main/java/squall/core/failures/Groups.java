@@ -79,14 +79,26 @@ public final class Groups {
   }
 
   /**
-   * Takes a flaky job if {@link #add} does not. Either it used up the retries of its {@code
-   * retry_on}, or so many attempts followed its failure that this is no longer kept.
+   * Takes a flaky job if {@link #add} does not. Its failure was handed back in doubt, or it used up
+   * the retries of its {@code retry_on}, or so many attempts followed that it is no longer kept.
    */
   void addUnexplained(Job job) {
     if (job.getState() == JobState.JOB_STATE_SUCCEEDED
         && lastFailure(job, job.getSpec().getRetryOnList()).isEmpty()) {
-      addFlaky(job, lastFailure(job, List.of()).orElse(FORGOTTEN));
+      addFlaky(job, lastDoubt(job).or(() -> lastFailure(job, List.of())).orElse(FORGOTTEN));
     }
+  }
+
+  /** With an exit code, it is grouped like any other failure. */
+  private static Optional<Attempt> lastDoubt(Job job) {
+    return job.getAttemptsList().reversed().stream()
+        .filter(Attempt::getFailedInDoubt)
+        .findFirst()
+        .map(
+            it ->
+                it.getExitCode() == 0
+                    ? it
+                    : it.toBuilder().setOutcome(Outcome.OUTCOME_FAILED).build());
   }
 
   private static Optional<Attempt> lastFailure(Job job, List<Integer> excused) {

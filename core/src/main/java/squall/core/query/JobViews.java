@@ -106,7 +106,6 @@ public final class JobViews {
             .setOutcome(byExitCode ? Outcome.OUTCOME_UNSPECIFIED : outcome)
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())
-            .setFailedBefore(verdict.getFailedBefore())
             .setOutputBytes(output(verdict))
             .setCpuMs(verdict.getCpuMs())
             .setPeakMemoryMib(verdict.getPeakMemoryMib());
@@ -231,6 +230,7 @@ public final class JobViews {
           withVerdict(Attempt.newBuilder(), record.getVerdict())
               .setEpoch(record.getEpoch())
               .setWorker(record.getWorker())
+              .setDetail(cancelReason == null ? "" : state.lastWords(batch.id, index))
               .setStartedMs(record.getStartedMs())
               .setEndedMs(record.getStartedMs() + record.getTookMs()));
     }

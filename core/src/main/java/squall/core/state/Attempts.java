@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import squall.api.Attempt;
@@ -32,17 +33,20 @@ final class Attempts {
 
   /** Leaves room for the last attempt among those that are kept. */
   void add(Started job, Attempt attempt) {
-    List<Attempt> before = of(job);
-    EarlierAttempts.Builder kept =
-        EarlierAttempts.newBuilder()
-            .addAllAttempts(before.subList(Math.max(0, before.size() + 2 - KEPT), before.size()))
-            .addAttempts(attempt);
-    byte[] bytes = kept.build().toByteArray();
+    List<Attempt> all = new ArrayList<>(of(job));
+    all.add(attempt);
+    while (all.size() >= KEPT) {
+      boolean marksFlaky =
+          all.getFirst().getFailedInDoubt()
+              && all.stream().skip(1).noneMatch(Attempt::getFailedInDoubt);
+      all.remove(marksFlaky ? 1 : 0);
+    }
+    byte[] bytes = encode(all);
     boolean stored = isStored(job) || bytes.length > BYTES_IN_MEMORY;
     if (stored) {
       store.put(key(job), bytes);
     }
-    job.setAttempts(kept.getAttemptsCount(), stored ? null : bytes);
+    job.setAttempts(all.size(), stored ? null : bytes);
   }
 
   /** For a job that ends. */

@@ -58,6 +58,11 @@ final class Keys {
     return table('v', 12).putLong(batch).putInt(index).array();
   }
 
+  /** It lies after all of the batch's records, and goes with them. No index starts with 0xff. */
+  static byte[] lastWords(long batch, int index) {
+    return table('E', 13).putLong(batch).put((byte) 0xff).putInt(index).array();
+  }
+
   /** The start of the keys of a batch's records. */
   static byte[] allEnded(long batch) {
     return numbered('E', batch);

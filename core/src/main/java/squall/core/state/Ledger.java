@@ -187,6 +187,10 @@ public final class Ledger {
     job.setLosses(0);
   }
 
+  public List<Attempt> earlierAttempts(Started job) {
+    return attempts.of(job);
+  }
+
   /** Whether its present worker, by name, has lost it before. */
   public boolean wasLostByItsWorker(Started job) {
     return attempts.of(job).stream()
@@ -259,7 +263,8 @@ public final class Ledger {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      boolean flaky = job.failures() > 0 || verdict.getFailedBefore();
+      boolean flaky =
+          job.failures() > 0 || attempts.of(job).stream().anyMatch(Attempt::getFailedInDoubt);
       batch.addSucceeded(job.index, flaky, verdict.getExitCode() != 0);
     } else {
       batch.addFailed(job.index);

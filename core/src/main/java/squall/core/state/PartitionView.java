@@ -80,6 +80,11 @@ public final class PartitionView {
     return state.records.find(batch, index);
   }
 
+  /** The end of the output of the attempt in which the job was cancelled, or "". */
+  public String lastWords(long batch, int index) {
+    return state.records.lastWords(batch, index);
+  }
+
   /** The job must have one. */
   public Verdict provisionalResult(Started job) {
     return state.provisionalResults.of(job);

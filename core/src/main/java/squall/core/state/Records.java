@@ -1,5 +1,7 @@
 package squall.core.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -75,6 +77,22 @@ public final class Records {
     }
     ByteString stored = cached.get(index);
     return stored == null ? null : Codecs.parse(Ended.parser(), stored);
+  }
+
+  /**
+   * Keeps the end of a cancelled attempt's output, unless it has one. Its worker hears of the
+   * cancel only after the record is written.
+   */
+  public void addLastWords(long batch, int index, String text) {
+    if (!text.isEmpty() && lastWords(batch, index).isEmpty()) {
+      store.put(Keys.lastWords(batch, index), text.getBytes(UTF_8));
+    }
+  }
+
+  /** Empty if none have come. */
+  String lastWords(long batch, int index) {
+    byte[] stored = store.get(Keys.lastWords(batch, index));
+    return stored == null ? "" : new String(stored, UTF_8);
   }
 
   /** A record starts with its index, unless that is 0. */

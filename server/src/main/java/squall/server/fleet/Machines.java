@@ -3,6 +3,7 @@ package squall.server.fleet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import squall.api.FitReply;
+import squall.api.Tail;
 import squall.core.proto.Shape;
 
 /** Questions about connected machines, asked of every server. Call it on the front's loop. */
@@ -11,7 +12,7 @@ public interface Machines {
   CompletableFuture<FitReply> fit(Shape shape);
 
   /** The end of a running job's output; empty if its worker cannot be asked. */
-  CompletableFuture<Optional<String>> tail(String worker, String jobId);
+  CompletableFuture<Optional<Tail>> tail(String worker, String jobId);
 
   FleetGrowth growth();
 }

@@ -47,10 +47,10 @@ public final class SurveyedMachines implements Machines {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> tail(String worker, String jobId) {
+  public CompletableFuture<Optional<Tail>> tail(String worker, String jobId) {
     return tails
         .ask(TailRequest.newBuilder().setWorker(worker).setJobId(jobId).build())
-        .thenApply(results -> present(results.answers().values()).map(Tail::getOutput));
+        .thenApply(results -> present(results.answers().values()));
   }
 
   @Override

@@ -65,8 +65,9 @@ final class Reports {
   }
 
   Checked complete(CompleteRequest request) {
-    return finish(
-        request.getId(), request.getEpoch(), Finish.newBuilder().setVerdict(verdict(request)));
+    Finish.Builder finish =
+        Finish.newBuilder().setVerdict(verdict(request)).setOutputOffset(request.getOutputOffset());
+    return finish(request.getId(), request.getEpoch(), finish);
   }
 
   Checked provisional(CompleteRequest request) {
@@ -89,7 +90,6 @@ final class Reports {
             .setOutput(output)
             .setDeflated(deflated)
             .setFinallyFailed(request.getFinallyFailed())
-            .setFailedBefore(request.getFailedBefore())
             .setOutcome(outcomeOf(request))
             .setWithheldMs(request.getWithheldMs())
             .setCpuMs(request.getCpuMs())
@@ -122,12 +122,19 @@ final class Reports {
         Verdict.newBuilder()
             .setOutcome(outcome)
             .setOutput(request.getDetailBytes())
+            .setExitCode(request.getExitCode())
             .setUnstarted(request.getUnstarted())
             .setSliced(request.getSliced())
             .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
-    return finish(request.getId(), request.getEpoch(), Finish.newBuilder().setVerdict(verdict));
+    Finish.Builder finish =
+        Finish.newBuilder()
+            .setVerdict(verdict)
+            .setExited(request.hasExitCode())
+            .setShutDown(request.getShutDown() && outcome == Outcome.OUTCOME_RELEASED)
+            .setCancelled(request.getCancelled());
+    return finish(request.getId(), request.getEpoch(), finish);
   }
 
   /**

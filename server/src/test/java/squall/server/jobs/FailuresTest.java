@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.CompleteRequest;
 import squall.api.FailuresRequest;
 import squall.api.Lease;
+import squall.api.Outcome;
 import squall.api.ReleaseRequest;
 import squall.api.RerunRequest;
 import squall.api.Verb;
@@ -122,6 +123,26 @@ class FailuresTest {
     var flaky = id(sweep).putWhere("state", "flaky").setWithReruns(withRerun);
     assertThat(groups(FailuresRequest.newBuilder().setSelector(flaky)))
         .containsExactly("1 (the attempt that failed is no longer kept)");
+  }
+
+  @Test
+  void aFailureThatWasHandedBackInDoubtIsGroupedByItsOutput() {
+    String sweep = desk.submit(array("1"));
+    Lease lease = desk.lease(1).getFirst();
+    desk.cluster.call(
+        desk.cluster.front(0).leases()::release,
+        ReleaseRequest.newBuilder()
+            .setId(lease.getJobId())
+            .setEpoch(lease.getEpoch())
+            .setOutcome(Outcome.OUTCOME_MACHINE_IN_DOUBT)
+            .setExitCode(1)
+            .setDetail("no reply")
+            .build());
+    desk.end(desk.lease(1), _ -> "");
+
+    var flaky = id(sweep).putWhere("state", "flaky");
+    assertThat(groups(FailuresRequest.newBuilder().setSelector(flaky)))
+        .containsExactly("1 no reply");
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /**
  * Hears TERM, INT and HUP. The JVM would start a thread for each, which it cannot while jobs have
@@ -61,14 +60,15 @@ public final class StopSignals {
   private static final int SA_SIGINFO_RESTART = 4 | 0x10000000;
   private static final long SIG_IGN = 1;
 
+  /** Is told on a thread of its own. */
+  public interface Listener {
+    void onSignal(long senderMark, boolean isInterrupt);
+  }
+
   private StopSignals() {}
 
-  /**
-   * Takes the signals over, except one that is ignored, as under nohup.
-   *
-   * @param listener told the sender's mark, on a thread of its own
-   */
-  public static void listen(LongConsumer listener) throws IOException {
+  /** Takes the signals over, except one that is ignored, as under nohup. */
+  public static void listen(Listener listener) throws IOException {
     Descriptor.Pipe pipe = Descriptor.Pipe.open();
     pipe.writer().neverBlock();
     Thread.ofPlatform().name("squall-signals").daemon().start(() -> read(pipe.reader(), listener));
@@ -90,11 +90,12 @@ public final class StopSignals {
     }
   }
 
-  private static void read(Descriptor pipe, LongConsumer listener) {
+  private static void read(Descriptor pipe, Listener listener) {
     byte[] bytes = new byte[RECORD_BYTES];
     for (int count; (count = pipe.read(bytes)) != 0; ) {
       if (count == RECORD_BYTES) {
-        listener.accept(ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).getLong(MARK_OFFSET));
+        ByteBuffer record = ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder());
+        listener.onSignal(record.getLong(MARK_OFFSET), record.getInt(0) == Signal.INT.number());
       }
     }
   }

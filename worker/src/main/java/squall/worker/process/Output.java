@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
+import squall.worker.OutputEnd;
 
 /**
  * An attempt's output, with secrets masked: its tail in memory, and on request all of it in a file.
@@ -25,6 +26,7 @@ final class Output {
   private byte[] recent = NOTHING;
 
   private int length;
+  private long totalBytes;
   private @Nullable OutputStream file;
   private long fileBytes;
 
@@ -76,20 +78,31 @@ final class Output {
     return lastText(valid, valid.length);
   }
 
-  /** What the tail would be after a note. */
-  synchronized String tailWithNote(String sentence) {
+  /** The tail and its place, which is exact if it is valid UTF-8. */
+  synchronized OutputEnd end() {
+    return new OutputEnd(tail(), totalBytes - length + tailStart(recent, length));
+  }
+
+  /** What the end would be after a note. */
+  synchronized OutputEnd endWithNote(String sentence) {
     Output copy = withoutSecrets();
     copy.keep(recent, length);
+    copy.totalBytes = totalBytes;
     copy.note(secrets.mask(sentence));
-    return copy.tail();
+    return copy.end();
   }
 
   private static String lastText(byte[] bytes, int end) {
+    int start = tailStart(bytes, end);
+    return new String(bytes, start, end - start, UTF_8);
+  }
+
+  private static int tailStart(byte[] bytes, int end) {
     int start = Math.max(0, end - Limits.OUTPUT_BYTES);
     for (int skipped = 0; start > 0 && skipped < 3 && (bytes[start] & 0xc0) == 0x80; skipped++) {
       start++;
     }
-    return new String(bytes, start, end - start, UTF_8);
+    return start;
   }
 
   private void flush() {
@@ -115,6 +128,7 @@ final class Output {
     }
     System.arraycopy(bytes, count - kept, recent, length, kept);
     length += kept;
+    totalBytes += count;
     copy(bytes, count);
   }
 

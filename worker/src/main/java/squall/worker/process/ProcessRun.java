@@ -23,6 +23,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.worker.Ending;
+import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.Slices;
 import squall.worker.Texts;
@@ -49,6 +50,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       "the job's setup folder, or part of it, was removed while it ran";
 
   private static final int MOST_SHARED_LOSSES = 3;
+
+  private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
 
   private static final long RETRY_MS = 200;
   private static final long RESULT_PATIENCE_MS = 30_000;
@@ -162,11 +165,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   @Override
-  public String abandon() {
+  public OutputEnd abandon() {
     if (!spec.getFinallyScript().isEmpty()) {
       output.note("the worker had to leave before the finally script had ended.");
     }
-    return tail();
+    return outputEnd();
   }
 
   @Override
@@ -183,8 +186,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
   @Override
   public String tail() {
+    return outputEnd().text();
+  }
+
+  @Override
+  public OutputEnd outputEnd() {
     SetupCache.Setup awaited = setup;
-    return tree == null && awaited != null ? awaited.tail() : output.tail();
+    return tree == null && awaited != null ? awaited.outputEnd() : output.end();
   }
 
   @Override
@@ -465,7 +473,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
       if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
         decided = true;
-        events.decided(ending(soFar, "", Struct.getDefaultInstance()));
+        events.decided(ending(soFar, NO_OUTPUT, Struct.getDefaultInstance()));
       }
     }
 
@@ -554,7 +562,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private void runFinallyWhenAllowed(ProcessTree.Result verdict) {
       Struct data =
           requireNonNullElse(readResult(Output.withoutSecrets()), Struct.getDefaultInstance());
-      events.decided(ending(verdict, "", data));
+      events.decided(ending(verdict, NO_OUTPUT, data));
       Runnable begin =
           () -> {
             if (endWait != null) {
@@ -563,8 +571,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
             }
           };
       endWait = begin;
-      String said =
-          output.tailWithNote(
+      OutputEnd said =
+          output.endWithNote(
               "the machine %s was lost before the finally script had ended."
                   .formatted(settings.worker()));
       events.beforeFinally(ending(verdict, said, data), () -> machine.loop().execute(begin));
@@ -631,11 +639,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
     }
 
-    private Ending ending(ProcessTree.Result verdict, String said, Struct data) {
+    private Ending ending(ProcessTree.Result verdict, OutputEnd said, Struct data) {
       return new Ending(
           verdict.outcome(),
           verdict.exitCode(),
-          said,
+          said.text(),
+          said.offset(),
           data,
           verdict.cpuMs(),
           verdict.peakMemoryMib(),
@@ -657,7 +666,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         output.note("SQUALL_RESULT was not stored: the machine could not open it.");
         data = Struct.getDefaultInstance();
       }
-      Ending ending = ending(verdict, output.tail(), data);
+      Ending ending = ending(verdict, output.end(), data);
       if (decided) {
         events.decided(ending);
       }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.linux.Command;
 
@@ -222,8 +223,8 @@ final class SetupCache {
       return start != null && start.hasToldWorkerToStop();
     }
 
-    String tail() {
-      return output.tail();
+    OutputEnd outputEnd() {
+      return output.end();
     }
 
     void leave(User user) {

@@ -13,6 +13,7 @@ import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Limits;
 import squall.api.LogsReply;
+import squall.api.Tail;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
@@ -75,9 +76,13 @@ public record JobReads(Finder finder, Machines machines) {
         .thenCompose(
             tail ->
                 tail.isPresent()
-                    ? completedFuture(
-                        LogsReply.newBuilder().setOutput(tail.get()).setLive(true).build())
+                    ? completedFuture(live(tail.get()))
                     : finder.job(id, false).thenApply(JobReads::recorded));
+  }
+
+  private static LogsReply live(Tail tail) {
+    LogsReply.Builder reply = LogsReply.newBuilder().setOutput(tail.getOutput()).setLive(true);
+    return (tail.hasOffset() ? reply.setOffset(tail.getOffset()) : reply).build();
   }
 
   /** Its result's output, or else the latest that any attempt left. */

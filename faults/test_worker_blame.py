@@ -1,0 +1,72 @@
+"""What a machine's doubts and shutdowns make of its jobs' verdicts."""
+
+import signal
+
+from faults.processes import until
+from faults.workers import WorkerTest
+
+
+class BlameTest(WorkerTest):
+    def test_a_failure_in_doubt_marks_a_pass_on_another_machine_as_flaky(self) -> None:
+        self.worker("--slots", 4, "--name", "full")
+        self.one.await_state(self.script("await room", "--slots", 4), "running")
+        text = """
+            [ "$SQUALL_WORKER" = full ] && exit 0
+            [ "$SQUALL_ATTEMPT" = 1 ] || await never
+            echo data miscompare; exit 3"""
+        doubter = self.worker("--slots", 4)
+        sweep = self.script(text, "--array", "1-24")
+        jobs = [f"{sweep}:{index}" for index in range(1, 25)]
+
+        def doubts(job: str) -> list[tuple[int, str]]:
+            return [
+                (attempt.get("exitCode"), attempt["detail"])
+                for attempt in self.one.job(job).get("attempts", [])
+                if attempt.get("outcome") == "OUTCOME_MACHINE_IN_DOUBT"
+            ]
+
+        until(lambda: sum(bool(doubts(job)) for job in jobs) >= 4, 90, "failures are handed back")
+        self.assertEqual(doubter.stop(signal.SIGTERM), 0)
+        (self.host.folder / "room").touch()
+        for job in filter(doubts, jobs):
+            self.output(job)
+            self.assertTrue(self.one.job(job).get("flaky"), f"{job} is a clean pass")
+            self.assertEqual(doubts(job), [(3, "data miscompare\n")])
+
+    def test_a_failing_sweep_ends_while_the_other_machine_is_full(self) -> None:
+        self.worker("--slots", 64)
+        self.one.await_state(self.script("await never", "--slots", 64), "running")
+        self.worker("--slots", 8)
+        self.output(self.script("true"))
+        sweep = self.one.submitted("--array", "1-200", "--", "false")
+        counts = f"/v1/sweeps/{sweep}"
+        until(lambda: self.one.ok(counts).get("failed") == 200, 60, "all 200 have failed")
+
+    def test_a_job_that_reboots_every_machine_fails(self) -> None:
+        """The test stands in for the init system, which sends TERM when the job asks."""
+        job = self.script('touch "$T/reboot-$SQUALL_ATTEMPT"; await never')
+        for attempt in range(1, 7):
+            worker = self.worker()
+            self.await_file(f"reboot-{attempt}")
+            self.assertEqual(worker.stop(signal.SIGTERM), 0)
+        self.worker()
+        again = self.host.folder / "reboot-7"
+        until(lambda: again.exists() or self.one.state(job) == "failed", 90, "it is leased")
+        self.assertFalse(again.exists(), "it has shut down six machines, and runs again")
+
+    def test_the_neighbours_of_a_job_that_reboots_machines_pass(self) -> None:
+        culprit = self.script('touch "$T/reboot-$SQUALL_ATTEMPT"; await never')
+        sweep = self.script("await calm", "--array", "1-3")
+        jobs = [f"{sweep}:{index}" for index in (1, 2, 3)]
+        for attempt in range(1, 7):
+            worker = self.worker("--slots", 4, "--name", "one")
+            self.await_file(f"reboot-{attempt}")
+            for job in jobs if attempt <= 3 else []:
+                self.one.await_state(job, "running")
+            self.assertEqual(worker.stop(signal.SIGTERM), 0)
+            if attempt == 3:
+                (self.host.folder / "calm").touch()
+        self.worker("--slots", 4, "--name", "one")
+        self.assertIn("6 machines that ran this job were shut down", self.output(culprit, "failed"))
+        for job in jobs:
+            self.output(job)
