@@ -102,6 +102,34 @@ class SignalsTest(WorkerTest):
         self.sweep(worker)
         self.assertEqual(self.output(job), "whole")
 
+    def test_a_save_in_answer_to_such_a_term_is_kept_unless_it_may_be_half(self) -> None:
+        """The worker is paused, so it hears of the saves and of the TERM at once."""
+        worker = self.worker("--slots", 3)
+        copies = 'printf $1 > "$SQUALL_CHECKPOINT"; chmod 600 "$SQUALL_CHECKPOINT"'
+        renames = 'exec 3> n; printf $1 >&3; mv n "$SQUALL_CHECKPOINT"; exec 3>&-'
+        dies = 'printf half; mv n "$SQUALL_CHECKPOINT"; sleep 2; touch "$T/open"; exec sleep 600'
+        jobs = {
+            self.script(f"""
+                [ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"
+                save() {{ {save}; }}
+                trap '{on_term}; echo >> "$T/answered"; await resumed; sleep 2; exit' TERM
+                save early; await saved; {then}; await never"""): expected
+            for save, then, on_term, expected in [
+                (copies, ":", "save last", "last"),
+                (renames, ":", "save last", "last"),
+                (renames, f"({dies}) > n & wait", "wait", "early"),
+            ]
+        }
+        until(lambda: all("checkpoint" in self.one.job(job) for job in jobs), 60, "all have saved")
+        (self.host.folder / "saved").touch()
+        self.await_file("open")
+        worker.send(signal.SIGSTOP)
+        self.sweep(worker)
+        until(lambda: len(self.host.lines("answered")) == len(jobs), 60, "all have answered")
+        worker.send(signal.SIGCONT)
+        (self.host.folder / "resumed").touch()
+        self.assertEqual({job: self.output(job) for job in jobs}, jobs)
+
     def descendants(self, worker: Process) -> list[int]:
         found = self.children(worker)
         for pid in found:

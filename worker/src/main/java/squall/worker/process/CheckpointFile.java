@@ -43,6 +43,8 @@ final class CheckpointFile {
   private enum Save {
     WHOLE,
     WHOLE_UNLESS_KILLED,
+    /** The same, but nothing speaks against its writer's death having closed it. */
+    LEFT_OPEN,
     IN_PLACE
   }
 
@@ -95,6 +97,9 @@ final class CheckpointFile {
 
   /** So a close straight after one of this job's renames is more likely its writer's death. */
   private boolean writesAfterRenames;
+
+  private boolean closesAfterRenames;
+  private long renamedAtMs;
 
   /** Until then its processes may be dying of a TERM that we did not send. */
   private long sweptUntilMs = Long.MIN_VALUE;
@@ -154,8 +159,9 @@ final class CheckpointFile {
   /** Any of its processes may have just died of a TERM, or do so within the grace period. */
   void onSwept(long graceMs) {
     dropDoubtful();
-    held = held != null && held.kind() == Save.WHOLE ? held : null;
-    unread = unread == Save.WHOLE ? unread : null;
+    held = held != null && held.kind() == Save.LEFT_OPEN ? null : held;
+    unread = unread == Save.LEFT_OPEN ? null : unread;
+    copy = copy == Copy.CLOSED ? Copy.NONE : copy;
     sweptUntilMs = supervisor.loop.nowMs() + graceMs;
   }
 
@@ -209,11 +215,12 @@ final class CheckpointFile {
 
   /** This also shows that the job outlived its close of the last file. */
   private void onRenamed() {
-    if (peeked != null && unread == Save.WHOLE_UNLESS_KILLED) {
+    if (peeked != null && (unread == Save.WHOLE_UNLESS_KILLED || unread == Save.LEFT_OPEN)) {
       held = new Held(Save.WHOLE_UNLESS_KILLED, peeked, saves);
       settle();
     }
     peeked = null;
+    renamedAtMs = supervisor.loop.nowMs();
     onSaved(Save.WHOLE);
   }
 
@@ -228,7 +235,9 @@ final class CheckpointFile {
     if (copy == Copy.COMPLETE) {
       onSaved(Save.WHOLE);
     } else if (unread != null && unread != Save.IN_PLACE && !writesAfterRenames) {
-      onSaved(Save.WHOLE_UNLESS_KILLED);
+      boolean isRoutine = closesAfterRenames && supervisor.loop.nowMs() - renamedAtMs < LIVES_ON_MS;
+      closesAfterRenames = true;
+      onSaved(isRoutine ? Save.WHOLE_UNLESS_KILLED : Save.LEFT_OPEN);
     } else {
       if (copy == Copy.NONE || isOpenToOthers()) {
         onSaved(Save.IN_PLACE);
@@ -253,7 +262,7 @@ final class CheckpointFile {
     if (!file.changed().equals(file.written())) {
       onSaved(Save.WHOLE);
     } else if (isNew && folder.written().compareTo(file.changed()) >= 0) {
-      onSaved(Save.WHOLE_UNLESS_KILLED);
+      onSaved(Save.LEFT_OPEN);
     } else if (!isNew || file.isOpenToOthers()) {
       onSaved(Save.IN_PLACE);
     } else {
@@ -287,7 +296,7 @@ final class CheckpointFile {
   private boolean counts(Save save) {
     return switch (save) {
       case WHOLE -> true;
-      case WHOLE_UNLESS_KILLED -> !killed;
+      case WHOLE_UNLESS_KILLED, LEFT_OPEN -> !killed;
       case IN_PLACE -> !dying;
     };
   }

@@ -1,0 +1,15 @@
+# A whole save in answer to a shutdown's TERM was dropped
+
+Found by a tester, a model, who sent TERM to a worker and its jobs together, while each job saved in its handler.
+
+**How it showed.** Jobs that saved by `shutil.move`, or renamed before they closed, resumed from the save before.
+
+**Cause.** A handler saves before the watchdog's report is read, and on that report the worker dropped every save but a plain rename (t-worker-5).
+
+**Fix.** It drops only what a death may have closed. A copy whose times or mode were set after its close had a live writer. A file that was renamed before its close is
+kept if the job has saved so before with no write after the rename, and the close came within 0.3 s. A copy that still lacks its mode at the report no longer counts.
+
+**Test.** `faults/test_worker_signals.py`, `test_a_save_in_answer_to_such_a_term…`.
+
+**Cost.** An attempt's first save is still dropped if it is renamed before its close at that moment, as nothing tells it from half a file. A wrapper that runs `chmod` on a
+killed program's file before the report is read is taken for `shutil.move`, as in worker-19.
