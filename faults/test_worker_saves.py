@@ -167,3 +167,15 @@ class SavesTest(WorkerTest):
         self.assertEqual(worker.wait(), 0)
         self.worker()
         self.assertEqual(self.output(job), "last\n")
+
+    def test_the_close_of_an_earlier_save_is_not_taken_for_the_signals_answer(self) -> None:
+        worker = self.worker()
+        text = f"""{RESUME}
+            save() {{ exec 3>&- 3> n; printf $1 >&3; mv n "$SQUALL_CHECKPOINT"; }}
+            trap 'exec 3>&-; sleep 1; save last; sleep 1; exit' USR1
+            save early; touch "$T/ready"; await never"""
+        job = self.script(text, "--checkpoint-signal=USR1", "--save-time=30s")
+        self.await_file("ready")
+        self.assertEqual(worker.stop(signal.SIGTERM), 0)
+        self.worker()
+        self.assertEqual(self.output(job), "last")

@@ -237,7 +237,8 @@ final class CheckpointFile {
     } else if (unread != null && unread != Save.IN_PLACE && !writesAfterRenames) {
       boolean isRoutine = closesAfterRenames && supervisor.loop.nowMs() - renamedAtMs < LIVES_ON_MS;
       closesAfterRenames = true;
-      onSaved(isRoutine ? Save.WHOLE_UNLESS_KILLED : Save.LEFT_OPEN);
+      // It keeps the number of its rename, which may be from before the job was asked to save.
+      offer(isRoutine ? Save.WHOLE_UNLESS_KILLED : Save.LEFT_OPEN);
     } else {
       if (copy == Copy.NONE || isOpenToOthers()) {
         onSaved(Save.IN_PLACE);
@@ -284,9 +285,13 @@ final class CheckpointFile {
   }
 
   private void onSaved(Save save) {
+    saves++;
+    offer(save);
+  }
+
+  private void offer(Save save) {
     copy = Copy.NONE;
     unread = save == Save.IN_PLACE && supervisor.loop.nowMs() < sweptUntilMs ? null : save;
-    saves++;
     if (!busy) {
       busy = true;
       supervisor.loop.schedule(0, this::look);
