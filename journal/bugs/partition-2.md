@@ -20,7 +20,8 @@ In a repair, its home and each other partition now tell one another that they ho
 | A part, or the home's | It is made again from another's header, with its jobs cancelled. To run them could undo a cancel or a hold, and their rows may be gone |
 | Its files, with the home's part | The rest is cancelled too, and it cannot be rerun |
 | A delete | It is carried out again |
-| The end of a wait for `after` | The part asks its prerequisites itself |
+| The end of a wait for `after` | The part asks its prerequisites itself. A tester, a model, found this too: 320 jobs of a sweep stayed queued for ever |
+| A count of failures, or the cancel for too many | It is sent again |
 
 Each partition now keeps the bitmap of a spread rerun's indexes. One that was submitted in a format up to 3 has none, and cannot be made again.
 A part that survives but has lost a cancel, a hold or a priority stays without it, as any other job of that partition does.

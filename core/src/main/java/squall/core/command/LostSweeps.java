@@ -34,7 +34,10 @@ final class LostSweeps {
 
   void hearHeld(HeldSweeps held, int from) {
     for (long id : held.getSweepsList()) {
-      if (state.batches.find(id) == null) {
+      Batch part = state.batches.find(id);
+      if (part != null) {
+        state.failureLimits.repeat(part, from);
+      } else {
         Notice.Builder answer = Notice.newBuilder().setTo(from).setSweep(id);
         state.outbox.post(
             state.prerequisites.wasDeleted(id) ? answer.setDeleted(true) : answer.setLacking(true));

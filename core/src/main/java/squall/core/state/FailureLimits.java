@@ -68,6 +68,15 @@ public final class FailureLimits {
     }
   }
 
+  /** After a loss: a sweep's home repeats its cancel to a partition, and a part its count. */
+  public void repeat(Batch batch, int partition) {
+    if (!now.isHomeOf(batch.id)) {
+      enforce(batch);
+    } else if (limit(batch) > 0 && counts(batch.id).getAnnounced()) {
+      outbox.post(cancelNotice(batch).setTo(partition));
+    }
+  }
+
   public void deleted(Batch batch) {
     if (limit(batch) > 0) {
       store.delete(Keys.failureCounts(batch.id));
@@ -79,12 +88,15 @@ public final class FailureLimits {
     long failures = batch.failed.getCardinality();
     failures += counts.getByPartitionList().stream().mapToLong(Integer::longValue).sum();
     if (failures >= limit(batch) && !counts.getAnnounced()) {
-      Act.Builder cancel = Act.newBuilder().setVerb(Verb.VERB_CANCEL);
-      outbox.post(
-          Notice.newBuilder().setSweep(batch.id).setAct(cancel.setReason(reason(limit(batch)))));
+      outbox.post(cancelNotice(batch));
       store.put(Keys.failureCounts(batch.id), counts.setAnnounced(true).build().toByteArray());
     }
     return failures;
+  }
+
+  private Notice.Builder cancelNotice(Batch sweep) {
+    Act.Builder cancel = Act.newBuilder().setVerb(Verb.VERB_CANCEL).setReason(reason(limit(sweep)));
+    return Notice.newBuilder().setSweep(sweep.id).setAct(cancel);
   }
 
   private FailureCounts.Builder counts(long sweep) {
