@@ -34,6 +34,18 @@ class RestartsTest(FaultTest):
         cluster.await_health()
         self.assertEqual("queued", cluster.state(job))
 
+    def test_hundreds_of_partitions_serve_soon_after_a_reboot(self) -> None:
+        cluster = Cluster(self.host, "abc", "--partitions", 768)
+        cluster.start("abc", env={"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+        cluster.await_health()
+        cluster.submit(JOB)
+        cluster.stop("abc")
+
+        cluster.start("abc", env={"RUNTIME_DIRECTORY": str(self.host.new_folder("memory"))})
+
+        sweep = {"key": "after", "indexes": "1-2000", "job": JOB}
+        until(lambda: cluster.call("a", "/v1/sweeps", sweep).status == 200, 180, "a sweep is saved")
+
     def test_a_lost_server_is_added_again_at_once(self) -> None:
         cluster = self.cluster("abc")
         cluster.stop("bc")

@@ -17,6 +17,7 @@ import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.SetQueueRequest;
+import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
@@ -113,6 +114,17 @@ class LostNoticesTest {
 
     second.submit(Shard.jobs(spec(), 3));
     assertThat(second.lease(9)).hasSize(3);
+  }
+
+  @Test
+  void greetingsAreToldApartFromNoticesThatSomebodyWaitsFor() {
+    reboot(first);
+    assertThat(first.hints().getTotals().getAddresseesList()).isEmpty();
+    assertThat(first.hints().getTotals().getToGreetList()).containsExactly(1, 2);
+
+    spread(first);
+    assertThat(first.hints().getTotals().getAddresseesList()).containsExactly(1, 2);
+    assertThat(first.hints().getTotals().getToGreetList()).isEmpty();
   }
 
   @Test
@@ -264,6 +276,21 @@ class LostNoticesTest {
 
     assertThat(second.lease(9)).hasSize(leases);
     assertThat(second.counts(sweep).getCancelled()).isEqualTo(cancelled);
+  }
+
+  @Test
+  void aPartThatHadLostTheCancelForTooManyFailuresIsCancelledAgain() {
+    var options = SweepOptions.newBuilder().setMaxFailures(1);
+    var definition = SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true);
+    long sweep = first.submit(Shard.sweep(spec(), definition.setOptions(options)));
+    settle();
+    Runnable back = second.copy();
+    first.complete(first.lease(), 1, "");
+    settle();
+
+    goBack(second, back);
+
+    assertThat(second.counts(sweep).getCancelled()).isEqualTo(1);
   }
 
   @Test

@@ -39,6 +39,9 @@ public final class Outbox {
   /** By addressee: the numbers of its notices, each of which is stored once. */
   private final List<ArrayDeque<Long>> waiting;
 
+  /** By addressee: how many of those are greetings or welcomes, for which nobody waits. */
+  private final int[] greetings;
+
   private final long[] heard;
   private final long[] heardChanged;
 
@@ -63,7 +66,9 @@ public final class Outbox {
       Arrays.fill(lastDelivered, UNKNOWN);
     }
     waiting = IntStream.range(0, now.partitions).mapToObj(_ -> new ArrayDeque<Long>(0)).toList();
+    greetings = new int[now.partitions];
     for (int to = 0; to < stored.getWaitingCount(); to++) {
+      greetings[to] = stored.getWaiting(to).getGreetings();
       waiting.get(to).addAll(stored.getWaiting(to).getSequencesList());
     }
     if (stored.getWaitingCount() == 0) {
@@ -89,7 +94,10 @@ public final class Outbox {
             .addAllHeardBranches(Longs.asList(heardBranch))
             .addAllLastDelivered(Longs.asList(lastDelivered))
             .addAllHeardChanged(Longs.asList(heardChanged));
-    waiting.forEach(line -> stored.addWaiting(WaitingNotices.newBuilder().addAllSequences(line)));
+    for (int to = 0; to < now.partitions; to++) {
+      stored.addWaiting(
+          WaitingNotices.newBuilder().addAllSequences(waiting.get(to)).setGreetings(greetings[to]));
+    }
     return stored.build();
   }
 
@@ -140,7 +148,9 @@ public final class Outbox {
       ArrayDeque<Long> line = lines.get(i);
       while (startsBy(line, sequence)) {
         Notice notice = notice(line.remove());
-        lastDelivered[delivered.hasTo() ? delivered.getTo() : i] = notice.getSequence();
+        int to = delivered.hasTo() ? delivered.getTo() : i;
+        lastDelivered[to] = notice.getSequence();
+        greetings[to] = Math.max(0, greetings[to] - (isGreeting(notice) ? 1 : 0));
         if (notice.hasTo() || !othersLack(notice.getSequence())) {
           store.delete(Keys.notice(notice.getSequence()));
           var totals = queues.changeTotals();
@@ -238,7 +248,8 @@ public final class Outbox {
     boolean newAddressee = false;
     for (int to = 0; to < now.partitions; to++) {
       if (notice.hasTo() ? to == notice.getTo() : to != now.partition || now.partitions == 1) {
-        newAddressee |= waiting.get(to).isEmpty();
+        newAddressee |= isGreeting(notice) ? waiting.get(to).isEmpty() : !isAddressee(to);
+        greetings[to] += isGreeting(notice) ? 1 : 0;
         waiting.get(to).add(notice.getSequence());
       }
     }
@@ -247,15 +258,24 @@ public final class Outbox {
     }
   }
 
+  private static boolean isGreeting(Notice notice) {
+    return notice.hasGreeting() || notice.hasWelcome();
+  }
+
   private void noteAddressees() {
-    queues.changeTotals().clearAddressees().addAllAddressees(addressees());
+    var totals = queues.changeTotals().clearAddressees().addAllAddressees(addressees());
+    totals.clearToGreet();
+    IntStream.range(0, now.partitions)
+        .filter(to -> greetings[to] > 0 && !isAddressee(to))
+        .forEach(totals::addToGreet);
   }
 
   private List<Integer> addressees() {
-    return IntStream.range(0, now.partitions)
-        .filter(to -> !waiting.get(to).isEmpty())
-        .boxed()
-        .toList();
+    return IntStream.range(0, now.partitions).filter(this::isAddressee).boxed().toList();
+  }
+
+  private boolean isAddressee(int partition) {
+    return waiting.get(partition).size() > greetings[partition];
   }
 
   /** Whether any addressee lacks a notice up to this one. */

@@ -4,7 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.Delivered;
@@ -27,6 +30,12 @@ import squall.server.route.Partitions;
 public final class Courier {
   private static final int RETRY_MS = 250;
 
+  /**
+   * After all servers reboot, every partition greets every other. That goes on in the background,
+   * on so many routes at a time.
+   */
+  private static final int GREETINGS_AT_ONCE = 16;
+
   private record Route(int home, int to) {}
 
   private final FrontParts parts;
@@ -37,6 +46,11 @@ public final class Courier {
 
   /** The routes that this server is emptying as their home's leader. */
   private final Set<Route> emptying = new HashSet<>();
+
+  /** The partitions led here that may have greetings to send. They take turns. */
+  private final SequencedSet<Integer> greeters = new LinkedHashSet<>();
+
+  private int greetingsUnderWay;
 
   public Courier(FrontParts parts) {
     this.parts = parts;
@@ -87,7 +101,32 @@ public final class Courier {
   private void heard(int home) {
     if (parts.cluster().leadsHere(home)) {
       parts.board().totals(home).getAddresseesList().forEach(to -> empty(new Route(home, to)));
+      if (parts.board().totals(home).getToGreetCount() > 0) {
+        greeters.add(home);
+      }
     }
+    while (greetingsUnderWay < GREETINGS_AT_ONCE && !greeters.isEmpty()) {
+      greetNext(greeters.removeFirst());
+    }
+  }
+
+  /** Each home starts elsewhere in its list, so that they do not all go to the same partition. */
+  private void greetNext(int home) {
+    List<Integer> waiting = parts.board().totals(home).getToGreetList();
+    for (int i = 0; i < waiting.size() && parts.cluster().leadsHere(home); i++) {
+      Route route = new Route(home, waiting.get((home + i) % waiting.size()));
+      if (!parts.board().isStalled(route.to) && emptying.add(route)) {
+        greetingsUnderWay++;
+        greeters.add(home);
+        Calls.whenDone(carry(route), _ -> greeted(route, 1), _ -> greeted(route, RETRY_MS));
+        return;
+      }
+    }
+  }
+
+  private void greeted(Route route, long delayMs) {
+    greetingsUnderWay--;
+    resume(route, delayMs);
   }
 
   /** The answer to each delivery brings hints, which say whether there is more. */
