@@ -46,6 +46,28 @@ class OldDisksTest {
   }
 
   @Test
+  void noLossIsAcceptedUntilAnAbsentServerIsDeclaredLost() {
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup oldOfA = a.host.disk().backup();
+    SimDisk.Backup oldOfB = b.host.disk().backup();
+    cluster.write(a, 3);
+    cluster.boxes().forEach(Box::kill);
+    setBack(a, oldOfA);
+    setBack(b, oldOfB);
+    assertWaits();
+
+    assertRefused(cluster.trust(a, a, Waiver.LOSS), "remove c --lost");
+
+    cluster.audits.forEach(Audit::forgiveLoss);
+    assertThat(cluster.remove(a, c, true)).isInstanceOf(Answer.Value.class);
+    assertWaits();
+    assertThat(cluster.trust(a, a, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(10_000);
+    cluster.write(a, 3);
+  }
+
+  @Test
   void aDiskThatIsSetBackAgainBeforeItHasCaughtUpStillCountsAsOld() {
     Box b = cluster.box("b");
     Box c = cluster.box("c");

@@ -81,8 +81,17 @@ public final class Trust {
     }
     List<Report> reports = groups.reports();
     String refusal = "The disk of server " + roster.self();
+    List<String> absent =
+        roster.names().stream().filter(it -> !roster.lost(it) && !roster.reachable(it)).toList();
     if (empty(reports)) {
       return refusal + " is empty, so it cannot be trusted. See `squall cluster status`.";
+    } else if (old(reports) && !absent.isEmpty()) {
+      // Its history would part from the new one, and could pass for the later.
+      return refusal
+          + (" lacks data that it had before its last start, so it cannot be trusted. Server %1$s"
+                  + " may have that data: start it. If it is gone for good: `squall cluster remove"
+                  + " %1$s --lost`.")
+              .formatted(absent.getFirst());
     } else if (old(reports) && !vouch.getAcceptLoss()) {
       return refusal
           + " lacks data that it had before its last start, so it cannot be trusted. See `squall"
