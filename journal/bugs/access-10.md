@@ -6,4 +6,6 @@ BoringSSL, which gRPC for Python, C++, Ruby and PHP brings, refuses an authority
 `servers.pem` verified if partial chains were allowed, and not otherwise. grpcio 1.83 on OpenSSL took either file. A grpcio that brings BoringSSL was not tried with the new file, though it
 took a server's own certificate when the bug was found.
 
+Debian's grpcio 1.51 reaches real servers by name and by address with either file, but it uses OpenSSL too.
+
 Test: `ClusterFolderTest.toolsCanTrustEveryServerWithoutTheAuthority`. Cost: such clients need the new file whenever a server is added.

@@ -9,4 +9,7 @@ fill half its room. The transport says when that has drained, and closes a worke
 
 **Test.** `SlowLinkTest`, and `FramesTest.theServiceLearnsWhenAStreamBacksUpAndWhenItHasDrained`.
 
-**Cost.** Large leases take more rounds of grants. Many slow workers can delay grants to the others on their loop. Grants that are already on their way are still sent, so on a small heap they can pass the room.
+**Cost.** Large leases take more rounds of grants. Many slow workers can delay grants to the others on their loop.
+
+**Open.** Grants that are already on their way are still sent, so when many workers ask at once on a small heap they can pass the room, and a worker is closed. `SlowLinkTest` shows the bytes, marked as a known issue.
+A lease's size is unknown until it is granted, and to count 4 MiB for every grant in flight would slow all ordinary ones.

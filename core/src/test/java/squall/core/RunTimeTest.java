@@ -1,8 +1,10 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +56,25 @@ class RunTimeTest {
 
     Attempt attempt = shard.job(job).getAttempts(0);
     assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(600_000L, 601_000L);
+  }
+
+  /** See journal/bugs/hosts-7.md. */
+  @Test
+  @Tag("known-issue")
+  void aStepOfTheWallClockIsNotRunTimeThoughTheLeaderChangedToo() {
+    Shard shard = new Shard();
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.advance(6_000);
+    shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
+    shard.advance(1_000);
+    shard.stepWallClock(3_600_000);
+    shard.complete(lease, 0, "");
+
+    Attempt attempt = shard.job(job).getAttempts(0);
+    long lengthMs = attempt.getEndedMs() - attempt.getStartedMs();
+    assertThatThrownBy(() -> assertThat(lengthMs).as("its run time").isLessThan(60_000))
+        .hasMessageContaining("its run time");
   }
 
   private static Attempt attempt(int retries, int withheldMs) {

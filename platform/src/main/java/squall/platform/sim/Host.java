@@ -110,6 +110,14 @@ public final class Host {
     }
   }
 
+  /** As a snapshot of a virtual machine holds it. {@link #moveTo} goes back to it. */
+  public BootMemory copyBootMemory() {
+    BootMemory copy = new BootMemory();
+    bootMemory.parts.forEach((name, part) -> copy.parts.put(name, part.clone()));
+    copy.machine = machine();
+    return copy;
+  }
+
   /**
    * Moves the disk and the address to another machine, and returns the memory of the one that they
    * leave, which stays powered. The host must be down.

@@ -1,8 +1,15 @@
 package squall.server.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.api.JobSpec;
 import squall.api.Limits;
@@ -20,17 +27,10 @@ class SlowLinkTest {
   @Test
   void aWorkerIsGrantedLargeLeasesNoFasterThanItTakesThem() {
     TestCluster cluster = new TestCluster();
-    JobSpec.Builder job = JobSpec.newBuilder().addCommand("x".repeat(50_000));
-    var sweep = SubmitSweepRequest.newBuilder().setJob(job).setIndexes("1-" + JOBS);
-    var _ = cluster.call(cluster.front(0).jobs()::submitSweep, sweep.build());
+    submitLargeJobs(cluster, JOBS);
     Link link = new Link();
 
-    var stream = cluster.front(0).leases().work(link);
-    stream.onNext(
-        WorkerMessage.newBuilder()
-            .setHello(ToyMachine.hello("m", JOBS).setProtocol(Limits.WORK_PROTOCOL))
-            .setOffer(Offer.newBuilder().setSlots(JOBS))
-            .build());
+    var stream = join(cluster, link, JOBS);
 
     for (int step = 0; step < 60; step++) {
       cluster.advance(150);
@@ -48,11 +48,49 @@ class SlowLinkTest {
     assertThat(link.leases).isEqualTo(JOBS);
   }
 
+  /** See journal/bugs/load-6.md. A transport stops grants at half its room, as these links do. */
+  @Test
+  @Tag("known-issue")
+  void manyWorkersThatAskAtOnceAreGrantedNoMoreThanThereIsRoomToSend() {
+    TestCluster cluster = new TestCluster();
+    long roomBytes = 32 << 20;
+    List<Link> links = new ArrayList<>();
+    LongSupplier unsent = () -> links.stream().mapToLong(link -> link.unsentBytes).sum();
+    for (int i = 0; i < 20; i++) {
+      links.add(new Link());
+      links.getLast().loopHasRoom = () -> unsent.getAsLong() < roomBytes / 2;
+      var _ = join(cluster, links.getLast(), 100);
+    }
+
+    submitLargeJobs(cluster, 2 * JOBS);
+    cluster.advance(1_000);
+
+    assertThatThrownBy(() -> assertThat(unsent.getAsLong()).as("unsent").isLessThan(roomBytes))
+        .hasMessageContaining("unsent");
+  }
+
+  private static void submitLargeJobs(TestCluster cluster, int count) {
+    JobSpec.Builder job = JobSpec.newBuilder().addCommand("x".repeat(50_000));
+    var sweep = SubmitSweepRequest.newBuilder().setJob(job).setIndexes("1-" + count);
+    var _ = cluster.call(cluster.front(0).jobs()::submitSweep, sweep.build());
+  }
+
+  private static StreamObserver<WorkerMessage> join(TestCluster cluster, Link link, int slots) {
+    var stream = cluster.front(0).leases().work(link);
+    stream.onNext(
+        WorkerMessage.newBuilder()
+            .setHello(ToyMachine.hello("m", slots).setProtocol(Limits.WORK_PROTOCOL))
+            .setOffer(Offer.newBuilder().setSlots(slots))
+            .build());
+    return stream;
+  }
+
   /** A stream whose messages stay unsent until the test says that they have left. */
   private static final class Link extends ServerCallStreamObserver<ServerMessage> {
     long unsentBytes;
     int leases;
     Runnable onReady = () -> {};
+    BooleanSupplier loopHasRoom = () -> true;
 
     @Override
     public void onNext(ServerMessage message) {
@@ -62,7 +100,7 @@ class SlowLinkTest {
 
     @Override
     public boolean isReady() {
-      return unsentBytes < 1 << 20;
+      return unsentBytes < 1 << 20 && loopHasRoom.getAsBoolean();
     }
 
     @Override

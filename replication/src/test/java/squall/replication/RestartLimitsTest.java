@@ -1,0 +1,91 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import squall.platform.sim.Host.BootMemory;
+import squall.platform.sim.SimDisk;
+import squall.replication.SimCluster.Box;
+
+/** What the restart rule cannot tell apart. See journal/bugs/restart-rule-limits.md. */
+@Tag("known-issue")
+class RestartLimitsTest {
+  @Test
+  void aMachineThatIsRolledBackWithItsMemoryWaitsForTheOnlyCurrentCopy() {
+    SimCluster cluster = SimCluster.of(3, 1, 3);
+    Box a = cluster.box("a");
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    List.of(a, b).forEach(Box::kill);
+    SimDisk.Backup disk = a.host.disk().backup();
+    BootMemory memory = a.host.copyBootMemory();
+    a.start();
+    cluster.world.runFor(5_000);
+    cluster.write(a, 3);
+    List.of(a, c).forEach(Box::kill);
+
+    a.host.disk().restore(disk);
+    var _ = a.host.moveTo(memory);
+    List.of(a, b).forEach(Box::start);
+
+    assertThatThrownBy(
+            () -> {
+              cluster.world.runFor(20_000);
+              assertThat(cluster.query(a, 0)).isNotInstanceOf(Answer.Value.class);
+            })
+        .hasMessageFindingMatch("two leaders in term|a leader lacks an answered command");
+  }
+
+  @Test
+  void aCopyFromBeforeTheClusterGrewWaitsThoughItIsCutOffAfterAReboot() {
+    SimCluster cluster = SimCluster.of(1, 1, 3);
+    Box a = cluster.box("a");
+    SimDisk.Backup alone = a.host.disk().backup();
+    for (Box box : List.of(cluster.newBox(""), cluster.newBox(""))) {
+      box.start();
+      cluster.add(a, box);
+    }
+    cluster.settle();
+    cluster.write(a, 3);
+    a.losePower();
+    a.host.disk().restore(alone);
+    cluster.world.network().isolate(a.host);
+    cluster.audits.forEach(Audit::forgiveLoss);
+
+    a.start();
+
+    assertThatThrownBy(
+            () ->
+                assertThat(cluster.world.runUntil(() -> a.node().leadsHere(0), 20_000))
+                    .as("the old copy leads")
+                    .isFalse())
+        .hasMessageContaining("the old copy leads");
+  }
+
+  @Test
+  void aProcessRestartServesBesideAServerThatMissedItsLastReboot() {
+    SimCluster cluster = SimCluster.of(3, 1, 3);
+    Box a = cluster.box("a");
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    c.kill();
+    b.losePower();
+    b.start();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.trust(b, b)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(5_000);
+    cluster.write(b, 3);
+
+    a.losePower();
+    b.kill();
+    List.of(b, c).forEach(Box::start);
+    cluster.world.runFor(10_000);
+
+    Answer answer = cluster.query(b, 0);
+    assertThatThrownBy(() -> assertThat(answer).as("they serve").isInstanceOf(Answer.Value.class))
+        .hasMessageContaining("they serve");
+  }
+}
