@@ -370,6 +370,7 @@ public final class Node implements Cluster {
   private final class Self implements Gossip.Owner {
     @Override
     public Pulse.Builder describe() {
+      groups.endHungCalls();
       caughtUp = health.caughtUp();
       if (caughtUp) {
         marks.caughtUp();

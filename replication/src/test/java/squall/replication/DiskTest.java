@@ -250,6 +250,22 @@ class DiskTest {
   }
 
   @Test
+  void callsThatCameJustAsItsReplicasHungAreAnsweredToo() {
+    disk.setHungLoop("replicas-0");
+    cluster.world.runFor(1000);
+    List<Answer> answers = new ArrayList<>();
+
+    cluster.propose(b, 0, 100, answers::add);
+    cluster.query(b, 0, answers::add);
+    cluster.world.runFor(6000);
+
+    assertThat(answers).hasSize(2).allMatch(Answer.Unknown.class::isInstance);
+    disk.setHungLoop(null);
+    cluster.settle();
+    assertThat(answers).hasSize(2);
+  }
+
+  @Test
   void aFollowerWithAFullDiskIsSentOneWindowHoweverOftenTheLeaderTrims() {
     var busy = SimCluster.of(3, 1, 3, Tuning.TINY.withLog(1000, 1 << 30));
     Box leader = busy.leader(0);

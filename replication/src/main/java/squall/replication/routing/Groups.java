@@ -58,11 +58,16 @@ public final class Groups {
     return reports;
   }
 
+  /** A loop that hangs keeps no time limits, so another must call this now and then. */
+  public void endHungCalls() {
+    shards.forEach(Shard::endCallsIfHung);
+  }
+
   public boolean anyHung() {
     return shards.stream().anyMatch(Shard::hung);
   }
 
-  /** The callback runs on the group's loop, or at once if that is hung. */
+  /** The callback runs on the group's loop, or elsewhere if that hangs. */
   public void call(
       int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
     checkElementIndex(group, replicas.size(), "partition");

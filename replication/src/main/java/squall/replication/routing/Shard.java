@@ -7,6 +7,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import squall.platform.Loop;
 import squall.platform.Network;
@@ -35,6 +38,11 @@ final class Shard {
   private final Outbox outbox;
   private final Roster roster;
   private final Map<Integer, Group> groups = new TreeMap<>();
+
+  /** The callbacks of the calls that have had no answer, by their number. */
+  private final ConcurrentNavigableMap<Long, Consumer<Answer>> open = new ConcurrentSkipListMap<>();
+
+  private final AtomicLong calls = new AtomicLong();
   private volatile long tickedAtMs;
 
   /** The same, on a clock that stands still while the whole process does. */
@@ -83,11 +91,32 @@ final class Shard {
   void call(int group, boolean query, ByteString body, long timeoutMs, Consumer<Answer> callback) {
     if (hung()) {
       // The call's own time limit would be on this loop too.
-      callback.accept(new Answer.Refused("Server " + roster.self() + " is stuck. Try another."));
+      callback.accept(new Answer.Refused(stuckReason()));
       return;
     }
     long deadlineMs = loop.nowMs() + Math.min(timeoutMs, Integer.MAX_VALUE);
-    loop.execute(() -> group(group).route().call(query, body, deadlineMs, callback));
+    long number = calls.incrementAndGet();
+    open.put(number, callback);
+    loop.execute(
+        () -> group(group).route().call(query, body, deadlineMs, answer -> end(number, answer)));
+  }
+
+  /** Answers the calls that came before it was known to hang. */
+  void endCallsIfHung() {
+    if (hung()) {
+      open.keySet().forEach(number -> end(number, new Answer.Unknown(stuckReason())));
+    }
+  }
+
+  private void end(long call, Answer answer) {
+    Consumer<Answer> callback = open.remove(call);
+    if (callback != null) {
+      callback.accept(answer);
+    }
+  }
+
+  private String stuckReason() {
+    return "Server " + roster.self() + " is stuck. Try another.";
   }
 
   void receive(String from, List<Envelope> messages) {
