@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static squall.core.Shard.spec;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -16,6 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.Row;
 import squall.api.SetQueueRequest;
 import squall.api.SweepOptions;
 import squall.api.Verb;
@@ -32,7 +34,9 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.QueueHint;
 import squall.core.proto.RollCall;
 import squall.core.proto.Ruling;
+import squall.core.proto.Scope;
 import squall.core.proto.SetPolicy;
+import squall.core.proto.StagePages;
 import squall.core.proto.SweepDefinition;
 
 /** One partition of three goes back to an old copy of its log, and the others do not. */
@@ -230,6 +234,28 @@ class LostNoticesTest {
     first.act(sweep, DELETE);
     settle();
     assertThat(shards).allMatch(shard -> shard.jobs().isEmpty());
+  }
+
+  @Test
+  void jobsWhoseRowsWereLostCountForEveryValueOfAColumn() {
+    Runnable back = second.copy();
+    ByteString rows = ByteString.copyFromUtf8("0123456789abcdef");
+    List<Row> page = Collections.nCopies(64, Row.newBuilder().addValues("4.1").build());
+    for (int number = 0; number < shards.size(); number++) {
+      StagePages.Builder stage = StagePages.newBuilder().setRowsId(rows).addNumbers(number);
+      shards.get(number).order(Order.newBuilder().setStage(stage.addAllPages(Shard.pages(page))));
+    }
+    var definition = SweepDefinition.newBuilder().setIndexes("1-192").setSpread(true);
+    long sweep = first.submit(Shard.sweep(spec(), definition.setRowsId(rows).addColumns("fw")));
+    settle();
+    first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    settle();
+
+    goBack(second, back);
+
+    Scope.Builder other = Scope.newBuilder().setBatch(sweep);
+    other.getFilterBuilder().putWhere("fw", "4.2");
+    assertThat(shards).map(shard -> shard.count(other).getCancelled()).containsExactly(0L, 64L, 0L);
   }
 
   @Test

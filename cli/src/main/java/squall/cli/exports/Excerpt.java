@@ -175,8 +175,8 @@ final class Excerpt implements ExportFile.Visitor {
   }
 
   /** Of the runs at one index, oldest first: those that stand and pass, as a cluster lists them. */
-  private static List<Job> pick(List<Job> runs, Conditions conditions) {
-    List<OneJob> members = Lists.transform(runs, OneJob::new);
+  private List<Job> pick(List<Job> runs, Conditions conditions) {
+    List<OneJob> members = Lists.transform(runs, job -> new OneJob(job, columnsOf(job)));
     if (runs.size() == 1) {
       return members.getFirst().passes(conditions) ? runs : List.of();
     }
@@ -190,6 +190,11 @@ final class Excerpt implements ExportFile.Visitor {
       }
     }
     return List.copyOf(byFirstRun.values());
+  }
+
+  private List<String> columnsOf(Job job) {
+    Sweep sweep = sweeps.get(Ids.sweepOf(job.getId()));
+    return sweep == null ? List.of() : sweep.getColumnsList();
   }
 
   private List<Job> runsAt(int index, List<long[]> members) {

@@ -1,5 +1,6 @@
 package squall.cli.exports;
 
+import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
@@ -10,10 +11,18 @@ import squall.api.JobSpec;
 import squall.core.filter.Conditions;
 import squall.core.filter.JobSet;
 
-/** A job, as a filter sees it. */
-public record OneJob(Job job, RoaringBitmap all) implements JobSet {
+/**
+ * A job, as a filter sees it.
+ *
+ * @param columns its sweep's, for which it has no parameters if its row was lost
+ */
+public record OneJob(Job job, RoaringBitmap all, List<String> columns) implements JobSet {
   public OneJob(Job job) {
-    this(job, RoaringBitmap.bitmapOf(job.getIndex()));
+    this(job, List.of());
+  }
+
+  OneJob(Job job, List<String> columns) {
+    this(job, RoaringBitmap.bitmapOf(job.getIndex()), columns);
   }
 
   public boolean passes(Conditions conditions) {
@@ -27,7 +36,8 @@ public record OneJob(Job job, RoaringBitmap all) implements JobSet {
 
   @Override
   public boolean hasColumn(String name) {
-    return Columns.lookUp(job.getParamsMap(), name) != null;
+    return Columns.lookUp(job.getParamsMap(), name) != null
+        || columns.stream().anyMatch(name::equalsIgnoreCase);
   }
 
   @Override
@@ -38,6 +48,13 @@ public record OneJob(Job job, RoaringBitmap all) implements JobSet {
   @Override
   public RoaringBitmap withValue(String column, String value, RoaringBitmap among) {
     return itIf(value.equals(Columns.lookUp(job.getParamsMap(), column)), among);
+  }
+
+  @Override
+  public RoaringBitmap perhapsWithValue(String column, String value, RoaringBitmap among) {
+    return Columns.lookUp(job.getParamsMap(), column) == null
+        ? inState("cancelled", among)
+        : withValue(column, value, among);
   }
 
   /** Each state has a count of the same name. */

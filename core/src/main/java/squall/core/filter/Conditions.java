@@ -42,9 +42,11 @@ public final class Conditions {
         String column = column(set, clause.key);
         if ((column != null) == ofColumns && !picked.isEmpty()) {
           RoaringBitmap equal =
-              column != null
-                  ? set.withValue(column, clause.value, picked)
-                  : equal(set, picked, flaky, clause);
+              column == null
+                  ? equal(set, picked, flaky, clause)
+                  : clause.negated
+                      ? set.withValue(column, clause.value, picked)
+                      : set.perhapsWithValue(column, clause.value, picked);
           picked = clause.negated ? RoaringBitmap.andNot(picked, equal) : equal;
         }
       }

@@ -20,6 +20,12 @@ public interface JobSet {
 
   RoaringBitmap withValue(String column, String value, RoaringBitmap among);
 
+  /**
+   * The same, and the jobs that were cancelled since their rows are lost. They may have had any
+   * value, and a gate on some value must not pass without them.
+   */
+  RoaringBitmap perhapsWithValue(String column, String value, RoaringBitmap among);
+
   /** The state is one of {@link Scopes#STATES}. Any other gives none. */
   RoaringBitmap inState(String state, RoaringBitmap among);
 }

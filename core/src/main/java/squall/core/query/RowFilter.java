@@ -7,6 +7,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Limits;
@@ -34,15 +35,31 @@ final class RowFilter {
 
   /** Those of some indexes whose rows match. A page that is not stored has no bytes. */
   RoaringBitmap pick(RoaringBitmap among, IntFunction<byte[]> pages) {
+    forEachUnreadPage(among, number -> read(number, pages.apply(number)));
+    return RoaringBitmap.and(among, matches);
+  }
+
+  /** Those of some indexes that {@link #pick} has found no page for. */
+  RoaringBitmap withoutRows(RoaringBitmap among) {
+    RoaringBitmap lost = new RoaringBitmap();
+    forEachUnreadPage(among, number -> lost.add(firstIndex(number), firstIndex(number + 1)));
+    lost.and(among);
+    return lost;
+  }
+
+  private void forEachUnreadPage(RoaringBitmap among, IntConsumer visitor) {
     for (long index = among.nextValue(1); index >= 0; ) {
       int number = JobId.sweepPage((int) index);
       if (!pagesRead.contains(number)) {
-        read(number, pages.apply(number));
+        visitor.accept(number);
       }
-      long next = (number + 1L) * Limits.ROWS_IN_PAGE + 1;
+      long next = firstIndex(number + 1);
       index = next > Integer.MAX_VALUE ? -1 : among.nextValue((int) next);
     }
-    return RoaringBitmap.and(among, matches);
+  }
+
+  private static long firstIndex(int page) {
+    return (long) page * Limits.ROWS_IN_PAGE + 1;
   }
 
   /** About the heap that it takes. */

@@ -25,13 +25,18 @@ public final class RowFilters {
     this.maxBytes = maxBytes;
   }
 
-  /** Those of some of a sweep's jobs whose rows have a value in a column. */
-  RoaringBitmap pick(Batch sweep, int column, String value, RoaringBitmap among) {
+  /**
+   * Those of some of a sweep's jobs whose rows have a value in a column, and those of {@code
+   * orIfLost} that have no row.
+   */
+  RoaringBitmap pick(
+      Batch sweep, int column, String value, RoaringBitmap among, RoaringBitmap orIfLost) {
     Key key = new Key(sweep.id, column, value);
     RowFilter kept = filters.remove(key);
     bytes -= kept == null ? 0 : kept.bytes();
     RowFilter filter = kept == null ? new RowFilter(column, value) : kept;
     RoaringBitmap picked = filter.pick(among, page -> state.rowPage(sweep, page));
+    picked.or(filter.withoutRows(orIfLost));
     filters.put(key, filter);
     bytes += filter.bytes();
     while (bytes > maxBytes) {

@@ -51,7 +51,17 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
         column,
         value,
         among,
-        (place, some) -> rows.pick(batch, place, value, some));
+        (place, some) -> rows.pick(batch, place, value, some, new RoaringBitmap()));
+  }
+
+  @Override
+  public RoaringBitmap perhapsWithValue(String column, String value, RoaringBitmap among) {
+    return Parameters.having(
+        batch.header().getSweep(),
+        column,
+        value,
+        among,
+        (place, some) -> rows.pick(batch, place, value, some, batch.cancelledAmong(some)));
   }
 
   @Override

@@ -1,0 +1,22 @@
+package squall.cli.exports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import squall.api.Job;
+import squall.api.JobState;
+import squall.core.filter.Conditions;
+import squall.core.proto.Filter;
+
+class OneJobTest {
+  @Test
+  void anExportedJobWhoseRowWasLostCountsForEveryValue() {
+    Conditions firmware = new Conditions(Filter.newBuilder().putWhere("fw", "4.2").build());
+    Job.Builder job = Job.newBuilder().setIndex(1).setState(JobState.JOB_STATE_CANCELLED);
+
+    assertThat(new OneJob(job.build(), List.of("fw")).passes(firmware)).isTrue();
+    assertThat(new OneJob(job.putParams("fw", "4.1").build(), List.of("fw")).passes(firmware))
+        .isFalse();
+  }
+}
