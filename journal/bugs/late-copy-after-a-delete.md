@@ -12,4 +12,6 @@ its jobs if they were under an hour old, and then answers only that call. Each s
 **Tests.** `DecideOnceTest.aLateCopyOf…` and `DeletingTest.theKeysOfDeletedSubmissions…`.
 
 **Cost.** 9 bytes for each submission, and about 100 for each that was deleted lately. It is part of entry format 4. A server of 0.2.0 refuses `callId` in JSON, so servers are upgraded before Python clients.
-Only the call that last used a key is remembered.
+
+At first only the call that made the jobs was remembered. A second tester, a model, showed the same with a call that had repeated it, so a record now also holds the last 17 calls that it answered, and the hour counts from the latest.
+See `DeletingTest.aLateCopyOfACallThatRepeated…`. A repeat that a server answers without the log, as it does while it refuses submissions, is not remembered; nor is any call once its key has made new jobs.

@@ -40,6 +40,7 @@ public final class Orders {
   public OrderReply obey(Order order) {
     OrderReply earlier = state.keys.earlierReply(order);
     if (earlier != null) {
+      state.keys.noteRepeat(order);
       return earlier;
     }
     OrderReply reply = carryOut(order).build();

@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -20,6 +21,8 @@ public final class OrderKeys {
   /** How long after a submission a copy of its call is still expected. */
   static final long LATE_COPY_MS = Duration.ofHours(1).toMillis();
 
+  private static final int EARLIER_CALLS_KEPT = 16;
+
   private final Store store;
   private final Now now;
 
@@ -35,7 +38,7 @@ public final class OrderKeys {
       return null;
     }
     if (isFreed(record)) {
-      return record.getCall() == order.getCall() && record.getDigest().equals(order.getDigest())
+      return knows(record, order.getCall()) && record.getDigest().equals(order.getDigest())
           ? record.getReply()
           : null;
     }
@@ -43,6 +46,28 @@ public final class OrderKeys {
       return OrderReply.newBuilder().setRuling(Ruling.RULING_KEY_CONFLICT).build();
     }
     return record.getProvisionallyChanged() == 0 ? record.getReply() : null;
+  }
+
+  /** For an order that got an earlier reply. Its call may have late copies of its own. */
+  public void noteRepeat(Order order) {
+    KeyRecord record = order.getCall() == 0 ? null : find(order.getKey());
+    if (record != null
+        && record.getDigest().equals(order.getDigest())
+        && !knows(record, order.getCall())) {
+      List<Long> earlier = new ArrayList<>(record.getEarlierCallsList());
+      if (record.getCall() != 0) {
+        earlier.add(record.getCall());
+      }
+      KeyRecord.Builder next = record.toBuilder().setCall(order.getCall()).clearEarlierCalls();
+      next.addAllEarlierCalls(
+          Iterables.skip(earlier, Math.max(0, earlier.size() - EARLIER_CALLS_KEPT)));
+      store.put(
+          Keys.orderKey(order.getKey()), next.setRepeatedMs(now.wallMs()).build().toByteArray());
+    }
+  }
+
+  private static boolean knows(KeyRecord record, long call) {
+    return record.getCall() == call || record.getEarlierCallsList().contains(call);
   }
 
   /** Returns the reply, with the jobs added that provisional orders changed under its key. */
@@ -73,7 +98,7 @@ public final class OrderKeys {
 
   /**
    * A submission's key is free again once all its batches are deleted. The record of a recent one
-   * stays a while, for the copies of the very call that made it.
+   * stays a while, for the copies of the calls that made or repeated it.
    */
   public void batchDeleted(BatchHeader header) {
     ByteString key = header.getKey();
@@ -83,12 +108,13 @@ public final class OrderKeys {
     }
     KeyRecord record = earlier.toBuilder().setDeleted(earlier.getDeleted() + 1).build();
     boolean isGone = record.getDeleted() >= record.getReply().getBatchesCount();
+    long lastCalledMs = Math.max(header.getSubmittedMs(), record.getRepeatedMs());
     if (isGone && record.getCall() != 0) {
       forgetSomeFreed();
     }
     if (!isGone) {
       store.put(Keys.orderKey(key), record.toByteArray());
-    } else if (record.getCall() != 0 && now.wallMs() - header.getSubmittedMs() < LATE_COPY_MS) {
+    } else if (record.getCall() != 0 && now.wallMs() - lastCalledMs < LATE_COPY_MS) {
       store.put(Keys.orderKey(key), record.toByteArray());
       store.put(Keys.freedKey(now.wallMs(), key), Longs.toByteArray(record.getCall()));
     } else {

@@ -79,6 +79,20 @@ final class DeletingTest {
     assertThat(keysKept()).isEqualTo(2 * 3);
   }
 
+  @Test
+  void aLateCopyOfACallThatRepeatedASubmissionMakesNoDeletedJobAgain() {
+    Order.Builder order = Shard.jobs(spec(), 1).setKey(ByteString.copyFromUtf8("key"));
+    long batch = shard.submit(order.setCall(1));
+    shard.complete(shard.lease(), 0, "");
+    shard.stepWallClock(2 * OrderKeys.LATE_COPY_MS);
+    shard.submit(order.setCall(2));
+    shard.submit(order.setCall(3));
+    shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_DELETE));
+
+    assertThat(List.of(1, 2, 3)).allMatch(call -> shard.submit(order.setCall(call)) == batch);
+    assertThat(shard.submit(order.setCall(4))).isNotEqualTo(batch);
+  }
+
   private void submitAndDelete(int call) {
     ByteString key = ByteString.copyFromUtf8("key " + call);
     long batch = shard.submit(Shard.jobs(spec(), 1).setKey(key).setCall(call));
