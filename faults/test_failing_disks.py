@@ -3,6 +3,7 @@
 import shutil
 import signal
 import stat
+import time
 from pathlib import Path
 
 from faults.case import FaultTest
@@ -24,9 +25,41 @@ ssize_t pread64(int file, void *into, size_t count, off_t at) {
 ssize_t pread(int file, void *to, size_t count, off_t at) { return pread64(file, to, count, at); }
 """
 
+# As a network volume does, while a file exists.
+HUNG_VOLUME = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void hang(void) { while (!access(getenv("HUNG"), F_OK)) usleep(100000); }
+int fdatasync(int file) { hang(); return syscall(SYS_fdatasync, file); }
+int fsync(int file) { hang(); return syscall(SYS_fsync, file); }
+int statvfs(const char *path, void *into) {
+  hang();
+  return ((int (*)(const char *, void *)) dlsym(RTLD_NEXT, "statvfs"))(path, into);
+}
+int statvfs64(const char *path, void *into) { return statvfs(path, into); }
+"""
+
 
 def set_aside(data: Path) -> list[Path]:
     return list(data.glob("damaged-*"))
+
+
+class HungVolumeTest(FaultTest):
+    def test_a_server_whose_volume_hangs_still_passes_changes_on(self) -> None:
+        cluster = Cluster(self.host, "abc")
+        hung = self.host.new_path("hung")
+        cluster.start("a", env={**self.host.preload(HUNG_VOLUME), "HUNG": str(hung)})
+        cluster.start("bc")
+        cluster.await_health()
+
+        hung.touch()
+        # Its tokens then count as confirmed no longer, unless it has asked again.
+        time.sleep(5)
+
+        cluster.ok("/v1/jobs", {"key": "once", "jobs": [{"command": ["true"]}]}, via="a")
 
 
 class UnreadableTest(FaultTest):

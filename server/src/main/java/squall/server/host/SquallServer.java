@@ -137,8 +137,9 @@ public final class SquallServer {
     loop.schedule(WATCH_MS, this::watch);
   }
 
+  /** It must not touch the disk, which may hang: every change waits for this loop. */
   private void watchDisk() {
-    long free = platform.disk().freeBytes();
+    long free = node.freeDiskBytes();
     boolean low = node.diskFull() || free < config.diskReserveBytes();
     if (low && !diskLow) {
       String why = node.diskFault().orElse("only %d MiB is free".formatted(free >> 20));
