@@ -6,8 +6,9 @@ Found by a tester, a model, who paused a worker's server for 2 s, drained the wo
 
 **Fix.** Before it asks for any job, a server checks whether it has just stood still for 1.5 s, and if so first asks the directory, as after a start.
 It does the same when it loses or regains all its peers. See `Drains`.
+A second tester, a model, cut only the link between the two servers. So a drain that some server has not confirmed is now answered only after that one's next look at its drains.
 
-**Test.** `MissedDrainsTest.aServerThatWasPausedDuringADrainGivesThatMachineNoJob`.
+**Test.** `MissedDrainsTest.aServerThatWasPausedDuringADrainGivesThatMachineNoJob`, and the one after it.
 
-**Cost.** One read of the directory before the next grant. A server that stalls again before it has run on time does not ask again, or a starved one would never grant.
+**Cost.** One read of the directory before the next grant, and 1.3 s more for a drain while a server is out of reach. A server that stalls again before it has run on time does not ask again, or a starved one would never grant.
 So it may still apply a drain a second late, as may one whose cut ends within 0.2 s of the drain's answer.

@@ -53,6 +53,25 @@ final class MissedDrainsTest {
     assertThat(lab.callAt(paused, Lab.acquire(1)).value().getLeasesList()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void norDoesOneThatTheDrainsServerCannotReach(long seed) {
+    Lab lab = new Lab(seed, Setup.standard(3));
+    SimServer far = lab.servers().getFirst();
+    SimServer other = lab.anyBut(far);
+    lab.stage.world().network().cut(far.host(), other.host());
+    lab.stage.world().network().cut(other.host(), far.host());
+    lab.sim.runFor(10_000 + 130 * seed);
+    lab.submit(ENDLESS);
+
+    var drain = SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("by-hand"));
+    var _ =
+        lab.<Done>callAt(other, (front, caller) -> front.fleets().setFleet(drain.build(), caller))
+            .value();
+
+    assertThat(lab.callAt(far, Lab.acquire(1)).value().getLeasesList()).isEmpty();
+  }
+
   @Test
   void aMachineIsUnaccountedForAfterItsServerHasLeft() {
     Lab lab = new Lab(Setup.standard(4));

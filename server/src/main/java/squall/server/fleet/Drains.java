@@ -34,6 +34,9 @@ final class Drains {
   /** For a server that missed the word of a change. */
   private static final int REVIEW_MS = 1_000;
 
+  /** For the other servers to pass a change to one that this server cannot reach. */
+  private static final int RELAY_MS = 300;
+
   private static final int RETRY_MS = 100;
 
   private static final int BEAT_MS = 100;
@@ -104,7 +107,7 @@ final class Drains {
     }
   }
 
-  /** Completes once no server within reach would give those machines a job. */
+  /** Completes once no server within reach of any other would give those machines a job. */
   CompletableFuture<?> add(Drain drain, Stamp stamp) {
     return change(drain, drain.toByteString(), stamp);
   }
@@ -115,7 +118,12 @@ final class Drains {
 
   private CompletableFuture<?> change(Drain drain, @Nullable ByteString value, Stamp stamp) {
     return Settings.change(parts, keyOf(drain), value, stamp)
-        .thenCompose(_ -> reviews.ask(Done.getDefaultInstance()));
+        .thenCompose(_ -> reviews.ask(Done.getDefaultInstance()))
+        .thenCompose(
+            told ->
+                told.silent().isEmpty()
+                    ? completedFuture(true)
+                    : Calls.after(parts.loop(), REVIEW_MS + RELAY_MS).thenApply(_ -> true));
   }
 
   private void keepReviewing() {
