@@ -1,5 +1,6 @@
 package squall.core.state;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import squall.core.proto.StoredPermits;
@@ -22,8 +23,9 @@ final class Permits {
   private int lendTo;
   private int promised;
 
-  /** Only for servers to hear of, in hints. */
+  // Only for servers to hear of, in hints.
   int calls;
+  List<Integer> passedOver;
 
   /** By partition: permits that have left this one and are not yet in a notice. */
   final Map<Integer, Integer> outgoing = new TreeMap<>();
@@ -34,6 +36,7 @@ final class Permits {
     lendTo = stored.getLendTo();
     promised = stored.getPromised();
     calls = stored.getCalls();
+    passedOver = stored.getPassedOverList();
     for (int i = 0; i < stored.getOutgoingToCount(); i++) {
       outgoing.put(stored.getOutgoingTo(i), stored.getOutgoingCounts(i));
     }
@@ -52,6 +55,7 @@ final class Permits {
         .setLendTo(lendTo)
         .setPromised(promised)
         .setCalls(calls)
+        .addAllPassedOver(passedOver)
         .addAllOutgoingTo(outgoing.keySet())
         .addAllOutgoingCounts(outgoing.values())
         .build();
@@ -70,6 +74,11 @@ final class Permits {
 
   int promised() {
     return promised;
+  }
+
+  void call(List<Integer> shapes) {
+    calls++;
+    passedOver = shapes;
   }
 
   void take() {

@@ -94,8 +94,8 @@ public final class Policies {
   }
 
   public void lend(LendPermits loan) {
-    if (isCapped(loan.getQueue()) && loan.getCall()) {
-      permits(loan.getQueue()).calls++;
+    if (isCapped(loan.getQueue()) && loan.getPassedOverCount() > 0) {
+      permits(loan.getQueue()).call(loan.getPassedOverList());
     } else if (isCapped(loan.getQueue()) && loan.getTo() != now.partition) {
       int running = queues.change(loan.getQueue()).running;
       permits(loan.getQueue()).lend(loan.getTo(), loan.getCount(), running);

@@ -93,7 +93,7 @@ public final class QueueState {
     }
     if (permits != null) {
       hint.setSparePermits(permits.spare()).setPromisedPermits(permits.promised());
-      hint.setCalls(permits.calls);
+      hint.setCalls(permits.calls).addAllPassedOver(permits.passedOver);
     }
     return hint.build();
   }

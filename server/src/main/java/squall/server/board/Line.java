@@ -67,6 +67,9 @@ public final class Line extends Ranking.Member<Line> {
     }
   }
 
+  /** 0 until it is first needed. */
+  private int shapeHash;
+
   Line(LaneKey key, Siblings family, long id, long seenMs, long seenGrants) {
     super(id);
     this.key = key;
@@ -187,5 +190,10 @@ public final class Line extends Ranking.Member<Line> {
 
   public boolean wasServed() {
     return served > 0;
+  }
+
+  int shapeHash() {
+    shapeHash = shapeHash == 0 ? PassedOver.hash(key.getShape()) : shapeHash;
+    return shapeHash;
   }
 }

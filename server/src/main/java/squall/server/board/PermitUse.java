@@ -2,6 +2,7 @@ package squall.server.board;
 
 import static squall.server.board.Claim.UNUSED_MS;
 
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -66,8 +67,9 @@ final class PermitUse {
   }
 
   void judge(long nowMs, BiPredicate<LaneView, LaneView> isAhead) {
+    claims.keySet().removeIf(lane -> !isPassedOver(lane, nowMs));
     if (hadSpare || served != null) {
-      for (LaneView lane : part.claimants()) {
+      for (LaneView lane : Iterables.filter(part.claimants(), it -> isPassedOver(it, nowMs))) {
         Claim claim = claims.computeIfAbsent(lane, _ -> new Claim(nowMs));
         if (claim.sinceMs() < nowMs && part.claim(lane) > 0) {
           judge(lane, claim, nowMs, served != null && !isAhead.test(lane, served));
@@ -77,6 +79,12 @@ final class PermitUse {
     judgedMs = nowMs;
     hadSpare = spareSinceMs != NEVER;
     served = null;
+  }
+
+  private boolean isPassedOver(LaneView lane, long nowMs) {
+    return part.owner
+        .passedOver()
+        .namedSince(lane.line.shapeHash(), nowMs - PassedOver.CALL_LASTS_MS);
   }
 
   private void judge(LaneView lane, Claim claim, long nowMs, boolean isBehindServed) {

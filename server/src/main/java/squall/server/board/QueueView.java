@@ -26,7 +26,7 @@ public final class QueueView {
   private long unfinished;
   private long running;
   private long runningSlots;
-  private long calledMs = Long.MIN_VALUE;
+  private final PassedOver passedOver = new PassedOver();
 
   /** The partitions in which a hold or a lack of permits stops its jobs. */
   private long closedPartitions;
@@ -66,7 +66,9 @@ public final class QueueView {
     running += now.getRunning() - before.getRunning();
     runningSlots += now.getRunningSlots() - before.getRunningSlots();
 
-    calledMs = before.hasPolicy() && now.getCalls() > before.getCalls() ? nowMs : calledMs;
+    if (before.hasPolicy() && now.getCalls() > before.getCalls()) {
+      passedOver.heard(now.getPassedOverList(), nowMs);
+    }
     part.setHint(now, nowMs);
     if (part.partition() == Board.POLICY_HOME) {
       policy = now.getPolicy();
@@ -157,9 +159,8 @@ public final class QueueView {
     return running;
   }
 
-  /** Whether it has had a call for permits since then, on this server's monotonic clock. */
-  public boolean calledSince(long sinceMs) {
-    return calledMs >= sinceMs;
+  public PassedOver passedOver() {
+    return passedOver;
   }
 
   /** Some shapes of its waiting jobs. A pool leaves out queues that are held or at their cap. */

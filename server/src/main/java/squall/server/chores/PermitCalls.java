@@ -1,24 +1,25 @@
 package squall.server.chores;
 
+import static squall.server.board.PassedOver.CALL_LASTS_MS;
+
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import squall.core.proto.LendPermits;
 import squall.core.proto.Order;
 import squall.core.proto.Shape;
 import squall.server.FrontParts;
+import squall.server.board.PassedOver;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.dispatch.Dispatcher;
 
 /**
- * Tells all servers when a machine here could run jobs that wait for permits, but not those that
- * are ahead. Only during such a <i>call</i> can a lane lose permits for not using them, so jobs
- * keep their order while they all wait for machines.
+ * Tells all servers which of a queue's shapes a machine here passes over for others. Only while
+ * such a <i>call</i> names its shape can a lane lose permits for not using them, so jobs keep their
+ * order while they wait for the same machines.
  */
 final class PermitCalls {
-  /** A call is renewed halfway through. */
-  private static final int LASTS_MS = 10_000;
-
   /** Permits that have been spare for this long are not just on their way to a grant. */
   private static final int SPARE_MS = 300;
 
@@ -35,40 +36,42 @@ final class PermitCalls {
   }
 
   boolean isCalled(QueueView queue) {
-    return queue.calledSince(parts.loop().nowMs() - LASTS_MS);
+    return queue.passedOver().anySince(parts.loop().nowMs() - CALL_LASTS_MS);
   }
 
-  /** Makes or renews a call if there is cause. Returns how many shapes it has looked at. */
+  /** Makes a call, or renews one halfway through. Returns how many shapes it has looked at. */
   int consider(QueueView queue) {
-    if (queue.calledSince(parts.loop().nowMs() - LASTS_MS / 2)
-        || inFlight.contains(queue.name())
-        || queue.policy().getHeld()
-        || parts.board().braked()) {
+    if (inFlight.contains(queue.name()) || queue.policy().getHeld() || parts.board().braked()) {
       return 0;
     }
     Set<Shape> shapes = queue.shapes(MAX_SHAPES + 1);
-    if (hasCause(queue, shapes)) {
+    List<Integer> passed = passedOver(queue, shapes);
+    long sinceMs = parts.loop().nowMs() - CALL_LASTS_MS / 2;
+    if (passed.stream().anyMatch(hash -> !queue.passedOver().namedSince(hash, sinceMs))) {
       queue.parts().stream()
           .filter(part -> part.hint().hasPolicy() && !parts.board().isStalled(part.partition()))
           .findFirst()
-          .ifPresent(part -> call(queue.name(), part.partition()));
+          .ifPresent(part -> call(queue.name(), part.partition(), passed));
     }
     return shapes.size();
   }
 
-  private boolean hasCause(QueueView queue, Set<Shape> shapes) {
+  private List<Integer> passedOver(QueueView queue, Set<Shape> shapes) {
     if (shapes.size() > MAX_SHAPES) {
-      return dispatcher.hasSeenRoom();
+      return dispatcher.hasSeenRoom() ? List.of(PassedOver.ALL) : List.of();
     }
+    Set<Shape> passed = dispatcher.passedOver(shapes);
     long sinceMs = parts.loop().nowMs() - SPARE_MS;
-    return dispatcher.hasSeenMachineForOnlySome(shapes)
-        || (queue.parts().stream().anyMatch(part -> part.hasHadSpareSince(sinceMs))
-            && shapes.stream().anyMatch(dispatcher::hasIdleRoomFor));
+    if (queue.parts().stream().anyMatch(part -> part.hasHadSpareSince(sinceMs))
+        && shapes.stream().anyMatch(dispatcher::hasIdleRoomFor)) {
+      shapes.stream().filter(shape -> !dispatcher.hasIdleRoomFor(shape)).forEach(passed::add);
+    }
+    return passed.stream().map(PassedOver::hash).toList();
   }
 
-  private void call(String queue, int partition) {
+  private void call(String queue, int partition, List<Integer> passed) {
     inFlight.add(queue);
-    LendPermits.Builder call = LendPermits.newBuilder().setQueue(queue).setCall(true);
+    LendPermits.Builder call = LendPermits.newBuilder().setQueue(queue).addAllPassedOver(passed);
     Calls.whenDone(
         parts.partitions().orderOnce(partition, Order.newBuilder().setLend(call).build()),
         _ -> inFlight.remove(queue),

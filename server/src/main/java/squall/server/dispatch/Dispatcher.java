@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,9 +103,9 @@ public final class Dispatcher {
     return kinds.any(loop.nowMs());
   }
 
-  /** Whether such a machine could run some of these shapes, but not all. */
-  public boolean hasSeenMachineForOnlySome(Collection<Shape> shapes) {
-    return kinds.anySuitsOnlySome(shapes, loop.nowMs());
+  /** Those of some shapes that such a machine could not run, though it could run another. */
+  public Set<Shape> passedOver(Collection<Shape> shapes) {
+    return kinds.passedOver(shapes, loop.nowMs());
   }
 
   /** Whether a machine waits here with room for such a job. */

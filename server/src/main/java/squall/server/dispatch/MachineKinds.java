@@ -2,6 +2,7 @@ package squall.server.dispatch;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import squall.api.Hello;
 import squall.core.proto.Shape;
@@ -41,14 +42,16 @@ final class MachineKinds {
     return !seenMs.isEmpty();
   }
 
-  /** Whether one of them could run some of these shapes, but not all. */
-  boolean anySuitsOnlySome(Collection<Shape> shapes, long nowMs) {
-    return shapes.size() > 1
-        && any(nowMs)
-        && seenMs.keySet().stream()
-            .anyMatch(
-                kind ->
-                    shapes.stream().anyMatch(kind::suits)
-                        && !shapes.stream().allMatch(kind::suits));
+  /** Those of some shapes that one of them could not run, though it could run another. */
+  Set<Shape> passedOver(Collection<Shape> shapes, long nowMs) {
+    Set<Shape> passed = new LinkedHashSet<>(0);
+    if (shapes.size() > 1 && any(nowMs)) {
+      for (Kind kind : seenMs.keySet()) {
+        if (shapes.stream().anyMatch(kind::suits)) {
+          shapes.stream().filter(shape -> !kind.suits(shape)).forEach(passed::add);
+        }
+      }
+    }
+    return passed;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.server.ToyFleet.job;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import squall.api.ActRequest;
 import squall.api.JobSpec;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
+import squall.api.SubmitRequest;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -123,6 +125,23 @@ class UnusedPermitsTest {
     assertThat(fleet.running()).hasSize(16).allMatch(lease -> lease.getSpec().getPriority() == 9);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16,0", "0,16"})
+  void norDoTheyLoseThemBecauseAnotherJobFitsNoMachine(int cap, int poolSize) {
+    limit(cap, poolSize);
+    fleet.submit(spec(60_000).setPriority(9), 40);
+    submitEach(40, spec(60_000));
+    fleet.submit(spec(100).putRequire("board", "mistyped").setPriority(-1), 1);
+
+    for (int machine = 0; machine < 4; machine++) {
+      cluster.advance(5_000);
+      fleet.add(1, 4);
+    }
+    cluster.advance(1_000);
+
+    assertThat(fleet.running()).hasSize(16).allMatch(lease -> lease.getSpec().getPriority() == 9);
+  }
+
   @Test
   void aJobThatWaitsForABusyDeviceKeepsNoPermitFromThoseThatNeedNone() {
     limit(1, 0);
@@ -160,7 +179,11 @@ class UnusedPermitsTest {
       cap("crowd" + i, 1);
       crowd.add(job("crowd" + i, 100).putRequire("board", "mistyped").build());
     }
-    IntStream.range(0, 4).forEach(_ -> fleet.submit(crowd));
+    // Keys spread them over the partitions, and so over the servers that lend their permits.
+    for (int i = 0; i < 160; i++) {
+      var some = SubmitRequest.newBuilder().addAllJobs(Lists.partition(crowd, 50).get(i % 40));
+      cluster.call(cluster.front(0).jobs()::submit, some.setKey("crowd " + i).build());
+    }
     limit(1, 0);
     String unfit = fleet.submit(spec(100).putRequire("board", "mistyped").setPriority(9), 1).get(0);
     cluster.advance(5_000);
