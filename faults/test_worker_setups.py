@@ -1,5 +1,6 @@
 """Jobs that share a setup folder."""
 
+from faults.processes import until
 from faults.workers import WorkerTest
 
 
@@ -32,3 +33,14 @@ class SetupsTest(WorkerTest):
             until [ "$((i += 1))" = 20 ]; do sleep 0.1; done"""
         job = self.script(text, "--setup", "echo 'echo miscompare; exit 1' > a.test")
         self.assertIn("miscompare", self.output(job, "failed"))
+
+    def test_a_job_that_removes_a_file_of_its_setup_soon_saves_again(self) -> None:
+        self.worker()
+        text = """
+            rm "$SQUALL_SETUP_DIR/build.log"; echo step > n; mv n "$SQUALL_CHECKPOINT"
+            await end"""
+        job = self.script(text, "--setup", "touch build.log")
+        until(lambda: "checkpoint" in self.one.job(job), 60, "a save is accepted")
+        (self.host.folder / "end").touch()
+        self.output(job)
+        self.assertFalse(self.one.job(job).get("flaky"))

@@ -6,6 +6,8 @@ Found by a tester, a model, who emptied a setup folder under a job that saves af
 
 **Cause.** The folder was checked after verdicts, but not after saves.
 
-**Fix.** A save is passed on only if the folder is whole after it, or is the job's own. Otherwise it is dropped, and the output says so. The job is not stopped, since a failure of its own may still count.
+**Fix.** A save is passed on only if the folder is whole after it, or is the job's own. Otherwise it is dropped, and the job is stopped and handed back as one that lost its setup.
 
-**Test.** `faults/test_worker_setups.py`. **Cost.** One check of the folder for each save, shared among the jobs that ask together. A job that removes a file of its shared setup saves nothing from then on.
+**What failed.** The first version let the job run on. A tester showed that one which removes a scratch file then never advanced under churn, nor did its neighbours. Now it has a folder of its own after three saves.
+
+**Test.** `faults/test_worker_setups.py`. **Cost.** One check of the folder for each save, shared among the jobs that ask together. A job that removes a file of its shared setup is stopped at its first save, three times.

@@ -513,7 +513,10 @@ final class Claims {
     }
 
     private void conclude(Ending ending) {
+      // Lost files count even so, or a job that is always interrupted would never get its own.
+      boolean lostFiles = ending.trouble() != null && ending.trouble().voidsPass();
       if (claim.verdict == null
+          && !lostFiles
           && (claim.stopping || claim.askedToSave || claim.voided || shuttingDown)) {
         // Even exit code 0 may mean only "I have saved", so the next holder must find out.
         release(claim, ending);

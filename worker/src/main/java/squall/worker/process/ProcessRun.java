@@ -83,6 +83,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private volatile OptionalLong ranMsAtSave = OptionalLong.empty();
   private boolean launched;
 
+  /**
+   * A shell that is spared the checkpoint signal may save on TERM, so it keeps its grace period.
+   */
+  private volatile boolean hasExitTrap;
+
   /** The job came to its end before we interrupted it. */
   private boolean decided;
 
@@ -114,6 +119,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     return withSignal(
         (running, signal) -> {
           interrupt(Outcome.OUTCOME_RELEASED);
+          hasExitTrap =
+              running.members().stream()
+                  .anyMatch(pid -> ExitTraps.mayOnlySeemToHandle(pid, Signal.TERM));
           running.signalHandlers(
               signal,
               // The worker stops it when its save time is over.
@@ -159,7 +167,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public void kill() {
     ProcessTree running = tree;
-    if (running != null) {
+    if (running != null && !hasExitTrap) {
       machine.loop().execute(running::kill);
     }
   }
@@ -422,7 +430,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
     }
 
-    /** Steps that found no tests must not be saved as done. Checks end in the order of asking. */
+    /**
+     * Steps that found no tests must not be saved as done, and a job that cannot save is handed
+     * back. Checks end in the order of asking.
+     */
     private void ifSetupIsWhole(Runnable passOn) {
       SetupCache.Setup used = setup;
       if (used == null) {
@@ -435,9 +446,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
             savesInCheck--;
             if (whole || used.isOneJobsOwn()) {
               passOn.run();
-            } else if (!droppedASave) {
+            } else {
               droppedASave = true;
-              output.note("its setup folder has lost files, so its checkpoints are not saved.");
+              if (!decided) {
+                stopNow(Outcome.OUTCOME_RELEASED);
+              }
             }
           });
     }
@@ -501,6 +514,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       ProcessTree.Result verdict =
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
       trouble = decided ? troubleBehind(verdict, lostSetup) : null;
+      if (droppedASave && !decided) {
+        trouble = new Trouble(SETUP_LOST, true, true);
+      }
       if (decided && !verdict.succeeded()) {
         CheckpointFile.explainFailedRename(folder.checkpoint(), output);
       }
@@ -642,7 +658,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private Ending ending(ProcessTree.Result verdict, OutputEnd said, Struct data) {
       return new Ending(
           verdict.outcome(),
-          verdict.exitCode(),
+          // A job that we stopped has not failed.
+          droppedASave && !decided ? 0 : verdict.exitCode(),
           said.text(),
           said.offset(),
           data,
