@@ -1,7 +1,9 @@
 package squall.worker.process;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.worker.linux.Processes;
@@ -21,6 +23,13 @@ final class ExitTraps {
 
   private static final Pattern REDIRECTION = Pattern.compile("\\d*[<>].*");
 
+  private static final int MOST_ANSWERS = 16;
+
+  /** When a machine leaves, all its jobs ask at once, and mostly about the same script. */
+  private static final Map<Question, Boolean> ANSWERS = new ConcurrentHashMap<>();
+
+  private record Question(String script, Signal signal, boolean catchesAll) {}
+
   private ExitTraps() {}
 
   /** Whether it may catch the signal without wanting it. */
@@ -38,10 +47,19 @@ final class ExitTraps {
     if (!mayOnlySeemToHandle(pid, signal)) {
       return false;
     }
-    String script = Processes.shellScript(pid);
+    if (ANSWERS.size() >= MOST_ANSWERS) {
+      ANSWERS.clear();
+    }
+    return ANSWERS.computeIfAbsent(
+        new Question(Processes.shellScript(pid), signal, catchesAll(pid)), ExitTraps::wouldOnlyDie);
+  }
+
+  private static boolean wouldOnlyDie(Question question) {
+    String script = question.script();
+    Signal signal = question.signal();
     List<List<String>> commands = ShellCommands.of(script).orElse(List.of());
     boolean explained =
-        catchesAll(pid)
+        question.catchesAll()
             ? commands.stream().anyMatch(words -> words.getFirst().equals("trap"))
             : !commands.isEmpty();
     // "int" is too common a word to count outside a trap.
