@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.StringTokenizer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,6 +26,10 @@ public final class Processes {
   private static final String ORPHANS = childList(Self.PID, String.valueOf(Self.PID));
 
   private static final int LONGEST_SCRIPT = 1 << 20;
+  private static final int LONGEST_LIBRARY = 1 << 16;
+
+  private static final Pattern SCRIPT_FOLDER =
+      Pattern.compile("[^\\x00]*+\\x00(?![-+])(?:([^\\x00]*)/)?[^/\\x00]++\\x00");
 
   /** Where each shell keeps its script open. */
   private static final Map<String, Integer> SCRIPT_DESCRIPTORS = Map.of("bash", 255, "dash", 10);
@@ -123,6 +130,27 @@ public final class Processes {
     int parent = (int) number(read("/proc/" + pid + "/status"), "PPid:");
     boolean isCopy = !arguments.isEmpty() && arguments.equals(read("/proc/" + parent + "/cmdline"));
     return isCopy ? shellScript(parent, descriptor) : "";
+  }
+
+  /** What {@code dirname "$0"} gives in a shell, if its first argument is its script. */
+  public static Optional<String> scriptFolder(int pid) {
+    Matcher script = SCRIPT_FOLDER.matcher(read("/proc/" + pid + "/cmdline"));
+    return script.lookingAt()
+        ? Optional.of(Objects.requireNonNullElse(script.group(1), "."))
+        : Optional.empty();
+  }
+
+  /** The text of a plain file, as a process would find it. This waits for the file's storage. */
+  public static Optional<String> shellLibrary(int pid, String path) {
+    String process = "/proc/" + pid;
+    File file = new File(process + (path.startsWith("/") ? "/root" : "/cwd/") + path);
+    return Self.asOwnerOf(
+        process,
+        () ->
+            Optional.of(file)
+                .filter(it -> it.isFile() && it.length() <= LONGEST_LIBRARY)
+                .map(it -> read(it.getPath()))
+                .filter(text -> !text.isEmpty()));
   }
 
   static int ownOomScore() {

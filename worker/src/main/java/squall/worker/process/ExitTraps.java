@@ -50,8 +50,9 @@ final class ExitTraps {
     if (ANSWERS.size() >= MOST_ANSWERS) {
       ANSWERS.clear();
     }
+    String script = ShellLibraries.include(pid, Processes.shellScript(pid));
     return ANSWERS.computeIfAbsent(
-        new Question(Processes.shellScript(pid), signal, catchesAll(pid)), ExitTraps::wouldOnlyDie);
+        new Question(script, signal, catchesAll(pid)), ExitTraps::wouldOnlyDie);
   }
 
   private static boolean wouldOnlyDie(Question question) {

@@ -1,12 +1,14 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -307,6 +309,36 @@ class CheckpointFileTest extends Bench {
     Files.writeString(dir.resolve("library"), "trap 'echo own' USR1");
     Job job = behindWrapper("bash $DIR/wrapper", "trap : EXIT\n" + trap, "save asked");
     assertThat(job.end().output()).contains("own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"source %s/library", ". ./copy # settings", ". \"$(dirname \"$0\")/library\""})
+  void aWrapperIsJudgedWithTheFilesThatItSources(String line) throws Exception {
+    String preamble = "cp $DIR/library copy\n" + line.replace("%s", dir.toString());
+    assertThat(outputWithLibrary(preamble, "BOARD=a")).endsWith("finished\n");
+    assertThat(outputWithLibrary(preamble, "trap 'echo own' USR1")).contains("own");
+  }
+
+  @Test
+  void aWrapperThatChangesFolderIsNotJudgedByAnotherFileOfThatName() throws Exception {
+    String preamble = "cp $DIR/library copy\n. ./copy\nmkdir other; cd other; echo : > copy";
+    assertThat(outputWithLibrary(preamble, "trap 'echo own' USR1")).contains("own");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aWrapperThatSourcesAPathFromAVariableIsKilledByTheSignal() throws Exception {
+    String output = outputWithLibrary(". $DIR/library", "BOARD=a");
+    assertThatThrownBy(() -> assertThat(output).as("the wrapper's output").contains("finished"))
+        .hasMessageContaining("the wrapper's output");
+  }
+
+  private String outputWithLibrary(String preamble, String library) throws Exception {
+    Files.writeString(dir.resolve("library"), library);
+    return behindWrapper("bash $DIR/wrapper", "trap : EXIT\n" + preamble, "save asked")
+        .end()
+        .output();
   }
 
   /** Asks a program to save, which takes it longer than a job's leftovers are given. */
