@@ -13,3 +13,7 @@ server has read it. At first a call that gave up freed its place, and clients th
 
 Test: `BacklogTest`. Cost: one client has at most 512 quick calls of each kind under way at a server, and a quick call that is
 given up is not withdrawn there.
+
+**That was not enough.** When all cases were run on the merged code, this one failed in 3 runs of 3. Three hundred clients' windows still lay unread in sockets, and a server took 32 calls from each every 8 s, so
+every answer came after its attempt's 30 s. The server now refuses the changes that piled up during a pause of over 2 s, as it does reads since [load-4](load-4.md). The case then gave about 2,200 IDs a second.
+`LoadSheddingTest.submissionsThatWereLeftUnreadForLong…` shows it. It costs those refusals' time, and only in a lasting overload.

@@ -15,7 +15,7 @@ import java.util.SequencedSet;
  * one that has been quiet goes first (start-time fair queueing).
  *
  * <p>Even a refusal costs something. So a connection that sends more than its share is left unread
- * until the queue is short again, unless it also carries calls that matter more. The reads that it
+ * until the queue is short again, unless it also carries calls that matter more. The calls that it
  * sent meanwhile are then refused, up to a ration, or they would pause it again and again.
  *
  * <p>Only a window of calls is in progress, so that a flood waits here, where others can pass it,
@@ -218,9 +218,11 @@ final class CallQueue {
     heavyFlows.removeIf(flow -> flow.calls.isEmpty());
     int perSecond = Math.max(LEAST_RATION, RATION_FOR_ALL / Math.max(1, paused.size()));
     for (Flow flow : List.copyOf(paused)) {
-      if (nowMs - flow.pausedMs > flow.longestPauseMs) {
-        flow.resumeWithRation(
-            isForReads() ? (nowMs - flow.pausedMs) * perSecond / 1_000 : 0, nowMs);
+      long pauseMs = nowMs - flow.pausedMs;
+      if (pauseMs > flow.longestPauseMs) {
+        // Changes may wait out a burst. Left for longer, all would be answered too late.
+        boolean isStale = isForReads() || pauseMs > callClass.longestWaitMs / 2;
+        flow.resumeWithRation(isStale ? pauseMs * perSecond / 1_000 : 0, nowMs);
       }
     }
   }

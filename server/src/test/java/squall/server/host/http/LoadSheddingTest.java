@@ -81,6 +81,22 @@ class LoadSheddingTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void submissionsThatWereLeftUnreadForLongAreRefusedBeforeTheirCallerGivesUp() throws Exception {
+    server.loop.execute(server.release::join);
+    try (FrameClient submitter = caller()) {
+      for (int i = 0; i < 3_000; i++) {
+        var _ = submitter.open(JobsGrpc.getSubmitMethod(), SUBMISSION);
+      }
+      for (int i = 0; i < 3_000; i++) {
+        assertThat(submitter.read()).matches(it -> it.status().isOk() || it.hintMs() > 0);
+      }
+    } finally {
+      server.release.complete(true);
+    }
+  }
+
+  @Test
   void aServerThatIsBusyCatchingUpSendsCallersElsewhereButTakesRenewals() throws IOException {
     try (EchoServer starting = new EchoServer(10, false);
         FrameClient user = new FrameClient(starting, CLIENT_PROTOCOL, USER);
