@@ -47,6 +47,7 @@ public final class RocksStore implements KeyValueStore {
   private final UnaryOperator<String> explain;
   private final Options options;
   private final RocksDB db;
+  private final FlushMark mark;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final Set<View> views = ConcurrentHashMap.newKeySet();
   private final SpaceReclaimer reclaimer;
@@ -56,10 +57,12 @@ public final class RocksStore implements KeyValueStore {
 
   private boolean closed;
 
-  private RocksStore(Path folder, UnaryOperator<String> explain, Options options, RocksDB db) {
+  private RocksStore(
+      Path folder, UnaryOperator<String> explain, Options options, RocksDB db, FlushMark mark) {
     this.explain = explain;
     this.options = options;
     this.db = db;
+    this.mark = mark;
     this.reclaimer = new SpaceReclaimer(db, folder, views::isEmpty);
   }
 
@@ -77,7 +80,11 @@ public final class RocksStore implements KeyValueStore {
       }
       // A killed process may have left a name that is visible but not yet lasting.
       FileDisk.sync(folder.toAbsolutePath().resolveSibling(""));
-      return new RocksStore(folder, explain, options, RocksDB.open(options, folder.toString()));
+      FlushMark mark = new FlushMark(folder);
+      mark.check(options);
+      RocksDB db = RocksDB.open(options, folder.toString());
+      mark.advance(db);
+      return new RocksStore(folder, explain, options, db, mark);
     } catch (RocksDBException | IOException e) {
       options.close();
       throw failure("open " + folder, e, explain);
@@ -118,6 +125,7 @@ public final class RocksStore implements KeyValueStore {
     try (FlushOptions now = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       run("flush", () -> db.flush(now));
     }
+    run("flush", () -> mark.advance(db));
   }
 
   @Override

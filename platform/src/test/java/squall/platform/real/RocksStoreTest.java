@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,42 @@ class RocksStoreTest {
   }
 
   @Test
+  void aManifestThatIsCutShortLosesNothing() throws IOException {
+    assertNoEndLosesAFlush(Arrays::copyOf);
+  }
+
+  @Test
+  void aManifestWhoseEndIsZeroedLosesNothing() throws IOException {
+    assertNoEndLosesAFlush((all, kept) -> Arrays.copyOf(Arrays.copyOf(all, kept), all.length));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not a number", "a good deal longer than any mark"})
+  void aBadFlushMarkIsNoDamage(String mark) throws IOException {
+    filled(1).close();
+    Files.writeString(only("FLUSHED"), mark);
+
+    try (RocksStore store = RocksStore.open(folder)) {
+      assertThat(store.get(key(0))).isEqualTo(value(0));
+    }
+  }
+
+  @Test
+  void aStoreWhoseKeysWereAllCompactedAwayOpens() {
+    try (RocksStore store = filled(4_000)) {
+      store.write(List.of(new DeleteRange(key(0), key(4_000))));
+      store.reclaimSpace();
+      Loopback.await(() -> store.diskBytes() == 0);
+      store.flush();
+    }
+    for (int start = 0; start < 3; start++) {
+      try (RocksStore store = RocksStore.open(folder)) {
+        assertThat(store.get(key(0))).isNull();
+      }
+    }
+  }
+
+  @Test
   void aFileThatCannotBeReachedIsNoDamage() throws IOException {
     filled(100).close();
     Path table = only("*.sst");
@@ -185,6 +223,28 @@ class RocksStoreTest {
       assertThat(e.kind()).as(e.getMessage()).isEqualTo(StoreException.Kind.DISK_FULL);
       return false;
     }
+  }
+
+  /** Spoils ever less of the end, until the store opens. It must then be whole. */
+  private void assertNoEndLosesAFlush(BiFunction<byte[], Integer, byte[]> spoil)
+      throws IOException {
+    try (RocksStore store = filled(1)) {
+      store.write(List.of(new Put(key(1), value(1))));
+      store.flush();
+    }
+    Path manifest = only("MANIFEST-*");
+    byte[] whole = Files.readAllBytes(manifest);
+    for (int kept = 0; kept <= whole.length; kept++) {
+      Files.write(manifest, spoil.apply(whole, kept));
+      try (RocksStore store = RocksStore.open(folder)) {
+        assertThat(store.get(key(0))).as("with %d bytes", kept).isEqualTo(value(0));
+        assertThat(store.get(key(1))).as("with %d bytes", kept).isEqualTo(value(1));
+        return;
+      } catch (StoreException e) {
+        assertThat(e.kind()).as(e.getMessage()).isEqualTo(StoreException.Kind.DAMAGED);
+      }
+    }
+    throw new AssertionError("The store does not open with its whole MANIFEST put back.");
   }
 
   private void assertReadingFindsDamage() {
