@@ -69,6 +69,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void addServer(AddServerRequest request, StreamObserver<Done> caller) {
     String by = callerName();
+    Tokens.Pass editor = Tokens.CALLER.get();
     Calls.answer(
         loop,
         caller,
@@ -76,7 +77,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
           Server server = checked(request);
           Receipt receipt = Stamp.of("add server", request.getKey(), request).receipt();
           return () ->
-              changeServers(done -> node.addServer(server, receipt, loop, done))
+              changeDirectory(editor, done -> node.addServer(server, receipt, loop, done))
                   .thenApply(_ -> logged(by, "added server " + server.name()));
         });
   }
@@ -84,6 +85,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void removeServer(RemoveServerRequest request, StreamObserver<Done> caller) {
     String by = callerName();
+    Tokens.Pass editor = Tokens.CALLER.get();
     String deed =
         (request.getLost() ? "declared lost server " : "removed server ") + request.getName();
     Calls.answer(
@@ -91,11 +93,10 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         caller,
         () -> {
           Receipt receipt = Stamp.of("remove server", request.getKey(), request).receipt();
+          Consumer<Consumer<Answer>> removal =
+              done -> node.removeServer(request.getName(), request.getLost(), receipt, loop, done);
           return () ->
-              changeServers(
-                      done ->
-                          node.removeServer(
-                              request.getName(), request.getLost(), receipt, loop, done))
+              (request.getLost() ? changeServers(removal) : changeDirectory(editor, removal))
                   .thenApply(_ -> logged(by, deed));
         });
   }
@@ -209,6 +210,12 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     } catch (IllegalArgumentException e) {
       throw Kind.INVALID.because(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** The call may have been let in by a server that was cut off, and missed a revocation. */
+  private CompletableFuture<Answer> changeDirectory(
+      Tokens.Pass editor, Consumer<Consumer<Answer>> change) {
+    return tokens.confirm(editor).thenCompose(_ -> changeServers(change));
   }
 
   private static CompletableFuture<Answer> changeServers(Consumer<Consumer<Answer>> change) {

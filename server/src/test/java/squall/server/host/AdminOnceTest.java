@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import squall.api.AddServerRequest;
+import squall.api.ClusterStatus;
+import squall.api.ClusterStatusRequest;
 import squall.api.Done;
 import squall.api.ListTokensReply;
 import squall.api.ListTokensRequest;
+import squall.api.RemoveServerRequest;
 import squall.api.RevokeTokenRequest;
 import squall.api.Role;
 import squall.api.Secrets;
@@ -77,6 +80,18 @@ class AdminOnceTest {
     assertThat(codeOf("RevokeToken", RevokeTokenRequest.newBuilder().setName("ci")))
         .isEqualTo(Status.Code.UNAUTHENTICATED);
     assertThat(names()).containsExactly("admin", "ci");
+  }
+
+  @Test
+  void aTokenThatWasRevokedSinceItWasLetInAddsAndRemovesNoServer() {
+    server.call("RevokeToken", RevokeTokenRequest.newBuilder().setName("tester"), Done.class);
+    var add = AddServerRequest.newBuilder().setName("b").setUrl("http://b:2").setPeerAddress("b:1");
+
+    assertThat(codeOf("AddServer", add)).isEqualTo(Status.Code.UNAUTHENTICATED);
+    assertThat(codeOf("RemoveServer", RemoveServerRequest.newBuilder().setName("a")))
+        .isEqualTo(Status.Code.UNAUTHENTICATED);
+    var status = server.call("GetCluster", ClusterStatusRequest.newBuilder(), ClusterStatus.class);
+    assertThat(status.getServersCount()).isOne();
   }
 
   @Test

@@ -127,15 +127,19 @@ public final class Tokens implements TokenCheck {
    */
   public CompletableFuture<TokenTable> change(
       Pass editor, Stamp stamp, UnaryOperator<TokenTable> edit) {
-    return change(
-        stamp,
-        table -> {
-          if (table.find(editor.hash()) == null) {
-            throw revoked();
-          }
-          return edit.apply(table);
-        },
-        CHANGE_ATTEMPTS);
+    return change(stamp, table -> edit.apply(holding(editor, table)), CHANGE_ATTEMPTS);
+  }
+
+  /** Fails unless the latest table still holds a token. Call it on the loop. */
+  public CompletableFuture<?> confirm(Pass pass) {
+    return latest().thenApply(table -> holding(pass, table));
+  }
+
+  private static TokenTable holding(Pass pass, TokenTable table) {
+    if (table.find(pass.hash()) == null) {
+      throw revoked();
+    }
+    return table;
   }
 
   private CompletableFuture<TokenTable> change(
