@@ -1,7 +1,6 @@
 """What a job printed reaches its user."""
 
 from faults.processes import SQUALL, until
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -32,7 +31,6 @@ class OutputTest(WorkerTest):
         self.assertEqual(follower.wait(), 0)
         self.assertEqual(follower.log.count(line), 4000, "so many equal lines were printed")
 
-    @KnownIssue("command-16", "8020 != 8040")
     def test_following_prints_the_equal_lines_that_end_each_attempt(self) -> None:
         line = "error: the bus timed out"
         self.worker()

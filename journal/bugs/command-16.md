@@ -5,7 +5,7 @@ Equal lines fit in many ways, and the longest fit dropped lines with no notice.
 
 A live look now keeps back an unfinished end until the next. That mends the doubling, with workers of any version. Where a full look fits the last in several ways, the command says that output may be missing.
 
-The worker now also tells how many bytes came before each look, and before the output of each failure that is retried. The command joins looks by that. It falls back on the text
-with an older worker, where the output is not UTF-8, and for the last look at any other attempt. So equal lines of a job's last half second may still be missing, with a notice: a result stores no offset. That part is open.
+The worker now also tells how many bytes came before each look, and before the output of each result and of each failure that is retried. The command joins looks by that. It falls back on the text
+with an older worker, where the output is not UTF-8, and for the last look at an attempt that was handed back or cancelled.
 
-Tests: `OutputFollowerTest` and `faults/test_worker_output.py`. Cost: five new fields.
+Tests: `OutputFollowerTest` and `faults/test_worker_output.py`. Cost: six new fields, and a few bytes in a result whose output was cut.

@@ -101,7 +101,7 @@ final class LogsCommand extends ClientCommand {
     boolean gaveResult = job.hasResult() && job.getResult().getEpoch() == chosen.getEpoch();
     return LogsReply.newBuilder()
         .setOutput(gaveResult ? job.getResult().getOutput() : chosen.getDetail())
-        .setOffset(chosen.getDetailOffset())
+        .setOffset(gaveResult ? job.getResult().getOutputOffset() : chosen.getDetailOffset())
         .build();
   }
 

@@ -136,7 +136,7 @@ public final class Leases {
       Attempt.Builder failure = attempt(job, verdict).setEndedMs(endedMs);
       if (now.format() >= 4) {
         int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();
-        failure.setDetailOffset(finish.getOutputOffset() + cut);
+        failure.setDetailOffset(verdict.getOutputOffset() + cut);
       }
       ledger.requeue(job, failure, pauseMs(job));
     } else {

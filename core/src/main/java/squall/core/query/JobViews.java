@@ -107,6 +107,7 @@ public final class JobViews {
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())
             .setOutputBytes(output(verdict))
+            .setOutputOffset(verdict.getOutputOffset())
             .setCpuMs(verdict.getCpuMs())
             .setPeakMemoryMib(verdict.getPeakMemoryMib());
     return verdict.hasData() ? completion.setData(data(verdict)) : completion;
@@ -250,6 +251,7 @@ public final class JobViews {
     Result.Builder result =
         Result.newBuilder()
             .setEpoch(record.getEpoch())
+            .setOutputOffset(verdict.getOutputOffset())
             .setOutcome(verdict.getOutcome())
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())

@@ -65,8 +65,7 @@ final class Reports {
   }
 
   Checked complete(CompleteRequest request) {
-    Finish.Builder finish =
-        Finish.newBuilder().setVerdict(verdict(request)).setOutputOffset(request.getOutputOffset());
+    Finish.Builder finish = Finish.newBuilder().setVerdict(verdict(request));
     return finish(request.getId(), request.getEpoch(), finish);
   }
 
@@ -89,6 +88,7 @@ final class Reports {
             .setExitCode(request.getExitCode())
             .setOutput(output)
             .setDeflated(deflated)
+            .setOutputOffset(request.getOutputOffset())
             .setFinallyFailed(request.getFinallyFailed())
             .setOutcome(outcomeOf(request))
             .setWithheldMs(request.getWithheldMs())
