@@ -179,3 +179,26 @@ class SavesTest(WorkerTest):
         self.assertEqual(worker.stop(signal.SIGTERM), 0)
         self.worker()
         self.assertEqual(self.output(job), "last")
+
+    def test_a_save_that_a_full_disk_cut_short_is_not_kept(self) -> None:
+        disk = self.host.new_folder("disk")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", disk)
+        self.worker("--work-dir", disk, "--slots", 2)
+        saves = [
+            'head -c 500K /dev/zero > "$SQUALL_CHECKPOINT"',
+            'exec 3> n; mv n "$SQUALL_CHECKPOINT"; head -c 500K /dev/zero >&3; exec 3>&-',
+        ]
+        jobs = [
+            self.script(
+                f"""{RESUME} printf whole > n; mv n "$SQUALL_CHECKPOINT"; await full
+                {save}; sleep 2; echo >> "$T/failed"; await room; exit 75""",
+                "--retry-on=75",
+            )
+            for save in saves
+        ]
+        until(lambda: all("checkpoint" in self.one.job(job) for job in jobs), 60, "both have saved")
+        self.host.run("sh", "-c", f"cat /dev/zero > {disk}/ballast; touch full")
+        until(lambda: len(self.host.lines("failed")) == len(jobs), 60, "both have tried again")
+        (disk / "ballast").unlink()
+        (self.host.folder / "room").touch()
+        self.assertEqual([self.output(job)[:9] for job in jobs], ["whole", "whole"])

@@ -68,6 +68,7 @@ final class CheckpointFile {
   private final Path path;
   private final Supervisor supervisor;
   private final FolderEvents events;
+  private final Health health;
   private final Output output;
   private final Listener listener;
   private final Runnable unwatch;
@@ -104,15 +105,15 @@ final class CheckpointFile {
   /** Until then its processes may be dying of a TERM that we did not send. */
   private long sweptUntilMs = Long.MIN_VALUE;
 
+  private boolean saidDiskIsFull;
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
-  CheckpointFile(
-      Path path, Supervisor supervisor, FolderEvents events, Output output, Listener listener)
-      throws IOException {
+  CheckpointFile(Path path, Machine machine, Output output, Listener listener) throws IOException {
     this.path = path;
-    this.supervisor = supervisor;
-    this.events = events;
+    supervisor = machine.supervisor();
+    events = machine.events();
+    health = machine.health();
     this.output = output;
     this.listener = listener;
     known = FileVersion.of(path);
@@ -290,6 +291,16 @@ final class CheckpointFile {
   }
 
   private void offer(Save save) {
+    // The kernel reports no write that fails, and the close that follows looks like any other.
+    if (save != Save.WHOLE && health.isDiskInTrouble()) {
+      onOverwritten(Copy.NONE);
+      if (!saidDiskIsFull) {
+        saidDiskIsFull = true;
+        output.note(
+            "while the disk is full, a checkpoint counts only if it is closed and then renamed.");
+      }
+      return;
+    }
     copy = Copy.NONE;
     unread = save == Save.IN_PLACE && supervisor.loop.nowMs() < sweptUntilMs ? null : save;
     if (!busy) {

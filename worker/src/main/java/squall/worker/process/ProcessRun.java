@@ -346,9 +346,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         machine.workspace().restore();
         cleaningsBefore = machine.workspace().cleanings();
         folder.create(lease, files, output, settings.user());
-        checkpoint =
-            new CheckpointFile(
-                folder.checkpoint(), machine.supervisor(), machine.events(), output, this::onSave);
+        checkpoint = new CheckpointFile(folder.checkpoint(), machine, output, this::onSave);
         spawning = true;
         starting =
             machine
