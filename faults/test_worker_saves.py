@@ -39,6 +39,19 @@ void *dlsym(void *handle, const char *name) {
 }
 """
 
+# Takes 2 s to open the script of a bash.
+SLOW_SCRIPTS = r"""
+#include <string.h>
+#include <unistd.h>
+#include <sys/syscall.h>
+
+int open(const char *path, int flags, int mode) {
+  if (strstr(path, "/fd/255")) sleep(2);
+  return syscall(SYS_openat, -100, path, flags, mode);
+}
+int open64(const char *path, int flags, int mode) { return open(path, flags, mode); }
+"""
+
 RESUME = '[ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"\n'
 
 
@@ -202,3 +215,22 @@ class SavesTest(WorkerTest):
         (disk / "ballast").unlink()
         (self.host.folder / "room").touch()
         self.assertEqual([self.output(job)[:9] for job in jobs], ["whole", "whole"])
+
+    def test_a_wrapper_is_spared_the_signal_though_its_script_is_slow_to_read(self) -> None:
+        worker = self.worker(env=self.host.preload(SLOW_SCRIPTS))
+        program = self.host.write(
+            "program",
+            """trap 'sleep 1; cat scratch > n; mv n "$SQUALL_CHECKPOINT"; exit' USR1
+            touch "$1"; sleep 600 & wait""",
+        )
+        wrapper = self.host.write(
+            "wrapper",
+            f"""{RESUME} printf state > scratch; trap 'rm scratch' EXIT
+            sh {program} {self.host.folder}/ready; echo done""",
+        )
+        options = ("--checkpoint-signal=USR1", "--save-time=30s")
+        job = self.one.submitted(*options, "--", "bash", wrapper)
+        self.await_file("ready")
+        self.assertEqual(worker.stop(signal.SIGTERM), 0)
+        self.worker()
+        self.assertEqual(self.output(job), "state")

@@ -73,4 +73,9 @@ public final class Limits {
   public static final String ANY_SETUP = "*";
 
   private Limits() {}
+
+  /** How long a job has to save, once it is asked to. */
+  public static int saveTimeMs(JobSpec spec) {
+    return spec.getSaveTimeMs() == 0 ? DEFAULT_SAVE_TIME_MS : spec.getSaveTimeMs();
+  }
 }

@@ -131,8 +131,7 @@ final class Claim {
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
     queue = lease.getSpec().getQueue();
-    int askedMs = lease.getSpec().getSaveTimeMs();
-    saveTimeMs = askedMs == 0 ? Limits.DEFAULT_SAVE_TIME_MS : askedMs;
+    saveTimeMs = Limits.saveTimeMs(lease.getSpec());
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());
     signalled = !lease.getSpec().getCheckpointSignal().isEmpty();

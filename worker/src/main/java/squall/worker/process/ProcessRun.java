@@ -124,6 +124,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
                   .anyMatch(pid -> ExitTraps.mayOnlySeemToHandle(pid, Signal.TERM));
           running.signalHandlers(
               signal,
+              Limits.saveTimeMs(spec),
               // The worker stops it when its save time is over.
               Integer.MAX_VALUE,
               any -> {
@@ -144,6 +145,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
               long changes = checkpointChanges();
               running.signalHandlers(
                   signal,
+                  Limits.saveTimeMs(spec),
                   waitMs,
                   any -> {
                     if (any) {

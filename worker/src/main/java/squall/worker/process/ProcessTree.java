@@ -39,7 +39,8 @@ final class ProcessTree {
   /** A process may be stuck in the kernel, or have become a user whom we may not kill. */
   private static final long UNKILLABLE_MS = 30_000;
 
-  private static final long READ_SCRIPTS_MS = 500;
+  /** Long enough for a busy machine, and yet an end to the wait for storage that is dead. */
+  private static final long READ_SCRIPTS_MS = 4_000;
 
   private static final int KILLED = 128 + 9;
 
@@ -171,9 +172,10 @@ final class ProcessTree {
    * wrapper script, and spares the wrapper and any helpers, which it would kill. They then have
    * {@code saveMs} to answer, even if the command exits first.
    *
+   * @param saveTimeMs the job's own, of which at most half goes on finding those processes
    * @param then told whether there were any
    */
-  void signalHandlers(Signal signal, long saveMs, Consumer<Boolean> then) {
+  void signalHandlers(Signal signal, long saveTimeMs, long saveMs, Consumer<Boolean> then) {
     List<Integer> handlers = handlers(signal);
     Consumer<List<Integer>> send =
         ready -> {
@@ -188,7 +190,7 @@ final class ProcessTree {
     }
     supervisor.ask(
         () -> handlers.stream().filter(pid -> ExitTraps.wouldOnlyDie(pid, signal)).toList(),
-        READ_SCRIPTS_MS,
+        Math.min(READ_SCRIPTS_MS, saveTimeMs / 2),
         List.<Integer>of(),
         spared ->
             send.accept(handlers(signal).stream().filter(pid -> !spared.contains(pid)).toList()));
