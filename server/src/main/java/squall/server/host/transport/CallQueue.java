@@ -219,10 +219,11 @@ final class CallQueue {
     int perSecond = Math.max(LEAST_RATION, RATION_FOR_ALL / Math.max(1, paused.size()));
     for (Flow flow : List.copyOf(paused)) {
       long pauseMs = nowMs - flow.pausedMs;
-      if (pauseMs > flow.longestPauseMs) {
-        // Changes may wait out a burst. Left for longer, all would be answered too late.
-        boolean isStale = isForReads() || pauseMs > callClass.longestWaitMs / 2;
-        flow.resumeWithRation(isStale ? pauseMs * perSecond / 1_000 : 0, nowMs);
+      // Changes may wait out a burst. Left for longer, all would be answered too late.
+      boolean hasStaleChanges = !isForReads() && pauseMs > callClass.longestWaitMs / 2;
+      if (hasStaleChanges || pauseMs > flow.longestPauseMs) {
+        boolean refuses = hasStaleChanges || isForReads();
+        flow.resumeWithRation(refuses ? pauseMs * perSecond / 1_000 : 0, nowMs);
       }
     }
   }
