@@ -6,6 +6,6 @@
 
 **Fix.** The rest of a refused request is read away for up to 2 s, by when a client has seen the status and ended the stream. Armeria offers no way to reset with NO_ERROR.
 
-**Test.** `BadCallersTest.aGrpcRefusalIsFollowedByNoResetWhileItsRequestArrives`.
+**Test.** `BadCallersTest.aRefusalIsFollowedByNoResetWhileItsRequestArrives`.
 
 **Cost.** A client that neither ends its request nor resets it keeps that call's charge for 2 s more.

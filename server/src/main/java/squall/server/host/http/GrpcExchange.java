@@ -37,12 +37,6 @@ final class GrpcExchange extends HttpExchange {
   private static final HttpHeaders SUCCESS = HttpHeaders.of(GrpcHeaderNames.GRPC_STATUS, "0");
   private static final CompletableFuture<?> ENCODED = CompletableFuture.completedFuture(true);
 
-  /**
-   * The rest of a refused request is read away for this long. A reset that follows the status at
-   * once makes some clients report CANCELLED instead.
-   */
-  private static final int DRAIN_MS = 2_000;
-
   private final HttpResponseWriter response = HttpResponse.streaming();
   private boolean begun;
 
@@ -67,7 +61,6 @@ final class GrpcExchange extends HttpExchange {
 
   GrpcExchange(ServiceRequestContext context, Endpoint endpoint) {
     super(context, endpoint);
-    context.setRequestAutoAbortDelayMillis(DRAIN_MS);
   }
 
   @Override

@@ -22,6 +22,12 @@ import squall.server.host.transport.IncomingCall;
 
 /** One call over HTTP. Its body is read only once the call is let in. Its event loop owns it. */
 abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
+  /**
+   * The rest of a refused request is read away for this long. A reset that follows the status at
+   * once makes some clients report CANCELLED instead.
+   */
+  private static final int DRAIN_MS = 2_000;
+
   final ServiceRequestContext context;
   final EventLoop loop;
   final Channel channel;
@@ -31,6 +37,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
 
   HttpExchange(ServiceRequestContext context, Endpoint endpoint) {
     this.context = context;
+    context.setRequestAutoAbortDelayMillis(DRAIN_MS);
     loop = context.eventLoop().withoutContext();
     channel = requireNonNull(context.log().partial().channel());
     call = IncomingCall.of(endpoint, ClientConnection.of(channel), this);

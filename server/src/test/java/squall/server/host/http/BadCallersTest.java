@@ -40,6 +40,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.AdminGrpc;
 import squall.api.ClusterStatusRequest;
@@ -278,8 +279,9 @@ class BadCallersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aGrpcRefusalIsFollowedByNoResetWhileItsRequestArrives(boolean hasToken) throws IOException {
+  @CsvSource({"/squall.v1.Jobs/Submit, true", "/squall.v1.Jobs/Submit, false", "/v1/jobs, false"})
+  void aRefusalIsFollowedByNoResetWhileItsRequestArrives(String path, boolean hasToken)
+      throws IOException {
     Socket caller = connect();
     var in = new DataInputStream(caller.getInputStream());
     caller
@@ -287,11 +289,7 @@ class BadCallersTest {
         .write(
             Bytes.concat(
                 Http2Frames.preface(65_535),
-                Http2Frames.post(
-                    1,
-                    "/squall.v1.Jobs/Submit",
-                    "authorization",
-                    "Bearer " + (hasToken ? USER : "wrong")),
+                Http2Frames.post(1, path, "authorization", "Bearer " + (hasToken ? USER : "wrong")),
                 Http2Frames.frame(Http2Frames.DATA, 0, 1, new byte[] {0, 1, 0, 0, 0}),
                 Http2Frames.ping()));
     List<Integer> kinds = new ArrayList<>();
