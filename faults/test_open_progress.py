@@ -19,3 +19,14 @@ class StarvedServerTest(FaultTest):
         what = "a starved server catches up"
         (met,) = (note.facts["met"] for note in outcomes if note.facts["what"] == what)
         self.assertTrue(met, f"Not within two minutes: {what}")
+
+    @KnownIssue("outages-6", "a restart serves in time", sometimes=True)
+    def test_a_restart_beside_a_dead_server_serves_in_time_under_the_audits_load(self) -> None:
+        os.environ.update(self.host.env)
+        plan = Plan(seed=2713, shape=SHAPES["four-tls"], faults=["restart-while-away"])
+        restarts = list(Record.read(run(self.host.new_folder("audit"), plan)).noted("timed"))
+        self.assertTrue(restarts)
+        for note in restarts:
+            self.assertLessEqual(
+                note.facts["took_s"], note.facts["limit_s"], "a restart serves in time"
+            )

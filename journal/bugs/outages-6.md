@@ -10,4 +10,7 @@ Test: `DiskTest.aRestartReplaysLittleHoweverManyEntriesTheLogKeeps`.
 In one run of the audit (seed 9101, on four shared cores), four restarts beside a dead server served after 4.1 to 7.6 s. The run was stopped at
 900 s, before its record was judged. A later run of three such restarts, with the same seed on four cores, took at most 4.1 s, and all its checks held.
 
+Open on crowded cores. A tester, a model, saw 7 of 12 restarts take 10 to 15.5 s with TLS under the audit's load, on a machine with three times more work than cores. With no load they took 5.3 to 5.7 s.
+The cause of the rest was not traced. `StarvedServerTest` in `faults/` has it, as a known issue that shows only sometimes; in one run on four shared cores it saw 10.8 s.
+
 Cost: more saves and small flushes under load. Capacity was not measured again.
