@@ -119,7 +119,7 @@ function serverTable(cluster) {
     ">Replicas": (server) => count(server.replicas),
     ">Behind": (server) => count(behind.filter((name) => name === server.name).length),
     ">Workers": (server) => count(server.workers),
-    ">Free disk": ({ state, freeDiskBytes }) =>
+    ">Free disk": ({ state = "", freeDiskBytes }) =>
       ["unreachable", "lost"].includes(state)
         ? ""
         : `${(number(freeDiskBytes) / 2 ** 30).toFixed(1)} GiB`,
