@@ -49,6 +49,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final String SETUP_LOST =
       "the job's setup folder, or part of it, was removed while it ran";
 
+  private static final String CLEANED =
+      "files in the worker's folder were removed while the job ran";
+
   private static final int MOST_SHARED_LOSSES = 3;
 
   private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
@@ -412,7 +415,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private void onSave(ByteString save, boolean madeSinceAsked) {
       if (save.size() <= Limits.CHECKPOINT_BYTES) {
         long ranMs = tree == null ? 0 : tree.ranMs();
-        ifSetupIsWhole(
+        ifFilesAreWhole(
             () -> {
               ranMsAtSave = OptionalLong.of(ranMs);
               if (madeSinceAsked) {
@@ -434,7 +437,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
      * Steps that found no tests must not be saved as done, and a job that cannot save is handed
      * back. Checks end in the order of asking.
      */
-    private void ifSetupIsWhole(Runnable passOn) {
+    private void ifFilesAreWhole(Runnable passOn) {
+      if (lostShippedFiles()) {
+        dropSave();
+        return;
+      }
       SetupCache.Setup used = setup;
       if (used == null) {
         passOn.run();
@@ -447,12 +454,16 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
             if (whole || used.isOneJobsOwn()) {
               passOn.run();
             } else {
-              droppedASave = true;
-              if (!decided) {
-                stopNow(Outcome.OUTCOME_RELEASED);
-              }
+              dropSave();
             }
           });
+    }
+
+    private void dropSave() {
+      droppedASave = true;
+      if (!decided) {
+        stopNow(Outcome.OUTCOME_RELEASED);
+      }
     }
 
     @Override
@@ -515,7 +526,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
       trouble = decided ? troubleBehind(verdict, lostSetup) : null;
       if (droppedASave && !decided) {
-        trouble = new Trouble(SETUP_LOST, true, true);
+        trouble = new Trouble(lostShippedFiles() ? CLEANED : SETUP_LOST, true, true);
       }
       if (decided && !verdict.succeeded()) {
         CheckpointFile.explainFailedRename(folder.checkpoint(), output);
@@ -559,10 +570,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       Trouble shortage =
           verdict.succeeded() ? null : machine.health().explain(verdict, output.tail(), before);
       if (shortage == null && wasCleaned()) {
-        return new Trouble(
-            "files in the worker's folder were removed while the job ran", true, true);
+        return new Trouble(CLEANED, true, lostShippedFiles());
       }
       return shortage;
+    }
+
+    /** A job may remove them itself, so a cleaner must have shown too. */
+    private boolean lostShippedFiles() {
+      return wasCleaned() && !ShippedFiles.areAllIn(files, folder.work());
     }
 
     private boolean wasCleaned() {

@@ -85,6 +85,11 @@ public final class ShippedFiles {
     }
   }
 
+  static boolean areAllIn(Files files, Path folder) {
+    return files.getFilesList().stream()
+        .allMatch(file -> folder.resolve(file.getPath()).toFile().exists());
+  }
+
   /** Refuses files that no machine could write, so that any later failure is this machine's. */
   private static void requireSoundPaths(Files files, Path folder) throws CannotRun {
     Set<Path> paths = new HashSet<>();

@@ -21,6 +21,7 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.worker.Ending;
+import squall.worker.Trouble;
 
 /** What a runner puts down to the machine, and what to the job. */
 class TroubleTest extends Bench {
@@ -111,6 +112,28 @@ class TroubleTest extends Bench {
             .saying("ready");
     outside("find work -type f -delete; touch go");
     assertThat(job.end().trouble()).isNotNull().asString().contains("were removed");
+  }
+
+  @Test
+  void aSaveThatFollowsTheLossOfShippedFilesIsDropped() throws Exception {
+    shipped = squall.api.Files.newBuilder().addFiles(File.newBuilder().setPath("test")).build();
+    Lease.Builder lease =
+        script(
+            "echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; echo 5 > n; mv n"
+                + " $SQUALL_CHECKPOINT");
+    lease.getSpecBuilder().setFilesDigest("d");
+    Job job = start(lease).saying("ready");
+    outside("find work -type f -delete; touch go");
+    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void aCleanerThatTookNoneOfAJobsFilesCannotFailIt() throws Exception {
+    Job job =
+        start(script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done")).saying("ready");
+    outside("find work -type f -delete; touch go");
+    assertThat(job.end().trouble()).isNotNull().returns(false, Trouble::voidsPass);
   }
 
   @Test
