@@ -1,5 +1,7 @@
 # One connection with no token killed a server
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A client that asked and never read filled the heap: with unknown methods in frames, with pipelined health checks, or with HTTP/2 streams whose window was 0.
 
 **Cause.** Only calls that had been let in were charged. Health, the dashboard, 404s, 401s and the protocols' own replies passed every bound, and the bound on unread errors was for each connection.

@@ -1,5 +1,7 @@
 # Stock gRPC could not reach a TLS cluster that is named by address
 
+Found by the models that searched 0.2.0 for bugs.
+
 BoringSSL, which gRPC for Python, C++, Ruby and PHP brings, refuses an authority with constraints on addresses. Without them the authority could sign for any address, so they stay.
 
 `cluster init` and `cluster add` now also write `servers.pem`, with each server's own certificate, and the manual gives it to such clients. With a small C client on BoringSSL, `ca.pem` gave that refusal, and

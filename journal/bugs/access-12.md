@@ -1,5 +1,7 @@
 # gRPC refusals of large requests arrived as CANCELLED
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A call that was refused while its request still arrived got its status and then a reset with CANCEL. gRPC's C core often reported the reset.
 
 **Cause.** Armeria resets a stream whose request is open once its response is complete.

@@ -1,5 +1,7 @@
 # A revoked token made changes at a server that had been away
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A server was frozen while an admin's token was revoked. Sent there 2 s later, that token made a new admin token, and submissions.
 
 **Cause.** A token was checked only against the server's own copy of the table. The change itself was made after the server had caught up.

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Silent connections to the peer port, opened faster than the handshake's limit ended them, took every open file, and the server stopped.
 
 `Strangers` now keeps at most 128 connections that have not proved the secret. The oldest of the address that has most is closed, so a flood

@@ -1,5 +1,7 @@
 # A read-only token blocked all submissions, and its own revocation
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** It opened `GetCluster` calls on many connections and sent no request. Every change then got 429.
 
 **Cause.** `GetCluster` was in the class of changes for every role, and a budget was fair among connections only, so new ones could take its last byte.

@@ -1,5 +1,7 @@
 # One read passed the limit on values
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** An unknown protobuf group that held four million groups counted as one value, and parsing it ended a server with a heap of 512 MB.
 
 **Cause.** The count skipped a group whole.

@@ -1,5 +1,7 @@
 # access-8: one caller could choose the rows of another's sweep
 
+Found by the models that searched 0.2.0 for bugs.
+
 Staged rows are named by the key and the row set, and a page that was there already was kept without comparing. Whoever staged
 first under a predictable key decided what a later sweep ran, in any queue.
 

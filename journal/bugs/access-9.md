@@ -1,5 +1,7 @@
 # access-9: two columns that differ only in case poisoned a sweep
 
+Found by the models that searched 0.2.0 for bugs.
+
 Columns `İ` and `i` have different variables, so both were accepted. The check of a priority column then read the first, and the
 view of a job the second, and threw: listings got 500 and no worker got the job.
 

@@ -1,5 +1,7 @@
 # The autoscaler removed busy, misnamed machines once one name matched
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** The operator mended `--name` as the log advised. When one correct machine joined, the old ones were removed with their jobs.
 
 **Cause.** Busy workers of other names protected machines only until a name had matched, and the machines' time without a worker had run on meanwhile.

@@ -1,5 +1,7 @@
 # Emptying a group removed busy machines with no hand-back
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** With one server frozen, or a revoked token, `--tear-down` removed busy machines at once and exited with 0.
 
 **Cause.** A machine whose worker could not be seen was taken to have none. The token was checked only after the branch for `--tear-down`.

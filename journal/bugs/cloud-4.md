@@ -1,5 +1,7 @@
 # The autoscaler passed its machine-hours
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** 53 machine-seconds were used of 20 while a job saved. And machines that were ordered just before a stop counted nothing for that stop.
 
 **Cause.** It reserved three looks, but waited up to two minutes. It saved only the number of listed machines.

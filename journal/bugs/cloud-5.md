@@ -1,5 +1,7 @@
 # The budget's end could leave machines running
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** On a stand-in for AWS, five machines that were being launched showed after the autoscaler had exited.
 
 **Cause.** It exited at the first empty list.

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Workers of 359f3ef gave a row's `--env FW={fw}` to the shared setup script, so the job for 4.2 ran and passed on the setup made for 4.1.
 
 They do not know `per_job_env`. For any worker of protocol 1, `FirstProtocol` now begins the setup script by unsetting those variables,

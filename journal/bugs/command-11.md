@@ -1,5 +1,7 @@
 # command-11: jobs given to `submit_async` vanished at exit on Python 3.12.1
 
+Found by the models that searched 0.2.0 for bugs.
+
 Those versions start no thread once the main one has ended, and each attempt needed one. An attempt, or a sender, whose thread
 does not start now runs in its caller.
 

@@ -1,5 +1,7 @@
 # `logs -f` doubled or dropped output
 
+Found by the models that searched 0.2.0 for bugs.
+
 It finds what is new by where two looks at the last 64 KiB overlap. A write that ended inside a character left U+FFFD at the end of one look, so the next did not fit and was printed whole.
 Equal lines fit in many ways, and the longest fit dropped lines with no notice.
 

@@ -1,5 +1,7 @@
 # A cancelled job kept none of its output
 
+Found by the models that searched 0.2.0 for bugs.
+
 The cancel ends the attempt before the worker hears of it, and the servers took no report for an attempt that has ended.
 
 Once the job is gone, the worker now sends its last KiB in a release that is marked `cancelled`. That is refused like any other, so old servers and the fence are as they were. But if its epoch is the one that was cancelled,

@@ -1,5 +1,7 @@
 # A clean CSV was refused beside `awk '{print}'`
 
+Found by the models that searched 0.2.0 for bugs.
+
 Any name in braces that matched no column made the header doubtful, and the file was refused.
 
 Braces in quotes within an argument, in `--env`, or in the arguments of awk and jq no longer count against a header, and earn only the warning. A bare `{test}` still does, since without it a file with

@@ -1,5 +1,7 @@
 # The launcher overwrote the user's variables
 
+Found by the models that searched 0.2.0 for bugs.
+
 Bash exports a variable's new value if it came exported, so `build=1042 squall submit --env build` sent Squall's build folder. The launcher's `LC_ALL` also reached `--env LC_ALL` and `reproduce`.
 
 `launch.sh` keeps the user's value of each name that the launchers set, and puts it back for the `exec`. That leaves the other scripts that source it as they are. The user's `LC_ALL` travels in

@@ -1,5 +1,7 @@
 # Rows were shifted, merged or trimmed in silence
 
+Found by the models that searched 0.2.0 for bugs.
+
 | Input | Was | Is |
 |---|---|---|
 | An unquoted comma in a row whose last cell is empty | Values moved one column on | Refused, unless every row has as many cells |

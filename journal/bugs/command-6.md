@@ -1,5 +1,7 @@
 # command-6: `submit_async` from a future's callback deadlocked
 
+Found by the models that searched 0.2.0 for bugs.
+
 Callbacks run on the senders' threads. With 20,000 jobs waiting, all senders waited for room that only they could make. A sender
 now never waits for room, nor in `close`.
 

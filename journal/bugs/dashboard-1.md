@@ -1,5 +1,7 @@
 # The dashboard was green for a sweep that the gate fails
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A sweep whose rerun failed showed "all passed", and one that a rerun mended stayed red.
 
 **Cause.** The verdict never looked at reruns.

@@ -1,5 +1,7 @@
 # A job list froze after one slow call
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** After its server was paused for 15 s, the list stood still for over 3 minutes, with no warning.
 
 **Cause.** It waited 20 times as long as the last call took.

@@ -1,5 +1,7 @@
 # A running job on a hung worker seemed to have no output
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** The page said "None.", and `squall logs` that it "has no output".
 
 **Cause.** Neither looked at `live`, which the server leaves out when the worker does not answer.

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 One EIO on a read of the log, on each of three servers, made all three delete sound stores.
 
 `GroupLog` took every `IOException` for damage, and the note that it left skipped the next start's own check.

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 When `stat` failed on the newest log file, a single server started without it, answered 404 for accepted jobs, and later wrote over it.
 
 `Files.isRegularFile` and `Files.exists` answer false to any error. `FileDisk.examine` now passes over only a file that certainly does not

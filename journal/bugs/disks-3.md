@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 One call of a server's store hung while its log still synced. Its replicas stopped applying once their buffers were full, and it went on
 leading them.
 

@@ -1,5 +1,7 @@
 # A replica that was known to differ led, and was copied
 
+Found by the models that searched 0.2.0 for bugs.
+
 A follower compared its hash with the leader's and only logged a mismatch, since two cannot tell which is wrong.
 
 Replicas now put their last four hashes in their pulses. One that sees most voters agree on another hash for the same entry is outvoted (`Dissent`). It hands over,

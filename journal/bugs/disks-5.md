@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A sector of the store that could not be read made every start exit with 2, with no remedy named.
 
 Log, store and `identity` now follow one rule, in `FailedReads`. A start that cannot read changes nothing, notes the place and the time, and

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A first start that was killed, or met a full disk, while RocksDB made its files left a `store/` with no `CURRENT`. The next start took that
 for damage and dropped the founding record.
 

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 One server of three that paused for 1.5 s again and again made requeues take up to 130 s.
 
 It stayed the preferred leader, and each new leader handed back as soon as it woke, so its partitions spent most of their time in elections,

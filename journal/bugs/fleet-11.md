@@ -1,5 +1,7 @@
 # fleet-11: drained machines got jobs, and a wait could not end for a large zone
 
+Found by the models that searched 0.2.0 for bugs.
+
 A server that had been down granted jobs before it had heard the directory. It now grants none, after a start or after it has
 heard no partition, until it has asked for the settings. If the partitions answer and the directory does not, it goes on after one
 more try of 4 s: the other servers' pulses have brought their copy by then. For pauses and shorter cuts, see [t-operator-3](t-operator-3.md).

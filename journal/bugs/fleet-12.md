@@ -1,5 +1,7 @@
 # fleet-12: on very slow servers a requeue took over 60 s
 
+Found by the models that searched 0.2.0 for bugs.
+
 Open in part. Found in the simulation, with one server of three dead and both others starved of processors. An election then takes 25 s or more, and the lease clock did not count it.
 
 **Fix.** A replica times how long it has heard no leader, but the pulses of a majority that could vote (`Vacancy`). If it wins after more than 3 s of that, it logs the time once, ahead

@@ -1,5 +1,7 @@
 # Healthy workers lost leases when one server slowed by degrees
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** In the simulation, with 600 workers a server, in 5 of 10 runs.
 
 **Cause.** An overloaded server has workers renew every third of a lease, and they left it at the third miss: a whole lease.

@@ -1,5 +1,7 @@
 # Over 64 failing setups put a worker in a loop
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** With 80 failing setups a worker ran thousands of them in 45 s, and a plain job stayed queued.
 
 **Cause.** It forgot the oldest failure to make room, and that job was at the head of the line.

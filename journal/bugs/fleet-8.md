@@ -1,5 +1,7 @@
 # A worker whose token was revoked during a job never exited
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** It was still there a minute after its only job ended, so its machine was paid for.
 
 **Cause.** It exited on a refusal only with no claims, and a result that cannot be delivered keeps its claim.

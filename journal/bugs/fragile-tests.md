@@ -1,5 +1,7 @@
 # Tests that failed by chance
 
+Found by the models that searched 0.2.0 for bugs.
+
 | Test | Cause | Mend |
 |---|---|---|
 | `SnapshotTest.itIsTheStateAtItsIndex…` | The test was wrong: a stale pulse may begin the first transfer again, harmlessly | It takes the last transfer that began |

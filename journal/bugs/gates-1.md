@@ -1,5 +1,7 @@
 # `export && delete` destroyed a result that the export lacked
 
+Found by the models that searched 0.2.0 for bugs.
+
 A job that ended after the export had read it, and before the delete, was in the file as running and then nowhere. The export counted
 unfinished jobs, but only wrote the count in its last line.
 

@@ -1,5 +1,7 @@
 # gates-11: a cursor missed results after a restore and a reboot
 
+Found by the models that searched 0.2.0 for bugs.
+
 A cursor of another branch went back to the start of the latest branch. After a restore and then a reboot, that is the reboot, so
 results between the two were passed over.
 

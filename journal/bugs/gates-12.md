@@ -1,5 +1,7 @@
 # gates-12: a cursor of another cluster or sweep hid results
 
+Found by the models that searched 0.2.0 for bugs.
+
 A cursor held only positions, so `--follow --cursor-file` with last week's file exited 0 and printed nothing.
 
 A cursor now begins with a hash of its selector and the origin of its cluster, and `Follow` refuses another's with 400. The origin

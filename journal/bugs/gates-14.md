@@ -1,5 +1,7 @@
 # gates-14: names were folded in two ways
 
+Found by the models that searched 0.2.0 for bugs.
+
 `cancel --where 'İslem!=keep'` cancelled every job. The command and the front lowered keys with `toLowerCase`, which makes two
 characters of `İ`, while partitions compare with `equalsIgnoreCase`.
 

@@ -1,5 +1,7 @@
 # gates-17: a repeated `submit --each --key` was refused while disks were short
 
+Found by the models that searched 0.2.0 for bugs.
+
 Clients stage the rows before they submit the sweep, and staging was refused. Before it answers 429, `StageRows` now looks the key
 up. If a submission has used it, the call succeeds and stores nothing, since `SubmitSweep` then gives the first ID, or 409,
 without any rows.

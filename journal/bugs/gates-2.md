@@ -1,5 +1,7 @@
 # Overlapping exports published a corrupt file, and `--out` harmed other files
 
+Found by the models that searched 0.2.0 for bugs.
+
 Every export to a name wrote `FILE.partial`, so a second one truncated the first's draft, and a user's own file of that name was lost. The rename
 replaced links and pipes, and reset permissions.
 

@@ -1,5 +1,7 @@
 # gates-3: one pattern killed servers
 
+Found by the models that searched 0.2.0 for bugs.
+
 `failures --pattern '((a{1000})\Q\E{1000})\Q\E{1000}'` ran a server out of memory. The library writes counts out in full, and the
 guard before it multiplied a count only if `)` came directly before. It also ignored the length of what is repeated, so 950
 letters under two counts of 220 passed too.

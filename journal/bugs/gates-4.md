@@ -1,5 +1,7 @@
 # An export that lacked jobs looked whole
 
+Found by the models that searched 0.2.0 for bugs.
+
 An export of a queue or a cluster listed the sweeps and then walked the jobs, and nothing compared the two. A sweep that was deleted meanwhile was
 there in part, and gave a green JUnit report. One that was submitted meanwhile had jobs and no `sweep` line.
 

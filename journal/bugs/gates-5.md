@@ -1,5 +1,7 @@
 # A listing with reruns left out a failed test
 
+Found by the models that searched 0.2.0 for bugs.
+
 A page token named a place among the jobs of one index by the sweep of the run that stood for the test. If that rerun was cancelled or skipped itself before the
 next page, the original stood again, had a lower ID, and was taken as listed.
 

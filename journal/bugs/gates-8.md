@@ -1,5 +1,7 @@
 # gates-8: `delete` said "nothing was deleted", and then deleted
 
+Found by the models that searched 0.2.0 for bugs.
+
 The first attempt was slow on its way, the second got 409, and both clients took that as the call's answer. The first then
 arrived, after the job had ended.
 

@@ -1,5 +1,7 @@
 # Submissions that got 401 were saved
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A token was revoked while its submissions were under way. Some got 401, which promises that nothing was saved, and were saved.
 
 **Cause.** Revoking ended every open call of the token, also those that their service had begun.

@@ -1,5 +1,7 @@
 # hosts-1: with a clock ahead, a restored cluster repeated epochs
 
+Found by the models that searched 0.2.0 for bugs.
+
 A part of a spread sweep that arrives after a branch began must skip epochs if the sweep is older than the branch. That was
 decided by comparing two servers' clocks, so with the home's an hour ahead, a restored cluster gave 972 jobs the old cluster's
 epochs, and took its results. Notices likewise were heeded after a loss only because their numbers skipped to the time.

@@ -1,5 +1,7 @@
 # hosts-2: a name that DNS did not answer cost healthy workers their leases
 
+Found by the models that searched 0.2.0 for bugs.
+
 Netty looked up a server's name on the network thread, which also carries the connection to the server in use. A look-up can block
 for a minute.
 

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 With standard error a full pipe, one line of log froze a worker or a server, which then ignored TERM.
 
 Both wrote on the calling thread. Their standard error is now an `ImpatientStream`, which another thread writes. A caller waits up to half a

@@ -1,5 +1,7 @@
 # hosts-5: wall clocks decided which actions an export lists
 
+Found by the models that searched 0.2.0 for bugs.
+
 An action on a queue was listed for a sweep if its time was later than the submission's, by the clocks of two servers. With those
 a minute apart, an export lacked its sweep's cancel, or had one that never touched it.
 

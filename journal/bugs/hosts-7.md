@@ -1,5 +1,7 @@
 # hosts-7: a step of the wall clock falsified run times
 
+Found by the models that searched 0.2.0 for bugs.
+
 An attempt's length was the difference of two wall times, so CSV and JUnit gave a job of 6 s as 3,606 s or 0 s.
 
 The wall clock is now believed only within 2 s of the lease clock, which otherwise gives the length, and `endedMs` follows from

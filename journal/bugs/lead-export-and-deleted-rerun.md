@@ -1,5 +1,7 @@
 # An export fails if a rerun is deleted meanwhile
 
+A lead of the models that searched 0.2.0 for bugs.
+
 Shown, and left as it is. With two reruns deleted while `export` of their original was streaming, it exited with 2, named the missing sweep and wrote no `end` line.
 A second export worked, and `status --with-reruns --from` read it.
 

@@ -1,5 +1,7 @@
 # A capped queue waited minutes for its permits beside thousands of others
 
+A lead of the models that searched 0.2.0 for bugs.
+
 Shown on `TestCluster`, beside 2,000 capped queues whose jobs fitted no machine. Permits of all such queues moved for ever, so they shared one loan every 100 ms,
 and a queue that had a machine waited its turn among them.
 

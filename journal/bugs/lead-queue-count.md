@@ -1,5 +1,7 @@
 # A queue's count does not wait for notices
 
+A lead of the models that searched 0.2.0 for bugs.
+
 Dismissed by reading, and not run again. A sweep's submission is answered only once every partition has its share, which the planted bugs `sweep-answered-early` and
 `notices-not-awaited` guard. So a `wait --queue` that starts after the answer counts the whole sweep.
 

@@ -1,5 +1,7 @@
 # lead-sparse-indexes: one round of grants could start many sweeps of scattered indexes
 
+A lead of the models that searched 0.2.0 for bugs.
+
 Shown in a partition: a sweep whose indexes lie in 30,000 stretches takes megabytes from its first grant, and one entry started
 any number of them, before any server could hear that memory was short.
 

@@ -1,3 +1,5 @@
+A lead of the models that searched 0.2.0 for bugs.
+
 Open. Where the system refuses namespaces, a job of the worker's own user can read the worker's token file.
 
 It was shown with Docker's default capabilities, in `faults/test_worker_tokens.py`. The worker says so as it starts, and `docs/security.md` gives the way out:

@@ -1,5 +1,7 @@
 # Self-doubt turned failed tests into clean passes
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** Four tests that fail once, with no retries, on a new machine beside a busy one. They were handed back, ran again on the same machine, and ended as clean passes. `wait` exited with 0.
 
 **Cause.** `Judge` hands quick failures back as `MACHINE_IN_DOUBT`, which uses no retry and marks nothing, even when the machine is never found bad.

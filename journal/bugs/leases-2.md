@@ -1,5 +1,7 @@
 # One paused worker failed an innocent job
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** One worker was paused past its lease six times. The job was failed unrun, despite its retries: "The last 6 machines that ran this job vanished".
 
 **Cause.** The servers count leases that ran out, and the worker took that count for machines.

@@ -1,5 +1,7 @@
 # Consolidation stopped work that could not move
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** It killed a failed job's finally script. And it stopped a running job of a held queue, which then could not start.
 
 **Cause.** A job with a verdict was called movable. And neither the worker nor the front knows of a hold on a running job.

@@ -1,5 +1,7 @@
 # A slow finally or setup script switched off the guard against bad machines
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** With `--finally 'sleep 5'`, a machine that fails every command in milliseconds failed 68 of 100 sound jobs for good.
 
 **Cause.** The guard timed the whole attempt. And it gave up waiting for more failures while the next ones were still in their finally scripts.

@@ -1,5 +1,7 @@
 # A failing sweep gets few verdicts while the other machines are full
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it shows.** 200 runs of `false` on one free machine, beside one that is full of long work: 42 have verdicts after 14 minutes, and jobs behind them wait.
 
 **Cause.** `Judge` doubts each new group of 24 afresh, with pauses of up to five minutes.

@@ -1,5 +1,7 @@
 # leases-6: a vanished machine's long polls kept taking a job
 
+Found by the models that searched 0.2.0 for bugs.
+
 A pull was held for up to five minutes, and a machine that vanishes closes no connection. Each of its pulls in turn was granted
 the same job.
 

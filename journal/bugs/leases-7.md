@@ -1,5 +1,7 @@
 # Grants that never arrived made suspects
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A worker behind a wrong MTU was granted 16 jobs three times and heard of none. A sound machine then ran them one at a time.
 
 **Cause.** Below three losses, a lease that was never renewed counted as a loss.

@@ -1,5 +1,7 @@
 # A short outage of a shared service quarantined healthy machines
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A licence server was down for 3 s. Two of five machines took themselves out for ten minutes, and with `--idle-exit` left.
 
 **Cause.** Passes elsewhere were taken as proof, though they came after the outage.

@@ -1,5 +1,7 @@
 # Large submissions of named jobs stopped the whole cluster
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** 240 submitters each kept one call of 10,000 jobs open, and the jobs differed in their names. No renewal was answered for a minute, submitters got 503 and not 429, and orphans were late.
 
 **Cause.** Such jobs are 10,000 batches of about 25 bytes, and every bound on the way to the log was in bytes. So the logs ran far ahead of the replicas, whose loops all partitions share.

@@ -1,5 +1,7 @@
 # load-2: a Java client never recovered after a rush
 
+Found by the models that searched 0.2.0 for bugs.
+
 A server leaves a heavy connection unread. The client went on writing to it, and after three seconds cancelled each attempt and
 wrote another. So the server only ever reached attempts that had been cancelled: it saved their jobs, and nobody learned the IDs.
 

@@ -1,5 +1,7 @@
 # A reader that was paused once stayed starved
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** While submissions kept waiting, a reader that once asked 100 things at a time got about 37 answers every 8 s from then on, and no refusal.
 
 **Cause.** One burst or one expired read paused its connection. While submissions waited, every pause lasted 8 s, and what had piled up meanwhile paused it again after 32 calls.

@@ -1,5 +1,7 @@
 # load-5: a wide step stopped renewals
 
+Found by the models that searched 0.2.0 for bugs.
+
 Six sweeps of `0-1999999999:200` kept every partition from its leases for 25 s. Each replica of each partition added ten million
 indexes one by one, and then walked 2.6 million pages to find its share.
 

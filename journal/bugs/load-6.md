@@ -1,5 +1,7 @@
 # A worker that resumed large checkpoints was cut off as slow
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** 384 jobs with checkpoints of 1 MB went to one worker on a link of 400 Mbit/s. The server closed it as slow, and up to 333 jobs were charged a lost machine.
 
 **Cause.** Grants for a stream had no limit in bytes, so the server itself made a backlog larger than its room for unsent replies.

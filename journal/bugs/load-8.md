@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A worker of 1,200 slots, whose jobs each saved 1 MB, ran out of heap while the saves waited for credit.
 
 A job has at most one save waiting, but the heap was 1 GiB for any number of slots. From 100 slots, the launcher now adds 3 MiB of limit for

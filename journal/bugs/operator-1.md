@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A server started before its volume was mounted. At its stop, RocksDB deleted the volume's table files, which its empty store did not know.
 
 Files were reached by path. `PinnedFolder` now holds the data folder open, and the log, the store, the lock and `identity` are all reached

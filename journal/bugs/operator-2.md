@@ -1,5 +1,7 @@
 # A new server with another number of partitions
 
+Found by the models that searched 0.2.0 for bugs.
+
 A server whose `server.toml` said 8 partitions joined a cluster of 4, took the directory's group for partition 4, and had a job committed there.
 Every healthy server then halted on that entry, at each start. Only the disk was ever compared with the setting.
 

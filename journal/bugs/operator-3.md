@@ -1,5 +1,7 @@
 # A removed server called the healthy ones gone
 
+Found by the models that searched 0.2.0 for bugs.
+
 Nobody sends pulses to a server that has left. It took that silence for the others' death, advised `--lost` for each, accepted the command,
 and the cluster obeyed.
 

@@ -1,5 +1,7 @@
 # Leaving servers deleted replicas that nobody had taken
 
+Found by the models that searched 0.2.0 for bugs.
+
 The guard on a removal ran once. When the successors were then declared lost, the wanted number of voters fell to the number of servers that
 stay, and the leaving ones shed their copies.
 

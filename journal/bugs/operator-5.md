@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Restored founders whose folders were copied without `store/` founded empty partitions, and served as a healthy cluster with no jobs.
 
 The founding record now says that it was restored. Such a founder that lacks its store, or a partition in it, counts as damaged: it is

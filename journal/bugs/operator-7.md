@@ -1,5 +1,7 @@
 # `cluster add` straight after `remove --lost` admitted nobody
 
+Found by the models that searched 0.2.0 for bugs.
+
 A lost server stays listed until the steward drops it. The command saw it listed, and only wrote its folder again.
 
 The status now shows such a server as `lost`, and the command admits it anew. The server that is asked waits up to 8 s for the lost name and

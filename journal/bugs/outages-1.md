@@ -1,5 +1,7 @@
 # outages-1: a setting was undone by the command before it
 
+Found by the models that searched 0.2.0 for bugs.
+
 `fleet brake off` and then `fleet brake on` both exited with 0, and the brake ended up off. Caps, pools, drains and consolidation
 were alike. The clients send a second copy of a call after a second of silence. These calls had no key, so the first copy was
 carried out when it arrived, after the next command.

@@ -1,5 +1,7 @@
 # outages-2: `drain --wait` said "Safe to stop." while the machine ran jobs
 
+Found by the models that searched 0.2.0 for bugs.
+
 `GetFleet` counts only workers that have missed no renewal, and the command took an empty list as safe. So a pause of a few
 seconds, or a move between servers, ended the wait.
 

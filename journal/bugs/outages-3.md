@@ -1,5 +1,7 @@
 # outages-3: `token create` and `revoke` reported a refusal of their own change
 
+Found by the models that searched 0.2.0 for bugs.
+
 After a lost reply the client repeated the call, which had no key. Create was told that the token exists, and nobody had its
 secret. Revoke was told that there is none.
 

@@ -1,5 +1,7 @@
 # outages-4: a cut-off server showed an old brake, drains and backlog
 
+Found by the models that searched 0.2.0 for bugs.
+
 `GetFleet` and `GetGroup` asked the partitions for news and ignored that none came. Drains came from the server's own copy of the
 settings. The answer was 200, so no client moved on.
 

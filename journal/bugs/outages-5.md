@@ -1,5 +1,7 @@
 # In a flood, most refusals carried no retry hint
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** In a rush of new HTTP/1.1 connections, those that were turned away got 503 with neither `Retry-After` nor `retryAfterMs`.
 
 **Cause.** The accepting thread wrote one fixed reply.

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Under the audit's load, a server that restarted beside a dead one served after up to 30 s, not 10. It was replaying its log in a cold JVM.
 
 Saves were due only by bytes, which renewals hardly change, and a save lasts only once the store is flushed, which only trimming did. So up

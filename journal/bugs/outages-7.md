@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Open. A server on a quarter of a core takes minutes to catch up under the audit's load, while the others serve.
 
 It first replayed up to two minutes of log, and then had to outrun the load. [outages-6](outages-6.md) bounds the replay. In one run since, on a machine

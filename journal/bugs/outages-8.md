@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Open. Epochs skip when a leader changes just after a voter was removed, though nothing was forgotten. None repeats.
 
 The logged roll call follows a change of members a tick later, so a new leader that hears two of three is judged against four voters.

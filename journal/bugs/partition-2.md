@@ -1,5 +1,7 @@
 # partition-2: after a partition went back, pools had the wrong size and dependants never started
 
+Found by the models that searched 0.2.0 for bugs.
+
 A delivered notice is never repeated. When `remove --lost` took one partition back, permits that had moved were doubled or gone,
 and questions about prerequisites, or their answers, were forgotten.
 

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A batch of 100 million jobs had one stored value of 87 MB. A snapshot put it in one message, over the network's limit, and each leader that
 tried stopped.
 

@@ -1,5 +1,7 @@
 # partition-4: jobs that fit no machine starved a capped queue or a pool
 
+Found by the models that searched 0.2.0 for bugs.
+
 Permits went to the oldest lane, and left it only if its partition's counts stood still for 500 ms, which any traffic there
 prevented. If they did leave, the old lane claimed them back 5 ms later, before a second kind of permit or a distant server's
 grant could use them. A sweep that fitted one slot likewise kept 19 of a pool's 20.

@@ -1,5 +1,7 @@
 # partition-5: deleting a sweep that passed cancelled its dependants
 
+Found by the models that searched 0.2.0 for bugs.
+
 A deleted sweep leaves a record of how it ended, which counted every index with an unfinished rerun as failed. `delete --queue`
 took an ended original from under its running rerun, and its dependants were cancelled though no run had failed.
 

@@ -1,5 +1,7 @@
 # Six losses that were not in a row failed a healthy job
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** A job alternated six times between a run that was handed back and a lost lease. A worker failed it unrun.
 
 **Cause.** A release left the count of losses alone.

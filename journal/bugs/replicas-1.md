@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 One flipped bit, met by the first snapshot of a single server that was growing, made it delete the only copy of every partition.
 
 The only copy was judged by how many servers were listed, and a damaged store was deleted at once.

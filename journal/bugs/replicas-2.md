@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 After a flush met a full disk, servers said "disk is full" for good, whatever was freed.
 
 The flush was repeated twice a second. Each try queued a job in RocksDB that took a second to fail, and RocksDB resumes only when no job is

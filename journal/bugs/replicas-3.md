@@ -1,5 +1,7 @@
 # A mark proved a loss, and the server carried on
 
+Found by the models that searched 0.2.0 for bugs.
+
 A mark that was ahead of its disk only blocked `cluster trust`. With one server, or two old disks of three, the poll ended on the best log that was left,
 and acknowledged jobs were 404.
 

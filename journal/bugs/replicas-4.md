@@ -1,5 +1,7 @@
 # Trust in a moved disk
 
+Found by the models that searched 0.2.0 for bugs.
+
 A disk was moved and trusted while one server was away. The copy that it left behind later started beside that server, looked just like a process restart,
 and twelve acknowledged jobs were 404. No rule can tell the two apart afterwards, so that one trust is now refused.
 

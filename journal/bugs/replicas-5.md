@@ -1,5 +1,7 @@
 # An old disk from before the cluster grew led alone
 
+Found by the models that searched 0.2.0 for bugs.
+
 A sole voter is a majority by itself, so its poll ended with nobody's answer.
 
 If its mark shows the disk to be old, it now waits, as in [replicas-3](replicas-3.md), until the others reach it. With no mark it listens for 3 s first, and if the

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A flipped bit in a single server's `identity` made it write an empty one over it. The tokens were only there, so every call got 503.
 
 A founder now also puts the directory in the directory group's state, from which a lost `identity` is made again. The bad file is set aside.

@@ -1,5 +1,7 @@
 # A lost server that started replaced the directory
 
+Found by the models that searched 0.2.0 for bugs.
+
 Directories and losses were taken from any sender. A skip of a million versions after a loss did not outrank the lost servers' directory, if that
 had skipped too. A revoked token came back.
 

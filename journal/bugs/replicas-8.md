@@ -1,5 +1,7 @@
 # Both guards of `remove --lost` lapsed
 
+Found by the models that searched 0.2.0 for bugs.
+
 The guard for an only copy read the placement, which moves on after 90 s. The guard for a running server read only the asked server's own links.
 And a lost server that ran deleted its copies.
 

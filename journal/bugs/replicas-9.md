@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 A follower with a full disk grew its heap by all that the others wrote, until it died.
 
 The leader measured its window in entries that it still had, so each trim opened it again. `Feed` now remembers the running total at the

@@ -1,5 +1,7 @@
 # tests-1: caps on queues with jobs took the last of the memory
 
+Found by the models that searched 0.2.0 for bugs.
+
 Settings put a queue into every partition, for good. The check for room was skipped if the board knew the queue, as it does one
 with a single job, so caps on 1,600 such queues left every submission with 429.
 

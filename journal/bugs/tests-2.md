@@ -1,5 +1,7 @@
 # A disk that filled between two questions for hints went unnoticed
 
+Found by the models that searched 0.2.0 for bugs.
+
 **How it showed.** In the simulation, 1 to 4% of submissions made half a second after the disks filled entered the log and got 503 after 4 s, not 429.
 `DisksTest` passed only by the luck of its ten seeds.
 

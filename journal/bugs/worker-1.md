@@ -1,5 +1,7 @@
 # The checkpoint signal killed a bash wrapper, and the last save with it
 
+Found by the models that searched 0.2.0 for bugs.
+
 A bash with `trap ... EXIT` catches every fatal signal, only to run that trap and die. `/proc` shows that as a handler, so it got
 the signal. At the command's exit the rest of the job got TERM within 200 ms, in the middle of its save.
 

@@ -1,5 +1,7 @@
 # A job that sent its worker TERM never ended
 
+Found by the models that searched 0.2.0 for bugs.
+
 The worker handed it back for free, like any job on a machine that is shut down, and it stopped the next one.
 
 The signal's handler now reads the sender's mark, at once, since `killall` is gone a moment later. The release of the job that bears it says

@@ -1,5 +1,7 @@
 # A job that filled the disk outside its folder got no verdict
 
+Found by the models that searched 0.2.0 for bugs.
+
 What it wrote to `$TMPDIR` stayed, so each later attempt found the disk full before it began, which never counts.
 
 The worker now remembers the jobs that were running when the disk filled, until it has room again, and counts their attempts. To spare

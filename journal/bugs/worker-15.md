@@ -1,5 +1,7 @@
 # An overflow of inotify dropped another job's last rename
 
+Found by the models that searched 0.2.0 for bugs.
+
 When the kernel's queue overflowed, every job's file was treated as written in place, which does not count as a last act.
 
 After an overflow the worker goes by the file's attributes. One that has not changed is no save. One that was renamed or given its mode

@@ -1,5 +1,7 @@
 # Secrets without quotes in the result file were recorded
 
+Found by the models that searched 0.2.0 for bugs.
+
 Only strings were masked, so a secret that was written as a number was stored. For one that was no valid JSON, the parser's message
 quoted most of it, and the mask matches only the whole.
 

@@ -1,5 +1,7 @@
 # A result file of 4 KB was dropped as over 16 KiB
 
+Found by the models that searched 0.2.0 for bugs.
+
 Worker and server both measured the data as protobuf, in which a one-digit number takes 11 bytes.
 
 Both now use `ResultData.size`, which is no more than the length of any JSON text for the data, and no more than its old measure. So all that was

@@ -1,3 +1,5 @@
+Found by the models that searched 0.2.0 for bugs.
+
 Open. A bare rename of a checkpoint from `/tmp` still fails. The other two parts are mended.
 
 **`shutil.move` lost its last save.** From another mount it copies in place, closes, and only then sets the file's times and mode. That last step

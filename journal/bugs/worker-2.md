@@ -1,5 +1,7 @@
 # A checkpoint that was renamed before it was closed was dropped
 
+Found by the models that searched 0.2.0 for bugs.
+
 The close after the rename made it look like a write in place, which does not count as a job's last act.
 
 A close with no write since the rename now leaves it a rename. Death closes files too, and a job that is killed between the rename and

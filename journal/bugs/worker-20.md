@@ -1,5 +1,7 @@
 # A work folder on NFS
 
+Found by the models that searched 0.2.0 for bugs.
+
 A lock on a folder shows only on the machine that holds it, so a worker that started elsewhere removed live folders. And NFSv4 refuses
 a lease as if there were a writer, so checkpoints and result files were never read.
 

@@ -1,5 +1,7 @@
 # An emptied setup folder stayed in the cache
 
+Found by the models that searched 0.2.0 for bugs.
+
 The worker looked only at the folder itself and at a seal beside it. A confined job's `rm -rf`, or a cleaner that goes by age, left
 both, and later suites found no tests and passed.
 

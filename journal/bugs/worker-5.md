@@ -1,5 +1,7 @@
 # Jobs within `--memory` were killed for it
 
+Found by the models that searched 0.2.0 for bugs.
+
 The sum over a job's processes was too high in three ways. `MemoryUse` now does the counting.
 
 - A child between `vfork` and `exec` showed all its parent's memory. It is passed over: it has run no program yet, and its anonymous and

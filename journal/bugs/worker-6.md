@@ -1,5 +1,7 @@
 # A truncated program was handed back for ever
 
+Found by the models that searched 0.2.0 for bugs.
+
 `execve` says EIO for a program that ends before its loader's name. The worker took every EIO for the machine's fault, which never
 counts against a job, and each machine that got the job stopped taking others.
 

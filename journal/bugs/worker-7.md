@@ -1,5 +1,7 @@
 # One `--cwd` on a dead share wedged the whole worker
 
+Found by the models that searched 0.2.0 for bugs.
+
 The thread that watches all jobs looked at that folder itself, and waited for good while another thread renewed the leases. Moving the look
 to the four starter threads would only have used those up, each holding a lock that the first thread needs to write shipped files.
 

@@ -1,5 +1,7 @@
 # In a container, a half-written checkpoint replaced the good one
 
+Found by the models that searched 0.2.0 for bugs.
+
 The worker keeps writers out with a lease while it reads. Root without `CAP_LEASE` gets none on another user's file, and took the
 refusal for "no writer". Writes after a close were ignored too.
 
