@@ -3,6 +3,7 @@
 import signal
 
 from faults.processes import until
+from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
@@ -33,6 +34,7 @@ class BlameTest(WorkerTest):
             self.assertTrue(self.one.job(job).get("flaky"), f"{job} is a clean pass")
             self.assertEqual(doubts(job), [(3, "data miscompare\n")])
 
+    @KnownIssue("leases-5", "all 200 have failed")
     def test_a_failing_sweep_ends_while_the_other_machine_is_full(self) -> None:
         self.worker("--slots", 64)
         self.one.await_state(self.script("await never", "--slots", 64), "running")

@@ -43,4 +43,4 @@ verdict occupies no slot.
 
 An all-failing sweep of 400 jobs a machine runs under 20% extra, and one of up to about 20 a machine runs exactly once.
 The slow case is a machine with no recent success that gets four or more truly failing jobs while all others are full:
-their verdicts wait for a free slot elsewhere, for at most about six minutes. [leases-5](bugs/leases-5.md) has the rule for a large sweep.
+their verdicts wait for a free slot elsewhere, for at most about six minutes.

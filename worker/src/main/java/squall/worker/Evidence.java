@@ -16,7 +16,6 @@ import squall.api.JobState;
  */
 record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
   private static final int REACH = 4;
-  private static final int SAMPLE = 32;
 
   /** Some jobs, counted by state. */
   record Tally(long queued, long running, long passed, long failed, long cancelled) {
@@ -71,19 +70,6 @@ record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
   /** Whether jobs like ours get on well elsewhere. */
   boolean othersDoBetter() {
     return othersBusy || (neighbours.mostlyPassed() && neighbours.failed() == 0);
-  }
-
-  /** These jobs and their neighbours, and some from all that come before the last in its sweep. */
-  static List<String> sampleOf(List<Failure> failures) {
-    Set<String> ids = new LinkedHashSet<>(neighboursOf(failures));
-    failures.forEach(failure -> ids.add(failure.claim().jobId()));
-    String last = failures.getLast().claim().jobId();
-    int colon = last.indexOf(':');
-    for (int step = 0; colon >= 0 && step < SAMPLE; step++) {
-      long index = Long.parseLong(last.substring(colon + 1));
-      ids.add(last.substring(0, colon + 1) + (1 + index * step / SAMPLE));
-    }
-    return List.copyOf(ids);
   }
 
   private static List<String> neighboursOf(List<Failure> failures) {

@@ -1,7 +1,9 @@
 package squall.worker;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -33,12 +35,8 @@ final class Judge {
 
   static final int MOST_DOUBTS = 15;
 
-  /** After so many pauses in a row, if no other machine has room, it goes by its own word. */
-  private static final int PAUSES_IF_PROVEN = 3;
-
-  private static final int PAUSES = 5;
-
   private static final long PROVEN_MS = 600_000;
+  private static final long EXCUSE_MS = 60_000;
   private static final long FIRST_PAUSE_MS = 1_000;
   private static final long LONGEST_PAUSE_MS = 300_000;
   private static final long QUARANTINE_MS = 600_000;
@@ -64,11 +62,11 @@ final class Judge {
   private final Alarm alarm;
   private final List<Failure> held = new ArrayList<>();
   private final List<Failure> victims = new ArrayList<>();
-  private final Excuses excuses;
+  private final Set<String> excused = new HashSet<>();
   private State state = State.WORKING;
   private String quarantine = "";
   private long provenUntilMs = Long.MIN_VALUE;
-  private long lastSuccessMs = Long.MIN_VALUE;
+  private long excusedUntilMs = Long.MIN_VALUE;
   private long holdUntilMs;
   private long pausedAtMs;
   private int pausesInARow;
@@ -93,7 +91,6 @@ final class Judge {
     this.busySlots = busySlots;
     this.moreFailuresDue = moreFailuresDue;
     probation = new Probation(scheduler, onChange);
-    excuses = new Excuses(scheduler);
     this.report = report;
     this.reportProvisionally = reportProvisionally;
     this.onChange = onChange;
@@ -138,8 +135,6 @@ final class Judge {
   void onSuccess(Claim claim, Failure.Background job) {
     onGettingOn(claim, job);
     doubts.onSuccess();
-    excuses.onGettingOn(job.family());
-    lastSuccessMs = scheduler.nowMs();
     provenUntilMs = scheduler.nowMs() + PROVEN_MS;
     pausesInARow = 0;
     reportHeld();
@@ -149,7 +144,7 @@ final class Judge {
     if (state == State.QUARANTINED && probation.isTry(failure.claim()) && isQuick(failure)) {
       handBack(failure);
       doubts.clear();
-    } else if (!mayBeOurFault(failure) || excuses.take(failure.background().family())) {
+    } else if (!mayBeOurFault(failure)) {
       reportPlainly(failure);
     } else if (state == State.PAUSED || state == State.QUARANTINED) {
       handBack(failure);
@@ -167,10 +162,12 @@ final class Judge {
 
   private boolean mayBeOurFault(Failure failure) {
     Failure.Background job = failure.background();
+    long nowMs = scheduler.nowMs();
     return isQuick(failure)
         && job.ourDoubts() < MOST_OWN_DOUBTS
         && job.doubts() < MOST_DOUBTS
-        && !(job.doubts() > job.ourDoubts() && isProven());
+        && !(job.doubts() > job.ourDoubts() && isProven())
+        && !(excused.contains(job.family()) && nowMs < excusedUntilMs);
   }
 
   private void hold(Failure failure) {
@@ -249,7 +246,7 @@ final class Judge {
       return;
     }
     if (many) {
-      excuses.onConfirmed(held);
+      excuse(held);
     }
     if (!many && evidence.others() && scheduler.nowMs() < othersReportByMs()) {
       alarm.setIn(othersReportByMs() - scheduler.nowMs());
@@ -284,33 +281,14 @@ final class Judge {
     if (fate.mostlyPassed()) {
       quarantine(fate.passed());
     } else if (fate.severalFailed()) {
-      excuses.onConfirmed(victims);
+      excuse(victims);
       pausesInARow = 0;
       enter(State.WORKING);
-    } else if (fate.allHaveEnded()) {
-      enter(State.WORKING);
-    } else if (pausedMs < (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
-      alarm.setIn(HOLD_MS + pausedMs / 8);
-    } else if (pausesInARow < (hasLatelySucceeded() ? PAUSES_IF_PROVEN : PAUSES)) {
+    } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
     } else {
-      witness.jobs(Evidence.sampleOf(victims), jobs -> onOutOfPatience(Evidence.Tally.of(jobs)));
+      alarm.setIn(HOLD_MS + pausedMs / 8);
     }
-  }
-
-  private boolean hasLatelySucceeded() {
-    return scheduler.nowMs() < lastSuccessMs + PROVEN_MS;
-  }
-
-  /** For jobs that no other machine has room for, this is as good as the only machine. */
-  private void onOutOfPatience(Evidence.Tally sample) {
-    if (sample.running() + sample.passed() > 0) {
-      victims.forEach(victim -> excuses.onGettingOn(victim.background().family()));
-    } else if (sample.queued() > 0 && excuses.onNoSecondOpinion(victims)) {
-      observer.onNote("No other machine has room to try those jobs, so their failures count.");
-      pausesInARow = 0;
-    }
-    enter(State.WORKING);
   }
 
   private long pauseMs() {
@@ -328,6 +306,14 @@ final class Judge {
                 victims.size(), passed, example.exitCode(), said.isEmpty() ? "." : ": " + said);
     observer.onNote("Quarantined for " + QUARANTINE_MS / 60_000 + " minutes. " + quarantine);
     alarm.setIn(QUARANTINE_MS);
+  }
+
+  private void excuse(List<Failure> failures) {
+    if (scheduler.nowMs() >= excusedUntilMs || excused.size() > MANY * MANY) {
+      excused.clear();
+    }
+    failures.forEach(failure -> excused.add(failure.background().family()));
+    excusedUntilMs = scheduler.nowMs() + EXCUSE_MS;
   }
 
   private void enter(State next) {

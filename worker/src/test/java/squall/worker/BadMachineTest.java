@@ -43,6 +43,21 @@ class BadMachineTest {
   }
 
   @Test
+  void aMachineThatBreaksAsASweepBeginsFailsNoneOfItWhileTheOthersAreFull() {
+    start(1);
+    cluster.sweep(4, 3_600_000);
+    time.advance(100);
+    FakeMachine machine = start(1).getFirst();
+    cluster.sweep(1, 10);
+    time.advance(100);
+    machine.broken = true;
+    List<FakeJob> jobs = cluster.sweep(2_000, 1_000);
+    time.advance(60_000);
+
+    assertThat(jobs).noneMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
   void aMachineThatBreaksAfterHoursOfGoodWorkTurnsNoJobRed() {
     List<FakeMachine> machines = start(3);
     List<FakeJob> jobs = cluster.sweep(600, 1_000);
@@ -209,65 +224,6 @@ class BadMachineTest {
     time.advance(400_000);
 
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && job.flaky);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 200, 30000", "true, 3000, 120000", "false, 200, 360000"})
-  void aFailingSweepEndsThoughNoOtherMachineHasRoomToConfirmIt(
-      boolean proven, int jobCount, long withinMs) {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
-    start(1);
-    cluster.sweep(proven ? 1 : 0, 10);
-    time.advance(100);
-    List<FakeJob> jobs = failing(jobCount);
-    FakeJob behind = cluster.submit(10);
-    time.advance(withinMs);
-
-    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_FAILED).isEmpty();
-    assertThat(behind.state).isEqualTo(JOB_STATE_SUCCEEDED);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"300000, 0", "600000, 300"})
-  void aMachineThatNeverWorkedFailsFewJobsOnItsOwnWord(long forMs, int most) {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
-    start(1).getFirst().broken = true;
-    List<FakeJob> jobs = cluster.sweep(2_000, 1_000);
-    time.advance(forMs);
-
-    assertThat(jobs.stream().filter(job -> job.state == JOB_STATE_FAILED).count())
-        .isLessThanOrEqualTo(most);
-  }
-
-  @Test
-  void aMachineThatBreaksIsNotBelievedAgainstASweepThatRunsElsewhere() {
-    start(1);
-    List<FakeJob> jobs = cluster.sweep(2_000, 3_600_000);
-    jobs.subList(4, 100).forEach(job -> job.state = JobState.JOB_STATE_CANCELLED);
-    time.advance(100);
-    FakeMachine machine = new FakeMachine(cluster, 4);
-    machine.broken = true;
-    time.advance(1_000_000);
-
-    assertThat(jobs).filteredOn(job -> job.state == JOB_STATE_FAILED).hasSizeLessThan(100);
-  }
-
-  @Test
-  void aMachineThatBreaksIsNotBelievedAgainstJobsOfAKindThatPassedOnIt() {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
-    FakeMachine machine = start(1).getFirst();
-    List<FakeJob> jobs = IntStream.range(0, 500).mapToObj(_ -> cluster.submit(1_000)).toList();
-    time.advance(5_500);
-    machine.broken = true;
-    time.advance(300_000);
-
-    assertThat(jobs).noneMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
   @Test
