@@ -1,6 +1,6 @@
 # Three ways in which a cleaner made a failing suite pass
 
-Found by a tester, a model, who tried the fixes of worker-3. The first two were in 0.2.0 too. One way is still open.
+Found by a tester, a model, who tried the fixes of worker-3. The first two were in 0.2.0 too. Two ways are still open.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,4 +18,4 @@ without its shipped tests; such a save now hands the job back, as after the loss
 **Open.** A cleaner that goes by age is missed if it takes files while the script that unpacks them still runs, be it the setup's or the job's own. Nobody knows yet which files there should be.
 A very old seal would show that such a cleaner came, but not that it took anything. Beside one that runs more often than a sound job is long, that job could never pass.
 For the same reason, a job that loses files which it made itself keeps its saves, and its fifth pass counts.
-`aCleanerThatGoesByAgeIsMissedWhileASetupScriptRuns` shows it.
+`aCleanerThatGoesByAgeIsMissedWhileASetupScriptRuns` shows the missed cleaner, and `aSaveThatFollowsTheLossOfAJobsOwnFilesIsKept` the kept save.

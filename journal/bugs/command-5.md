@@ -10,6 +10,7 @@ Found by the models that searched 0.2.0 for bugs.
 | `--columns` with a space beside a delimiter in the first row | Every value trimmed | Refused; `--as-is` keeps the spaces |
 
 If every row is shifted alike, as in a file of one row, nothing tells it from a delimiter after each row. That stays legal, with a warning.
+So this case is open, and `EachFileTest.anUnquotedCommaBeforeAnEmptyLastCellShiftsTheOnlyRow` shows it.
 
 The last two refuse rather than change quietly, because such files were read the other way before.
 

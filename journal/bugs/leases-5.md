@@ -12,3 +12,4 @@ That ended the wait. But a broken machine that alone has room gives exactly the 
 **What is left to try.** A job of another sweep that passes here tells the two apart, and would not wait behind this one. For that the worker must be able to refuse one sweep and take others, which the `Work` stream cannot say.
 
 **Tests.** `faults/test_worker_blame.py` shows the bug. `BadMachineTest.aMachineThatBreaksAsASweepBegins…` fails with the fix that was undone.
+`aBrokenMachineThatAloneHasRoomForTenMinutesFailsSoundJobs` shows the false failures that remain once the pauses are over.

@@ -12,3 +12,5 @@ Found by a tester, a model, who filled the work disk under jobs that save in pla
 
 **Cost.** One `statvfs` for each other save, and whole ones are dropped too while the disk is nearly full. A write that fails for another reason, or on a disk that has
 room again by the time the worker hears of the close, is not noticed.
+
+**Open.** Such a write still replaces the good checkpoint. `MisjudgedSavesTest.aWriteInPlaceThatFailsOnADiskWithRoomReplacesTheGoodCheckpoint` shows it.

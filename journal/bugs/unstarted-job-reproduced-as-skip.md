@@ -6,3 +6,4 @@ The script's exit code was taken for the job's. The script now leaves a mark bef
 skips only if the program and its `#!` interpreter can be run.
 
 Test: `ReproduceTest.aJobThatCannotStartIsNotSkipped`. Cost: none. A shell cannot tell a binary whose loader is missing from one that exits with 127, so with `--skip-on 127` that still counts as skipped here.
+That is open, and `ReproduceTest.aBinaryWhoseLoaderIsMissingIsCalledSkipped` shows it.

@@ -13,3 +13,6 @@ kept if the job has saved so before with no write after the rename, and the clos
 
 **Cost.** An attempt's first save is still dropped if it is renamed before its close at that moment, as nothing tells it from half a file. A wrapper that runs `chmod` on a
 killed program's file before the report is read is taken for `shutil.move`, as in worker-19.
+
+**Open.** Both are shown in `MisjudgedSavesTest`, by `aFirstSaveThatIsRenamedBeforeItsCloseIsDroppedAtATermToAll` and `aWrappersChmodMakesAKilledWritersHalfFileCount`.
+The second needs no shutdown: any death of the writer will do, if its wrapper then exits by itself.

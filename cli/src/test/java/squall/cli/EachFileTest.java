@@ -2,6 +2,7 @@ package squall.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -90,6 +92,18 @@ class EachFileTest {
   void valuesKeepTheirSpacesQuotesAndLines() {
     submit("a,b\n x ,\"say \"\"hi\"\"\nbye\"\n".getBytes(UTF_8), List.of());
     assertThat(staged()).containsExactly(List.of(" x ", "say \"hi\"\nbye"));
+  }
+
+  /** See journal/bugs/command-5.md. */
+  @Test
+  @Tag("known-issue")
+  void anUnquotedCommaBeforeAnEmptyLastCellShiftsTheOnlyRow() {
+    Desk.Run run = submit("boards,flags\nm4,m7,\n".getBytes(UTF_8), List.of());
+
+    assertThat(run.err()).contains("Put quotes around");
+    assertThatThrownBy(
+            () -> assertThat(cluster.received(StageRowsRequest.class)).as("rows sent").isEmpty())
+        .hasMessageContainingAll("rows sent", "values: \"m4\"", "values: \"m7\"");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package squall.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.cli.FakeCluster.job;
 
@@ -9,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,5 +101,22 @@ class ReproduceTest {
     JobSpec.Builder starts = script("exit 127").addAllSkipOn(codes);
     assertThat(reproduce(starts, "REPRODUCE").exitCode()).isZero();
     assertThat(reproduce(starts.setCwd("/no/such/share"), "REPRODUCE").exitCode()).isOne();
+  }
+
+  /** See journal/bugs/unstarted-job-reproduced-as-skip.md. */
+  @Test
+  @Tag("known-issue")
+  void aBinaryWhoseLoaderIsMissingIsCalledSkipped() throws Exception {
+    String binary = Files.readString(Path.of("/bin/true"), ISO_8859_1);
+    Path orphan =
+        Files.writeString(dir.resolve("orphan"), binary.replace("/ld-", "/no-"), ISO_8859_1);
+    assertThat(orphan.toFile().setExecutable(true)).isTrue();
+    JobSpec.Builder spec = JobSpec.newBuilder().addCommand(orphan.toString()).addSkipOn(127);
+
+    Launcher.Result result = reproduce(spec, "REPRODUCE");
+
+    assertThat(result.err()).contains("Here: exit code 127");
+    assertThatThrownBy(() -> assertThat(result.exitCode()).as("the verdict").isOne())
+        .hasMessageContaining("the verdict");
   }
 }

@@ -1,6 +1,7 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
@@ -8,6 +9,7 @@ import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,24 @@ class BadMachineTest {
     time.advance(60_000);
 
     assertThat(jobs).noneMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  /** See journal/bugs/leases-5.md. */
+  @Test
+  @Tag("known-issue")
+  void aBrokenMachineThatAloneHasRoomForTenMinutesFailsSoundJobs() {
+    start(1);
+    cluster.sweep(4, 600_000);
+    time.advance(100);
+    start(1).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(200, 1_000);
+    time.advance(1_200_000);
+
+    assertThat(jobs).map(job -> job.state).isSubsetOf(JOB_STATE_SUCCEEDED, JOB_STATE_FAILED);
+    long failed = jobs.stream().filter(job -> job.state == JOB_STATE_FAILED).count();
+    assertThat(failed).isLessThanOrEqualTo(24);
+    assertThatThrownBy(() -> assertThat(failed).as("sound jobs that failed").isZero())
+        .hasMessageContaining("sound jobs that failed");
   }
 
   @Test

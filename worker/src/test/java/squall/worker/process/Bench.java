@@ -34,7 +34,7 @@ abstract class Bench {
   final AtomicInteger fetches = new AtomicInteger();
   volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
   private final CompletableFuture<Ending> crash = new CompletableFuture<>();
-  private ProcessRunner runner;
+  ProcessRunner runner;
 
   @BeforeEach
   void open(@TempDir Path temporary) throws Exception {

@@ -128,6 +128,22 @@ class TroubleTest extends Bench {
     assertThat(job.saves).isEmpty();
   }
 
+  /** See journal/bugs/cleaners-and-passes.md. */
+  @Test
+  @Tag("known-issue")
+  void aSaveThatFollowsTheLossOfAJobsOwnFilesIsKept() throws Exception {
+    Job job =
+        start(
+                script(
+                    "touch test; echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; [ -e test ]"
+                        + " || echo no tests; echo done > n; mv n $SQUALL_CHECKPOINT"))
+            .saying("ready");
+    outside("find work -type f -delete; touch go");
+    assertThat(job.end().output()).contains("no tests");
+    assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
+        .hasMessageContaining("the saves");
+  }
+
   @Test
   void aCleanerThatTookNoneOfAJobsFilesCannotFailIt() throws Exception {
     Job job =
