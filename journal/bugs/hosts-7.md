@@ -9,6 +9,9 @@ that. The lease clock alone would not do: it moves in steps of 200 ms, and stops
 At first that was all, and a server that was paused for 10 s took those from every run time. So the leader also says in a tick when its
 monotonic clock has run ahead of the lease clock. See `RunTimeTest` and `PausedServerTest`.
 
+That broke the first case again, which showed only when all cases were run on the merged code: a partition with nothing to time counted its idle spell as such a stall.
+The count now starts afresh with the ticks. `PausedServerTest.anIdleSpell…` shows it.
+
 It costs the entry format 4.
 
 Open: a step forward and an outage or election within the same attempt still make it look longer; only the worker could tell those apart.

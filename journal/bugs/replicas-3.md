@@ -19,3 +19,5 @@ Cost: a deliberate restore of a data folder with no reboot needs the override. A
 whole, or most disks put back, still pass unseen if the machines reboot before the next start.
 
 The script that first showed it requires the last submission to be in the last frame, which the empty frame makes untrue. `SharedLogTest` flips every bit of the log in its place.
+
+The first case checks that the last frame is the last submission, which the empty frame makes untrue. Without that check it holds.

@@ -29,4 +29,21 @@ final class PausedServerTest {
     Attempt attempt = lab.sim.ask(Lab.getJob(lease.getJobId())).value().getAttempts(0);
     assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(11_000L, 12_000L);
   }
+
+  @Test
+  void anIdleSpellIsNoPauseAndLetsNoStepOfTheWallClockCount() {
+    Setup usual = Setup.standard(1);
+    Lab lab = new Lab(new Simulation(1, new Setup(1, 1, 1, usual.front(), usual.tuning()), null));
+    lab.sim.runFor(60_000);
+    lab.submit(Lab.ENDLESS);
+    Lease lease = lab.lease(1).getFirst();
+
+    lab.sim.runFor(3_000);
+    lab.servers().getFirst().host().jumpWallClock(3_600_000);
+    lab.sim.runFor(3_000);
+    assertThat(lab.code(Lab.complete(lease, 0))).isEqualTo(OK);
+
+    Attempt attempt = lab.sim.ask(Lab.getJob(lease.getJobId())).value().getAttempts(0);
+    assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(5_000L, 7_000L);
+  }
 }

@@ -79,6 +79,7 @@ final class Ticker {
   void wake() {
     if (!running && partition.hasTimers()) {
       running = true;
+      uncountedMs = 0;
       tickedAtMs = loop.nowMs();
       countedMs = leadership.majorityMs();
       loop.schedule(Partition.TICK_MS, this::beat);
