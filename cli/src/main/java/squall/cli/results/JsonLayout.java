@@ -78,6 +78,7 @@ final class JsonLayout implements Layout {
     json.writeStringField("outcome", result.getOutcome().name());
     json.writeBooleanField("skipped", result.getSkipped());
     json.writeBooleanField("finallyFailed", result.getFinallyFailed());
+    json.writeNumberField("outputOffset", result.getOutputOffset());
     json.writeEndObject();
   }
 
@@ -134,6 +135,9 @@ final class JsonLayout implements Layout {
     json.writeNumberField("cpuMs", attempt.getCpuMs());
     unsigned(json, "peakMemoryMib", attempt.getPeakMemoryMib());
     json.writeStringField("detail", attempt.getDetail());
+    json.writeBooleanField("shutDown", attempt.getShutDown());
+    json.writeNumberField("detailOffset", attempt.getDetailOffset());
+    json.writeBooleanField("failedInDoubt", attempt.getFailedInDoubt());
     json.writeNumberField("spentMs", attempt.getSpentMs());
     json.writeEndObject();
   }
