@@ -8,3 +8,5 @@ Found by the models that searched 0.2.0 for bugs.
 - The manual says to stop every server first once certificates have expired.
 
 No cost.
+
+The test of `TZ=GMT+3` failed once in CI. By reading, a thread that prepares libraries was finding the default zone just as it was being set, and overwrote it. The zone is now set before that thread starts.

@@ -24,6 +24,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Before any other thread, whose first look at the zone would put Java's reading back.
+    Invocation.restoreTimeZone();
     String command = args.length == 0 ? "" : args[0];
     switch (command) {
       case "", "server" -> {}
@@ -31,7 +33,6 @@ public final class Main {
       default -> Libraries.prepare();
     }
     Invocation.restoreToken(args);
-    Invocation.restoreTimeZone();
     System.exit(run(Terminal.system(standardError(command)), args));
   }
 
