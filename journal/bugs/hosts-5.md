@@ -14,5 +14,7 @@ earlier release, and still order the actions of different partitions within the 
 
 A home keeps one figure for all queues. So an action is left out for a sweep that came between its failed call and its repeat, if
 another action had passed meanwhile; and so are the first few after partition 0 has gone back.
+Both are still open, with tests that are expected to fail: `ListedActionsTest.alsoIfAnotherActionPassedMeanwhile` and
+`LostNoticesTest.anActionCountsAsLaterThanASweepThoughPartitionZeroHadLostOthers`.
 
 The first case exports a sweep that has not ended, so since [gates-1](gates-1.md) it needs `--allow-unfinished`. With that it holds.

@@ -30,3 +30,9 @@ A part that survives but has lost a cancel, a hold or a priority stays without i
 
 A server could also keep the lanes of the lost history, if the new one had passed their version before it asked. Hints now name
 their branch, and a board that meets another asks for everything. See `BoardTest`.
+
+**Still open.** Each has a test in `LostNoticesTest` that is expected to fail.
+
+- The lost part of a spread rerun of an earlier release stays missing: `aSpreadRerunOfAnEarlierReleaseIsWhole…`.
+- A lost part of a rerun comes back cancelled, and a result stands over a rerun that was cancelled. So under `--with-reruns` an earlier pass stands, even if
+  the lost run had failed. A tester, a model, suspected it from the code: `anEarlierPassDoesNotStandForARerunThatWasLost`.

@@ -12,3 +12,4 @@ Without one, permits stay with the jobs that are ahead. See `PermitCalls`. A cal
 
 **Cost.** One entry every 5 s for a queue with a call, in the format 4. Permits leave jobs that fit no machine up to half a second later.
 Jobs that one machine passes over may still get out of order among themselves while they wait for another, as may all of a queue with over 64 shapes.
+That is still open: `UnusedPermitsTest.norBecauseAMachinePassesThemOverForOtherJobs` and `norBecauseTheirQueueHasOver64Shapes` are expected to fail.

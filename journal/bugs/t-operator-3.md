@@ -12,3 +12,5 @@ A second tester, a model, cut only the link between the two servers. So a drain 
 
 **Cost.** One read of the directory before the next grant, and 1.3 s more for a drain while a server is out of reach. A server that stalls again before it has run on time does not ask again, or a starved one would never grant.
 So it may still apply a drain a second late, as may one whose cut ends within 0.2 s of the drain's answer.
+That is still open: `MissedDrainsTest.norDoesOneThatWasPausedTwiceRunning` is expected to fail. With 10 to 90 ms between the pauses,
+the drained machine got the job in nearly all of 16 seeds, and with 600 ms in none. The short cut has no test.

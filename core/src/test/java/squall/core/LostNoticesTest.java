@@ -1,6 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
 import com.google.protobuf.ByteString;
@@ -9,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import squall.api.Action;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -23,12 +26,14 @@ import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
+import squall.core.model.Entry;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Commands;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.LendPermits;
 import squall.core.proto.Order;
+import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.QueueHint;
@@ -353,6 +358,83 @@ class LostNoticesTest {
     long again = first.submit(order);
     first.act(lost, DELETE);
     assertThat(first.query(Query.newBuilder().setFiles(again)).getFiles()).isEqualTo(files);
+  }
+
+  /** See journal/bugs/partition-2.md. */
+  @Test
+  @Tag("known-issue")
+  void aSpreadRerunOfAnEarlierReleaseIsWholeThoughAPartitionHadLostIt() {
+    shards.forEach(shard -> shard.format = 3);
+    long sweep = spread(first);
+    settle();
+    runAll();
+    Runnable back = second.copy();
+    long rerun = rerunAll(sweep);
+    assertThat(second.counts(rerun).getTotal()).isEqualTo(1);
+    shards.forEach(shard -> shard.format = Entry.FORMAT);
+
+    goBack(second, back);
+
+    long jobs = second.counts(rerun).getTotal();
+    assertThatThrownBy(() -> assertThat(jobs).as("the jobs of the lost part").isEqualTo(1))
+        .hasMessageContaining("the jobs of the lost part");
+  }
+
+  /** See journal/bugs/partition-2.md. */
+  @Test
+  @Tag("known-issue")
+  void anEarlierPassDoesNotStandForARerunThatWasLost() {
+    long sweep = spread(first);
+    settle();
+    runAll();
+    Runnable back = second.copy();
+    long rerun = rerunAll(sweep);
+    second.complete(second.lease(), 1, "");
+    runAll();
+    Scope.Builder folded = Scope.newBuilder().setBatch(sweep).addReruns(rerun);
+    assertThat(second.count(folded).getFailed()).isEqualTo(1);
+
+    goBack(second, back);
+
+    assertThat(second.counts(rerun).getCancelled()).isEqualTo(1);
+    long passed = shards.stream().mapToLong(shard -> shard.count(folded).getSucceeded()).sum();
+    assertThatThrownBy(() -> assertThat(passed).as("the tests that count as passed").isEqualTo(2))
+        .hasMessageContaining("the tests that count as passed");
+  }
+
+  /** See journal/bugs/hosts-5.md. */
+  @Test
+  @Tag("known-issue")
+  void anActionCountsAsLaterThanASweepThoughPartitionZeroHadLostOthers() {
+    Order.Builder hold = Order.newBuilder().setAudit(Action.newBuilder().setWhat("hold"));
+    hold.getSetPolicyBuilder().setHeld(true).getSettingsBuilder().setName("default");
+    Runnable back = first.copy();
+    first.order(hold);
+    settle();
+    goBack(first, back);
+    long sweep = spread(second);
+
+    first.order(hold);
+
+    long place = first.query(Query.newBuilder().setActions(0)).getActionsCount() - 1L;
+    assertThat(place).isZero();
+    PartsQuery.Builder part = PartsQuery.newBuilder().addBatches(sweep).setHeader(true);
+    long before =
+        second.query(Query.newBuilder().setParts(part)).getParts(0).getHeader().getActionsBefore();
+    assertThatThrownBy(
+            () -> assertThat(before).as("the actions before the sweep").isLessThanOrEqualTo(place))
+        .hasMessageContaining("the actions before the sweep");
+  }
+
+  /** As a server submits it, with a bitmap of its indexes. */
+  private long rerunAll(long sweep) {
+    Order.Builder order = spreadSweep(spec());
+    var header = order.getSubmitBuilder().getBatchesBuilder(0).getHeaderBuilder();
+    ByteString bitmap = Codecs.encode(RoaringBitmap.bitmapOf(1, 65, 129));
+    header.getSweepBuilder().clearIndexes().setIndexBitmap(bitmap).setRerunOf(sweep);
+    long rerun = first.submit(order);
+    settle();
+    return rerun;
   }
 
   private List<String> endJobs(int count) {

@@ -1,12 +1,15 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.simulation.Lab.ENDLESS;
 import static squall.simulation.Lab.LEASE_MS;
 
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,22 +35,10 @@ final class MissedDrainsTest {
   void aServerThatWasPausedDuringADrainGivesThatMachineNoJob(long seed) {
     Lab lab = new Lab(seed, Setup.standard(3));
     SimServer paused = lab.servers().getFirst();
-    SimServer other = lab.anyBut(paused);
-    var pull = LeaseRequest.newBuilder().setWorker("desk").setSlots(1).setWaitMs(20_000).build();
-    List<Reply<LeaseReply>> replies = new ArrayList<>();
-    Wire.Call<LeaseReply> acquire = (front, caller) -> front.leases().acquire(pull, caller);
-    lab.sim.wire().call(paused, acquire, replies::add);
+    List<Reply<LeaseReply>> replies = pullAsDesk(lab, paused);
     lab.sim.runFor(1_000);
 
-    paused.host().pause();
-    lab.sim.runFor(2_500);
-    var drain = SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("desk"));
-    var _ =
-        lab.<Done>callAt(other, (front, caller) -> front.fleets().setFleet(drain.build(), caller))
-            .value();
-    var _ = lab.callAt(other, lab.submission(1, ENDLESS).call()).value();
-    paused.host().resume();
-    lab.sim.runFor(3_000);
+    var _ = drainDeskAndSubmitDuringAPause(lab, paused);
 
     assertThat(replies).map(Reply::code).containsExactly(Status.Code.DEADLINE_EXCEEDED);
     assertThat(lab.callAt(paused, Lab.acquire(1)).value().getLeasesList()).hasSize(1);
@@ -70,6 +61,55 @@ final class MissedDrainsTest {
             .value();
 
     assertThat(lab.callAt(far, Lab.acquire(1)).value().getLeasesList()).isEmpty();
+  }
+
+  /** See journal/bugs/t-operator-3.md. It is a race, so any one of the seeds may show it. */
+  @Test
+  @Tag("known-issue")
+  void norDoesOneThatWasPausedTwiceRunning() {
+    boolean granted = LongStream.rangeClosed(1, 8).anyMatch(MissedDrainsTest::grantsAfterTwoPauses);
+
+    assertThatThrownBy(() -> assertThat(granted).as("a drained machine got a job").isFalse())
+        .hasMessageContaining("a drained machine got a job");
+  }
+
+  private static boolean grantsAfterTwoPauses(long seed) {
+    Lab lab = new Lab(seed, Setup.standard(3));
+    SimServer paused = lab.servers().getFirst();
+    lab.sim.runFor(1_000);
+    paused.host().pause();
+    lab.sim.runFor(2_500);
+    paused.host().resume();
+    var _ = pullAsDesk(lab, paused);
+    lab.sim.runFor(10);
+
+    String job = drainDeskAndSubmitDuringAPause(lab, paused);
+
+    return lab.job(job).getAttemptsList().stream().anyMatch(it -> it.getWorker().equals("desk"));
+  }
+
+  /** The list gains the reply. */
+  private static List<Reply<LeaseReply>> pullAsDesk(Lab lab, SimServer server) {
+    var pull = LeaseRequest.newBuilder().setWorker("desk").setSlots(1).setWaitMs(20_000).build();
+    List<Reply<LeaseReply>> replies = new ArrayList<>();
+    Wire.Call<LeaseReply> acquire = (front, caller) -> front.leases().acquire(pull, caller);
+    lab.sim.wire().call(server, acquire, replies::add);
+    return replies;
+  }
+
+  /** Returns the job's ID. */
+  private static String drainDeskAndSubmitDuringAPause(Lab lab, SimServer paused) {
+    SimServer other = lab.anyBut(paused);
+    paused.host().pause();
+    lab.sim.runFor(2_500);
+    var drain = SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("desk"));
+    var _ =
+        lab.<Done>callAt(other, (front, caller) -> front.fleets().setFleet(drain.build(), caller))
+            .value();
+    String job = lab.callAt(other, lab.submission(1, ENDLESS).call()).value().getIds(0);
+    paused.host().resume();
+    lab.sim.runFor(3_000);
+    return job;
   }
 
   @Test

@@ -2,12 +2,14 @@ package squall.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.ToyFleet.job;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +142,45 @@ class UnusedPermitsTest {
     cluster.advance(1_000);
 
     assertThat(fleet.running()).hasSize(16).allMatch(lease -> lease.getSpec().getPriority() == 9);
+  }
+
+  /** See journal/bugs/t-core-1.md. */
+  @Test
+  @Tag("known-issue")
+  void norBecauseAMachinePassesThemOverForOtherJobs() {
+    limit(0, 16);
+    fleet.add(1, 1);
+    fleet.submit(spec(600_000).setPriority(-1), 2);
+
+    assertLowJobsStartBeforeUrgentOnes();
+  }
+
+  /** See journal/bugs/t-core-1.md. */
+  @Test
+  @Tag("known-issue")
+  void norBecauseTheirQueueHasOver64Shapes() {
+    limit(0, 16);
+    fleet.add(1, 1);
+    for (int shape = 0; shape < 64; shape++) {
+      fleet.submit(spec(100).putRequire("board", "mistyped" + shape).setPriority(-1), 1);
+    }
+
+    assertLowJobsStartBeforeUrgentOnes();
+  }
+
+  private void assertLowJobsStartBeforeUrgentOnes() {
+    fleet.submit(spec(600_000).putRequire("board", "late").setPriority(9), 40);
+    submitEach(40, spec(600_000).putRequire("board", "late"));
+
+    for (int rig = 0; rig < 4; rig++) {
+      cluster.advance(5_000);
+      fleet.add(ToyMachine.hello("rig" + rig, 4).putLabels("board", "late"));
+    }
+    cluster.advance(1_000);
+
+    List<Integer> started = fleet.running().map(lease -> lease.getSpec().getPriority()).toList();
+    assertThatThrownBy(() -> assertThat(started).as("the priorities that run").doesNotContain(0))
+        .hasMessageContaining("the priorities that run");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +28,7 @@ import squall.api.Verb;
 import squall.server.FrontConfig;
 import squall.server.TestCluster;
 import squall.server.Thresholds;
+import squall.server.call.Calls;
 import squall.server.call.Refusal;
 
 /** When a server's memory runs short, new work waits, and the work in hand goes on. */
@@ -214,6 +217,24 @@ final class MemoryShortageTest {
     jobs.forEach(job -> desk.act(Verb.VERB_CANCEL, id(job)));
     desk.cluster.advance(100);
     assertThat(desk.submit(job("plain"))).isNotEmpty();
+  }
+
+  /** See journal/bugs/settings-at-once.md. */
+  @Test
+  @Tag("known-issue")
+  void poolsThatAreMadeAtOnceAreBoundedToo() {
+    var calls =
+        IntStream.range(0, 300)
+            .mapToObj(i -> SetPoolRequest.newBuilder().setName("p" + i).setSize(1).build())
+            .map(request -> desk.cluster.start(desk.cluster.front(0).fleets()::setPool, request))
+            .map(call -> call.handle((_, refusal) -> refusal == null))
+            .toList();
+
+    List<Boolean> made = desk.cluster.await(Calls.all(calls));
+
+    assertRefused(429, () -> sizePool("one-more")).contains("so many queues");
+    assertThatThrownBy(() -> assertThat(made).as("whether each pool was made").contains(false))
+        .hasMessageContaining("whether each pool was made");
   }
 
   private void sizePool(String name) {
