@@ -234,3 +234,11 @@ class SavesTest(WorkerTest):
         self.assertEqual(worker.stop(signal.SIGTERM), 0)
         self.worker()
         self.assertEqual(self.output(job), "state")
+
+    def test_a_whole_save_in_place_counts_on_a_disk_that_is_only_nearly_full(self) -> None:
+        disk = self.host.new_folder("disk")
+        self.host.run("mount", "-t", "tmpfs", "-o", "size=256m", "none", disk)
+        self.host.run("fallocate", "--length=251MiB", disk / "ballast")
+        self.worker("--work-dir", disk)
+        job = self.script('printf whole > "$SQUALL_CHECKPOINT"; await never')
+        until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")

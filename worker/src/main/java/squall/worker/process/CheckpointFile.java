@@ -292,7 +292,7 @@ final class CheckpointFile {
 
   private void offer(Save save) {
     // The kernel reports no write that fails, and the close that follows looks like any other.
-    if (save != Save.WHOLE && health.isDiskInTrouble()) {
+    if (save != Save.WHOLE && health.mayHaveCutASave()) {
       onOverwritten(Copy.NONE);
       if (!saidDiskIsFull) {
         saidDiskIsFull = true;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import squall.api.Limits;
 import squall.api.Outcome;
 import squall.worker.Texts;
 import squall.worker.Trouble;
@@ -76,6 +77,11 @@ final class Health {
     }
     boolean diskInTrouble = isDiskInTrouble();
     return new Before(jobId, loop.nowMs(), diskInTrouble, freeBytes, outOfMemoryKills);
+  }
+
+  /** Only the room that any user may take is sure to leave out what a file system keeps back. */
+  boolean mayHaveCutASave() {
+    return isDiskInTrouble() && Disk.of(workDir, false).freeBytes() < 2L * Limits.CHECKPOINT_BYTES;
   }
 
   static boolean saysKilled(String lastWords) {
