@@ -48,6 +48,16 @@ final class SeedsTest {
             "credits for heavy saves");
   }
 
+  /** See journal/bugs/deposed-leader-halts.md. */
+  @Test
+  void aLeaderThatOwesASnapshotOutlastsTheEntryThatDeposesIt() throws InterruptedException {
+    PrintStream report = new PrintStream(OutputStream.nullOutputStream());
+    Search search = new Search(71_000_431, 1, Pattern.compile(""), 1, Duration.ofDays(1), report);
+
+    assertThat(search.run(1)).isEmpty();
+    assertThat(search.tallies()).containsEntry("runs", 1L);
+  }
+
   @Test
   void aSearchRunsOnlyTheSeedsWhosePlanMatches() throws InterruptedException {
     PrintStream report = new PrintStream(OutputStream.nullOutputStream());

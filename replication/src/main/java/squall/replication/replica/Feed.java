@@ -146,8 +146,12 @@ final class Feed {
     seat.send(server, Traffic.CONTROL, seat.envelope().setAppend(append));
   }
 
+  /** Stops any snapshot. It must not look at the log, which a new leader may just have cut. */
   void close() {
-    endSnapshot(sent);
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
   }
 
   private void acknowledged(Ack ack) {
@@ -167,10 +171,7 @@ final class Feed {
   }
 
   private void endSnapshot(long resumeAfter) {
-    if (snapshot != null) {
-      snapshot.close();
-      snapshot = null;
-    }
+    close();
     if (needsSnapshot) {
       needsSnapshot = false;
       goBackTo(Math.max(resumeAfter, log.baseIndex()));

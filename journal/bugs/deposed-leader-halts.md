@@ -1,0 +1,11 @@
+# A deposed leader halted if it owed a follower a snapshot
+
+Found by seed 71000431 of the simulation. It was not shown on real processes.
+
+**How it showed.** A server halted with an `IndexOutOfBoundsException`. Nothing was lost.
+
+**Cause.** The new leader's first entry cut its log short, and only then did it step down. Closing the follower's feed looked up the last entry that it had sent, which was gone.
+
+**Fix.** Closing a feed only stops its snapshot. That costs nothing.
+
+**Test.** `SeedsTest.aLeaderThatOwesASnapshot…` runs that seed. A later change may move the seed's course, so it should become a scripted case.
