@@ -10,6 +10,9 @@ the text is stored beside the job's record, and shown as that attempt's `detail`
 Tests: `faults/test_worker_output.py` and `LeasesTest.aCancelledAttemptKeeps…`. Cost: one report for each running job that is cancelled and has printed something. The output shows only after
 the worker has stopped the job, so an export that is taken before then lacks it.
 
+Seed 71001226 then failed: the output arrived during the simulation's last read, which must equal the truth as it is afterwards. The check was wrong, as that read was sound when it was made.
+A read that such output overtakes is now made again, and compared as strictly.
+
 # Other small faults, which are mended
 
 - `--skip-lines` on a large file with CRLF gave "Mark invalid". The skipped line's LF counted against the reader's mark, which is now one longer (`EachFileTest.aTitleIsSkippedAboveALargeFileFromWindows`).

@@ -183,7 +183,11 @@ public final class Simulation {
     int read = 0;
     for (int next = 0; next < ids.size(); ) {
       GetJobsRequest request = fullCall(ids.subList(next, ids.size()));
+      List<Job> cancelled = cancelledAmong(request);
       Reply<GetJobsReply> reply = ask((front, caller) -> front.jobs().getJobs(request, caller));
+      if (cancelled.stream().anyMatch(this::hasGainedItsLastWords)) {
+        continue;
+      }
       reply.value().getJobsList().forEach(job -> withTimeSent.accept(job, reply.sentMs()));
       read += reply.value().getJobsCount();
       next += request.getIdsCount();
@@ -202,6 +206,19 @@ public final class Simulation {
       request.addIds(id);
     }
     return request.build();
+  }
+
+  private List<Job> cancelledAmong(GetJobsRequest request) {
+    return request.getIdsList().stream()
+        .map(id -> truth().job(id))
+        .filter(job -> job.getState() == JobState.JOB_STATE_CANCELLED && job.getAttemptsCount() > 0)
+        .toList();
+  }
+
+  /** A cancelled attempt's output comes after its end, so a read that it overtook is made again. */
+  private boolean hasGainedItsLastWords(Job before) {
+    return before.getAttemptsList().getLast().getDetail().isEmpty()
+        && !truth().job(before.getId()).getAttemptsList().getLast().getDetail().isEmpty();
   }
 
   private void giveUp(String what) {
