@@ -1,8 +1,10 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,31 @@ class OldDisksTest {
     assertThat(cluster.trust(a, a, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
     cluster.world.runFor(10_000);
     cluster.write(a, 3);
+  }
+
+  /** See journal/bugs/loss-accepted-beside-a-hung-server.md. */
+  @Test
+  @Tag("known-issue")
+  void noLossIsAcceptedWhileTheServerThatHasTheEntriesHangs() {
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup oldOfA = a.host.disk().backup();
+    SimDisk.Backup oldOfB = b.host.disk().backup();
+    cluster.write(a, 3);
+    cluster.world.runFor(1000);
+    c.host.disk().setHungLoop("replicas-0");
+    setBack(a, oldOfA);
+    setBack(b, oldOfB);
+    assertWaits();
+    List.of(a, b).forEach(box -> cluster.trust(box, box, Waiver.LOSS));
+    assertWaits();
+    cluster.audits.forEach(Audit::forgiveLoss);
+
+    c.kill();
+
+    boolean led = cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty(), 20_000);
+    assertThatThrownBy(() -> assertThat(led).as("an old copy leads").isFalse())
+        .hasMessageContaining("an old copy leads");
   }
 
   @Test
