@@ -58,6 +58,6 @@ We did not build timeouts from a measured round trip: a pulse already says that 
 
 ## What is left
 
-One election with no failure still takes many turns of a loop, which came to 25 s in the last row. [Such an election now counts in part](bugs/fleet-12.md). A starved leader also still hands over once, which costs some seconds.
+One election with no failure still takes many turns of a loop, which came to 25 s in the last row. A starved leader also still hands over once, which costs some seconds.
 
 A partition whose commits take over 15 s would still be late, but it answers no call either.

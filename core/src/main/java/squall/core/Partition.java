@@ -94,9 +94,6 @@ public final class Partition {
     if (commands.hasRollCall()) {
       Branches.hear(commands.getRollCall(), state);
     }
-    if (commands.getElectionMs() > 0) {
-      state.timers.shortenLeases(commands.getElectionMs(), commands.getLeaseMs() / 2);
-    }
     tickedMs = commands.getTickMs();
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());

@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Attempt;
 import squall.api.CompleteRequest;
 import squall.api.Job;
-import squall.api.JobState;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
@@ -37,22 +36,6 @@ import squall.core.proto.Verdict;
 
 class LeasesTest {
   private final Shard shard = new Shard();
-
-  @ParameterizedTest
-  @CsvSource({"0, 8000, 22000", "0, 25000, 15000", "20000, 8000, 10000"})
-  void aLongElectionCountsAgainstALeaseButLeavesTimeToRenewIt(
-      int ageMs, int electionMs, int leftMs) {
-    JobId job = shard.submitOne(spec());
-    shard.lease();
-    shard.advance(ageMs);
-
-    shard.apply(Commands.newBuilder().setElectionMs(electionMs));
-
-    shard.advance(leftMs - 1);
-    assertThat(shard.job(job).getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
-    shard.advance(1 + Partition.TICK_MS);
-    assertThat(shard.job(job).getState()).isEqualTo(JobState.JOB_STATE_QUEUED);
-  }
 
   @Test
   void everyReportOfAReplacedHolderIsRefusedAndChangesNothing() {

@@ -109,12 +109,6 @@ public interface Machine {
     long majorityMs();
 
     /**
-     * For how long before its election it had heard no leader, but a majority that could vote.
-     * Every earlier command was proposed before that.
-     */
-    long vacantMs();
-
-    /**
      * Tells the listener, now and on each change, each voter's continuity ID: a random number that
      * is new whenever its replica may have forgotten something, as after a reboot or on an old
      * disk. It is 0 for a voter that has not followed in this term.

@@ -113,11 +113,6 @@ public final class FakePartition {
     }
 
     @Override
-    public long vacantMs() {
-      return 0;
-    }
-
-    @Override
     public void watchContinuity(Consumer<Map<String, Long>> listener) {
       listener.accept(Map.of("only", 1L));
     }

@@ -56,13 +56,6 @@ final class SlowMajorityTest {
     onSlowDisks(seed, 2, 1_500);
   }
 
-  /** About half are late if elections count for nothing. */
-  @Test
-  void mostAreInTimeThoughAnElectionTakesMostOfALease() {
-    assertThat(requeuesOnTwoStarvedServers(2_500).filter(ms -> ms >= PROMISED_MS).count())
-        .isLessThan(18);
-  }
-
   /** See journal/bugs/fleet-12.md. */
   @Test
   @Tag("known-issue")

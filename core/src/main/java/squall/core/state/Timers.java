@@ -44,18 +44,6 @@ public final class Timers {
     note(job);
   }
 
-  /** Brings every lease's deadline forward, though none to less than {@code leftMs} from now. */
-  public void shortenLeases(long byMs, long leftMs) {
-    long earliestMs = now.clockMs + leftMs;
-    started.forEachDueBy(
-        Long.MAX_VALUE,
-        job -> {
-          if (job.isRunning() && job.deadlineMs() > earliestMs) {
-            set(job, Math.max(earliestMs, job.deadlineMs() - byMs));
-          }
-        });
-  }
-
   /** The job whose deadline passed first, if any has. The caller must move it on. */
   public @Nullable Started nextDue() {
     if (now.clockMs > horizonMs) {

@@ -25,7 +25,6 @@ final class Leader implements Applier.Audience {
   private final Runnable changed;
   private final int term;
   private final long firstIndex;
-  private final long vacantMs;
   private final Feeds feeds;
   private final Proposals proposals;
   private final Reads reads;
@@ -38,12 +37,11 @@ final class Leader implements Applier.Audience {
   private boolean closed;
 
   /** {@code changed} follows up a step of consensus, and may close this leader. */
-  Leader(Seat seat, Consensus consensus, Applier applier, long vacantMs, Runnable changed) {
+  Leader(Seat seat, Consensus consensus, Applier applier, Runnable changed) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;
     this.applier = applier;
-    this.vacantMs = vacantMs;
     this.changed = changed;
     term = log.term();
     firstIndex = log.lastIndex();
@@ -243,11 +241,6 @@ final class Leader implements Applier.Audience {
     @Override
     public long majorityMs() {
       return quorum.majorityMs();
-    }
-
-    @Override
-    public long vacantMs() {
-      return vacantMs;
     }
 
     @Override

@@ -48,7 +48,6 @@ final class Participant implements Consensus.Owner {
   private final Consensus consensus;
   private final Follower follower;
   private final Candidacy candidacy;
-  private final Vacancy vacancy;
   private final SnapshotReceiver snapshots;
   private @Nullable Leader leader;
 
@@ -72,7 +71,6 @@ final class Participant implements Consensus.Owner {
     this.consensus = new Consensus(seat.group, seat.site.self, log, seat.loop, this);
     this.follower = new Follower(seat, consensus, applier, this::heardLeader);
     this.candidacy = new Candidacy(seat);
-    this.vacancy = new Vacancy(seat);
     this.snapshots = new SnapshotReceiver(seat, owner);
   }
 
@@ -124,7 +122,6 @@ final class Participant implements Consensus.Owner {
       leader.tick();
     } else {
       countLeadersSilence();
-      vacancy.tick();
     }
   }
 
@@ -225,10 +222,7 @@ final class Participant implements Consensus.Owner {
       stepDown();
     }
     if (leader == null && consensus.leads()) {
-      vacancy.tick();
-      leader =
-          new Leader(seat, consensus, requireNonNull(applier), vacancy.lastedMs(), this::changed);
-      vacancy.filled();
+      leader = new Leader(seat, consensus, requireNonNull(applier), this::changed);
       owner.leadershipChanged();
     }
     long commit = consensus.commit();
@@ -281,7 +275,6 @@ final class Participant implements Consensus.Owner {
   }
 
   private void heardLeader() {
-    vacancy.filled();
     contactAtMs = nowMs();
     changed();
   }

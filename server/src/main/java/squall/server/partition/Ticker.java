@@ -25,14 +25,10 @@ final class Ticker {
   /** The partition is told when this much time has gone uncounted, as jobs ran on meanwhile. */
   private static final int STALL_MS = 1_000;
 
-  /** An election that takes longer is charged to the leases, or orphans could come back late. */
-  private static final int LONG_ELECTION_MS = 3_000;
-
   private final Partition partition;
   private final Leadership leadership;
   private final Loop loop;
   private final String server;
-  private final int leaseMs;
   private final int maxUnansweredMs;
   private long ticks;
   private boolean running;
@@ -50,7 +46,6 @@ final class Ticker {
     this.leadership = leadership;
     this.loop = loop;
     this.server = server;
-    this.leaseMs = leaseMs;
     maxUnansweredMs = leaseMs / PARTS_OF_LEASE;
   }
 
@@ -62,17 +57,7 @@ final class Ticker {
     wake();
     long roomMs = Math.max(0, maxUnansweredMs - inheritedMs);
     countedMs = Math.max(0, leadership.majorityMs() - roomMs);
-    chargeElection();
     tick();
-  }
-
-  /** It follows the first tick into the log, so that holders keep half a lease after both. */
-  private void chargeElection() {
-    if (running && leadership.vacantMs() > LONG_ELECTION_MS) {
-      Commands.Builder charge = Commands.newBuilder().setWallMs(loop.wallMs()).setLeaseMs(leaseMs);
-      charge.setElectionMs((int) Math.min(leaseMs, leadership.vacantMs()));
-      leadership.propose(Entry.encode(charge.build(), List.of()), _ -> {});
-    }
   }
 
   /** Starts ticking if the partition now has something to time. */
