@@ -8,6 +8,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class SeedsTest {
@@ -56,6 +57,14 @@ final class SeedsTest {
 
     assertThat(search.run(1)).isEmpty();
     assertThat(search.tallies()).containsEntry("runs", 1L);
+  }
+
+  /** See journal/bugs/dependants-wait-for-room.md. */
+  @Test
+  @Tag("known-issue")
+  void dependantsStartThoughSettingsTakeMostOfTheMemoryForQueues() {
+    assertThat(Trial.run(71_004_628, null).failure())
+        .hasMessageContaining("Waited in vain for the reports");
   }
 
   @Test
