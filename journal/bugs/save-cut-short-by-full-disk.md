@@ -8,7 +8,7 @@ Found by a tester, a model, who filled the work disk under jobs that save in pla
 
 **Fix.** While the disk is in trouble, only a save that is certainly whole counts: a file that was closed and then renamed, or a complete copy by `mv`. The job's output says so.
 
-At first that meant the 64 MiB by which failures are excused, and a tester lost every save of two bytes with 40 MiB free. It now means under 2 MiB. See `test_a_whole_save_in_place…`.
+At first that meant the 64 MiB by which failures are excused, and a tester lost every save of two bytes with 40 MiB free. It now means under 2 MiB, or read-only, which has no test. See `test_a_whole_save_in_place…`.
 
 **Test.** `faults/test_worker_saves.py`, `test_a_save_that_a_full_disk…`.
 

@@ -81,7 +81,9 @@ final class Health {
 
   /** Only the room that any user may take is sure to leave out what a file system keeps back. */
   boolean mayHaveCutASave() {
-    return isDiskInTrouble() && Disk.of(workDir, false).freeBytes() < 2L * Limits.CHECKPOINT_BYTES;
+    Disk disk = Disk.of(workDir, false);
+    return isDiskInTrouble()
+        && (disk.readOnly() || disk.freeBytes() < 2L * Limits.CHECKPOINT_BYTES);
   }
 
   static boolean saysKilled(String lastWords) {
