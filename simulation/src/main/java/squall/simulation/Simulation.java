@@ -185,7 +185,11 @@ public final class Simulation {
       GetJobsRequest request = fullCall(ids.subList(next, ids.size()));
       List<Job> cancelled = cancelledAmong(request);
       Reply<GetJobsReply> reply = ask((front, caller) -> front.jobs().getJobs(request, caller));
-      if (cancelled.stream().anyMatch(this::hasGainedItsLastWords)) {
+      List<Job> overtaken = cancelled.stream().filter(this::hasGainedItsLastWords).toList();
+      if (!overtaken.isEmpty()) {
+        reply.value().getJobsList().stream()
+            .filter(job -> !overtaken.contains(job))
+            .forEach(job -> withTimeSent.accept(job, reply.sentMs()));
         continue;
       }
       reply.value().getJobsList().forEach(job -> withTimeSent.accept(job, reply.sentMs()));
