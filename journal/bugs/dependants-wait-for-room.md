@@ -7,4 +7,6 @@ Found by seed 71004628 of the simulation. Open, and no fix has been tried. It wa
 **Cause, by reading.** Settings take their memory for good. Once they take over 80% of it, there is never room for all, and a large sweep that waits for room to be released waits for ever.
 That has not been confirmed. Pools were kept out of such seeds in 0.2.0, so it may be as old.
 
+Seed 72002484 also waits in vain for its pipelines. It has not been read.
+
 **Test.** `SeedsTest.dependantsStartThough…` runs that seed, marked as a known issue. A change may move the seed's course, so it should become a scripted case.

@@ -237,6 +237,26 @@ final class MemoryShortageTest {
         .hasMessageContaining("whether each pool was made");
   }
 
+  /** See journal/bugs/settings-pile-up.md. */
+  @Test
+  @Tag("known-issue")
+  void aSettingIsAnsweredOrRefusedBehindManyRepeatsWithNoKey() {
+    SetPoolRequest request = SetPoolRequest.newBuilder().setName("p").setSize(1).build();
+    for (int repeat = 0; repeat < 5_000; repeat++) {
+      var _ = desk.cluster.start(desk.cluster.front(0).fleets()::setPool, request);
+    }
+    desk.cluster.advance(1_000);
+
+    var served =
+        desk.cluster
+            .start(desk.cluster.front(1).fleets()::setPool, request)
+            .handle((_, refusal) -> refusal == null || refusal.toString().contains("EXHAUSTED"));
+    desk.cluster.advance(5_000);
+
+    assertThatThrownBy(() -> assertThat(served.getNow(false)).as("a 200 or a 429").isTrue())
+        .hasMessageContaining("a 200 or a 429");
+  }
+
   private void sizePool(String name) {
     SetPoolRequest request = SetPoolRequest.newBuilder().setName(name).setSize(1).build();
     desk.cluster.call(desk.cluster.front(0).fleets()::setPool, request);
