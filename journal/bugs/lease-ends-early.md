@@ -1,7 +1,12 @@
-# A lease of 30 s ran out after 27.9 s
+# Full disks took up to a third off a lease
 
-Found by seed 71006624 of the simulation, whose check allows 2 s. Open: the cause is not known, nor whether the product or the check is wrong. It was not shown on real processes.
+Found by seed 71006624 of the simulation, where a lease of 30 s ran out after 27.9 s.
 
-It fails alike with and without the undone fix of [fleet-12](fleet-12.md).
+**Cause.** The lease clock ran while a leader heard a majority's pulses. Servers with full disks still send pulses, though they commit nothing, so ticks piled up in the log, to their bound of a third of a lease.
+With two of three disks full for 20 s, a lease lasted 22.5 s outside the outage. The manual says that an outage counts for under a second.
 
-**Test.** `SeedsTest.aLeaseLastsItsTime` runs that seed, marked as a known issue.
+**Fix.** A pulse says whether the last write to its server's log failed, and such a voter does not count toward the clock's majority. The pulse's `disk_full` would not do: it is also set while a nearly full disk still commits, and the clock would then stand still for good.
+
+**Test.** `DisksTest.theLeaseClockCountsUnderASecond…` failed in its three cases with two full disks. `itKeepsTimeBesideOneFullDisk` guards the other side. They replace the test that ran the seed, which passes.
+
+**Cost.** A field in the pulse, under peer protocol 5. Orphans come back later by as long as a majority's disks were full, as after any outage. Disks that are slow or hung still cost a lease up to a third, as the manual says.

@@ -103,8 +103,9 @@ public interface Machine {
     long term();
 
     /**
-     * For how long since its election the leader has run, and heard from a majority that follows
-     * it, however slowly they commit. Each silence, or pause of its own, adds under a second.
+     * For how long since its election the leader has run, and heard from a majority that follows it
+     * and can write, however slowly they commit. Each silence, or pause of its own, adds under a
+     * second.
      */
     long majorityMs();
 

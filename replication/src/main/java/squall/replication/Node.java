@@ -391,6 +391,7 @@ public final class Node implements Cluster {
           .setMoved(marks.moved())
           // An idle server has no write to fail.
           .setDiskFull(diskFull() || freeDiskBytes() < config.tuning().saveBytes())
+          .setLogFailing(site.logFailing())
           .setDiskFault(diskFault().orElse(""))
           .setBelowReserve(freeDiskBytes() < reserveBytes)
           .setFreeDiskBytes(freeDiskBytes());

@@ -67,13 +67,6 @@ final class SeedsTest {
         .hasMessageContaining("Waited in vain for the reports");
   }
 
-  /** See journal/bugs/lease-ends-early.md. */
-  @Test
-  @Tag("known-issue")
-  void aLeaseLastsItsTime() {
-    assertThat(Trial.run(71_006_624, null).failure()).hasMessageContaining("ran out after");
-  }
-
   @Test
   void aSearchRunsOnlyTheSeedsWhosePlanMatches() throws InterruptedException {
     PrintStream report = new PrintStream(OutputStream.nullOutputStream());

@@ -84,8 +84,15 @@ final class Quorum {
     return !following.contains(voter) && seat.site.roster.apartMs(voter) < STALL_MS;
   }
 
+  /** Voters that cannot write are as good as away: no renewal could be committed with them. */
   private boolean hearsMajority() {
-    return feeds.majority(1, feed -> followsNow(feed.server()) ? 1 : 0) == 1;
+    long own = seat.site.logFailing() ? 0 : 1;
+    return feeds.majority(own, feed -> followsNow(feed.server()) && writes(feed.server()) ? 1 : 0)
+        == 1;
+  }
+
+  private boolean writes(String voter) {
+    return !seat.site.roster.pulse(voter).getLogFailing();
   }
 
   private boolean followsNow(String voter) {

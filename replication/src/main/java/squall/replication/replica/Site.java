@@ -81,6 +81,10 @@ public final class Site {
     this.replay = new ReplayBudget(store, roster.directory().getPartitions() + 1);
   }
 
+  public boolean logFailing() {
+    return log.failing();
+  }
+
   public boolean diskFull() {
     return log.failing() || store.full();
   }
