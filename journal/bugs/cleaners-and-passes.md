@@ -1,6 +1,6 @@
-# Three ways in which a cleaner made a failing suite pass
+# Ways in which a cleaner made a failing suite pass
 
-Found by a tester, a model, who tried the fixes of worker-3. The first two were in 0.2.0 too. Two ways are still open.
+Found by a tester, a model, who tried the fixes of worker-3. The first two were in 0.2.0 too.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -15,7 +15,21 @@ without its shipped tests; such a save now hands the job back, as after the loss
 
 **Cost.** A job that a cleaner did no harm runs again too, up to five times on a lone machine.
 
-**Open.** A cleaner that goes by age is missed if it takes files while the script that unpacks them still runs, be it the setup's or the job's own. Nobody knows yet which files there should be.
-A very old seal would show that such a cleaner came, but not that it took anything. Beside one that runs more often than a sound job is long, that job could never pass.
-For the same reason, a job that loses files which it made itself keeps its saves, and its fifth pass counts.
-`aCleanerThatGoesByAgeIsMissedWhileASetupScriptRuns` shows the missed cleaner, and `aSaveThatFollowsTheLossOfAJobsOwnFilesIsKept` the kept save.
+## Files that a script makes as it runs
+
+Two more ways stayed open for a release. A cleaner that goes by age was missed while the script that unpacked the files still ran. And a job that lost files of its own making kept its saves,
+so its next attempt resumed at "all done". The cause of both: nobody knew yet which files there should be, and the kernel does not say who removed one.
+
+**Fix.** `Baits` keeps two empty files beside each running script's folder. One is dated like the oldest file that a periodic look has seen in it, so its loss means a real one. The other is dated 1970, and covers
+the time between two looks: its loss counts if a folder changed at about that time. After either, saves are dropped, the job is handed back, and no pass counts, not even the fifth.
+
+**What failed.** The 1970 file alone shows that a cleaner came, but not that it took anything. Beside one that runs more often than a sound job is long, that job could never pass.
+So a job gets that bait only until it has been handed back for a cleaner. From then on its folder is looked at every 20 ms.
+
+**Tests.** `OwnFilesTest`, and `TroubleTest.aSetupIsNotWholeIfACleanerThatGoesByAge…`.
+
+**Cost.** One more empty file for each job, and from half a second on a second one and a walk of its folder, at most every 4 s and for 1% of a thread. A job whose folders change as a harmless cleaner passes runs
+once more, from its last save. One that really loses a file at five attempts now fails, even if it no longer needed that file.
+
+**Open.** In a job that was already handed back for a cleaner, files that are made and taken between two looks are missed: 20 ms, or ten times what a look takes. All that they leave is a changed folder, as
+does a sound job that makes and removes a scratch file, so closing the gap would fail that job for good. `OwnFilesTest.aSecondLossIsMissed…` shows it, by holding the worker up.

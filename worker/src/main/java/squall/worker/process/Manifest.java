@@ -10,7 +10,6 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +32,6 @@ final class Manifest {
 
   private final List<Folder> folders = new ArrayList<>();
 
-  private @Nullable FileTime oldest;
-
   private Manifest() {}
 
   /** Leaves out the folders that it may not or cannot list, and other file systems. */
@@ -55,27 +52,11 @@ final class Manifest {
           }
 
           @Override
-          public FileVisitResult visitFile(Path path, BasicFileAttributes facts) {
-            FileTime written = facts.lastModifiedTime();
-            if (manifest.oldest == null || written.compareTo(manifest.oldest) < 0) {
-              manifest.oldest = written;
-            }
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
           public FileVisitResult visitFileFailed(Path path, IOException e) {
             return FileVisitResult.CONTINUE;
           }
         });
     return manifest;
-  }
-
-  /** Makes a file as old as the tree's oldest, so that a cleaner that goes by age takes it too. */
-  void date(Path file) throws IOException {
-    if (oldest != null) {
-      Files.setLastModifiedTime(file, oldest);
-    }
   }
 
   synchronized boolean isWhole() {

@@ -49,8 +49,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private static final String SETUP_LOST =
       "the job's setup folder, or part of it, was removed while it ran";
 
-  private static final String CLEANED =
-      "files in the worker's folder were removed while the job ran";
+  private static final String CLEANED = Baits.REMOVED + " while the job ran";
 
   private static final int MOST_SHARED_LOSSES = 3;
 
@@ -329,6 +328,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private final Health.Before before = machine.health().before(lease.getJobId());
     private @Nullable Trouble trouble;
     private long cleaningsBefore;
+    private @Nullable Baits baits;
 
     /** The start has come to the paths that the job chose. */
     private volatile boolean pastWorkersFiles;
@@ -351,6 +351,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         machine.workspace().restore();
         cleaningsBefore = machine.workspace().cleanings();
         folder.create(lease, files, output, settings.user());
+        baits =
+            new Baits(
+                folder.work(), folder.root(), Baits.hasMetACleaner(lease), machine.supervisor());
         checkpoint = new CheckpointFile(folder.checkpoint(), machine, output, this::onSave);
         spawning = true;
         starting =
@@ -438,7 +441,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
      * back. Checks end in the order of asking.
      */
     private void ifFilesAreWhole(Runnable passOn) {
-      if (lostShippedFiles()) {
+      if (lostFiles()) {
         dropSave();
         return;
       }
@@ -526,7 +529,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
       trouble = decided ? troubleBehind(verdict, lostSetup) : null;
       if (droppedASave && !decided) {
-        trouble = new Trouble(lostShippedFiles() ? CLEANED : SETUP_LOST, true, true);
+        trouble = new Trouble(lostFiles() ? CLEANED : SETUP_LOST, true, true);
       }
       if (decided && !verdict.succeeded()) {
         CheckpointFile.explainFailedRename(folder.checkpoint(), output);
@@ -569,15 +572,16 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
       Trouble shortage =
           verdict.succeeded() ? null : machine.health().explain(verdict, output.tail(), before);
-      if (shortage == null && wasCleaned()) {
-        return new Trouble(CLEANED, true, lostShippedFiles());
+      if (shortage == null && (wasCleaned() || lostFiles())) {
+        return new Trouble(CLEANED, true, lostFiles());
       }
       return shortage;
     }
 
     /** A job may remove them itself, so a cleaner must have shown too. */
-    private boolean lostShippedFiles() {
-      return wasCleaned() && !ShippedFiles.areAllIn(files, folder.work());
+    private boolean lostFiles() {
+      return (baits != null && baits.areTaken())
+          || (wasCleaned() && !ShippedFiles.areAllIn(files, folder.work()));
     }
 
     private boolean wasCleaned() {
@@ -685,6 +689,9 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     private void tidy(ProcessTree.Result verdict) {
+      if (baits != null) {
+        baits.remove();
+      }
       tidy(verdict, RESULT_PATIENCE_MS);
     }
 

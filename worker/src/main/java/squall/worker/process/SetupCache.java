@@ -67,7 +67,7 @@ final class SetupCache {
     String key = alone ? lease.getJobId() + " " + lease.getEpoch() : lease.getSetupKey();
     Setup setup = byKey.get(key);
     if (setup == null) {
-      Setup fresh = new Setup(key, lease.getSpec(), files, alone);
+      Setup fresh = new Setup(key, lease, files, alone);
       byKey.put(fresh.key, fresh);
       fresh.start();
       setup = fresh;
@@ -112,6 +112,7 @@ final class SetupCache {
     private final String key;
     private final JobSpec spec;
     private final boolean alone;
+    private final boolean metACleaner;
     private final Path folder = workspace.newPath("setup");
 
     /** A file that shows by its absence that a cleaner has been at the folder. */
@@ -123,6 +124,9 @@ final class SetupCache {
     private @Nullable ProcessTree script;
     private volatile Supervisor.@Nullable Start start;
     private @Nullable Manifest manifest;
+
+    /** They guard the folder until it has a manifest. */
+    private @Nullable Baits baits;
 
     /** Those who wait for a check of the folder that has not begun. */
     private List<Consumer<Boolean>> askers = new ArrayList<>();
@@ -137,10 +141,11 @@ final class SetupCache {
     private boolean ready;
     private long bytes;
 
-    private Setup(String key, JobSpec spec, Files files, boolean alone) {
+    private Setup(String key, Lease lease, Files files, boolean alone) {
       this.key = key;
       this.alone = alone;
-      this.spec = spec;
+      spec = lease.getSpec();
+      metACleaner = Baits.hasMetACleaner(lease);
       this.files = files;
       output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
     }
@@ -259,6 +264,7 @@ final class SetupCache {
         seal.toFile().createNewFile();
         ShippedFiles.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
+        baits = new Baits(folder, folder, metACleaner, supervisor);
         start =
             supervisor.start(
                 () -> confinement.apply(command, List.of(folder)),
@@ -312,11 +318,9 @@ final class SetupCache {
     private Optional<Manifest> record() {
       try {
         Manifest made = Manifest.of(folder);
-        if (!seal.toFile().exists()) {
-          output.note("files in the worker's folder were removed while the setup script ran.");
-          return Optional.empty();
+        if (seal.toFile().exists()) {
+          Ages.of(folder).date(seal);
         }
-        made.date(seal);
         return Optional.of(made);
       } catch (IOException e) {
         output.note("the setup folder could not be kept: " + e.getMessage() + ".");
@@ -329,6 +333,12 @@ final class SetupCache {
         fail();
         return;
       }
+      if (!seal.toFile().exists() || requireNonNull(baits).areTaken()) {
+        output.note(Baits.REMOVED + " while the setup script ran.");
+        fail();
+        return;
+      }
+      removeBaits();
       if (swept) {
         output.note("the setup script may have been cut short: TERM went to all processes.");
         giveUp();
@@ -342,7 +352,14 @@ final class SetupCache {
       evict();
     }
 
+    private void removeBaits() {
+      if (baits != null) {
+        baits.remove();
+      }
+    }
+
     private void fail() {
+      removeBaits();
       succeeded = false;
       List<Setup> unused = unused();
       long unusedBytes = unused.stream().mapToLong(setup -> setup.bytes).sum();

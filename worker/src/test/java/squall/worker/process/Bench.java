@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Lease;
 import squall.worker.Ending;
@@ -92,6 +93,28 @@ abstract class Bench {
 
   static void eventually(Callable<Boolean> condition) {
     await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30)).until(condition);
+  }
+
+  /** Runs a script in the test's folder, as no job, and returns whether it succeeded. */
+  boolean outside(String script) throws IOException, InterruptedException {
+    return new ProcessBuilder("sh", "-c", script).directory(dir.toFile()).start().waitFor() == 0;
+  }
+
+  /** Does something while the runner hears of nothing. */
+  void withRunnerHeld(Executable action) throws Throwable {
+    var held = new CompletableFuture<Boolean>();
+    var resumed = new CompletableFuture<Boolean>();
+    runner.onJobsThread(
+        () -> {
+          held.complete(true);
+          resumed.join();
+        });
+    try {
+      held.get(30, TimeUnit.SECONDS);
+      action.execute();
+    } finally {
+      resumed.complete(true);
+    }
   }
 
   String read(String name) throws IOException {

@@ -345,7 +345,7 @@ class CheckpointFileTest extends Bench {
   private Job behindWrapper(String command, String preamble, String saving) throws Exception {
     Files.writeString(
         dir.resolve("program"),
-        SAVE + "trap 'sleep 0.7; " + saving + "; exit' USR1; sleep 60 & echo ready; wait");
+        SAVE + "sleep 60 & trap 'sleep 0.7; " + saving + "; exit' USR1; echo ready; wait");
     Files.writeString(dir.resolve("wrapper"), preamble + "\nsh $DIR/program\necho finished\n");
     Job job =
         start(script("exec " + command).setSpec(JobSpec.newBuilder().setCheckpointSignal("USR1")))

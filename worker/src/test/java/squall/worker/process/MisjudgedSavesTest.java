@@ -50,7 +50,7 @@ class MisjudgedSavesTest extends Bench {
 
   /** See journal/bugs/whole-save-dropped-at-shutdown.md. */
   @Test
-  void aFirstSaveThatIsRenamedBeforeItsCloseIsDroppedAtATermToAll() throws Exception {
+  void aFirstSaveThatIsRenamedBeforeItsCloseIsDroppedAtATermToAll() throws Throwable {
     var heard = new CompletableFuture<Boolean>();
     runner.onJobsSignalled(() -> heard.complete(true));
     String save = "exec 3> new; printf whole >&3; mv new $SQUALL_CHECKPOINT; exec 3>&-; ";
@@ -59,21 +59,12 @@ class MisjudgedSavesTest extends Bench {
             .saying("ready");
 
     // The runner is held up, so it hears of the save and of the TERM at once.
-    var held = new CompletableFuture<Boolean>();
-    var resumed = new CompletableFuture<Boolean>();
-    runner.onJobsThread(
+    withRunnerHeld(
         () -> {
-          held.complete(true);
-          resumed.join();
+          signalWatchdogUntilItReports();
+          Files.createFile(dir.resolve("go"));
+          eventually(() -> Files.exists(dir.resolve("saved")));
         });
-    try {
-      held.get(30, TimeUnit.SECONDS);
-      signalWatchdogUntilItReports();
-      Files.createFile(dir.resolve("go"));
-      eventually(() -> Files.exists(dir.resolve("saved")));
-    } finally {
-      resumed.complete(true);
-    }
     heard.get(30, TimeUnit.SECONDS);
     Files.createFile(dir.resolve("end"));
 

@@ -2,7 +2,6 @@ package squall.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
@@ -12,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,10 +74,8 @@ class TroubleTest extends Bench {
     assertThat(job.end().output()).contains("were removed while the setup script ran");
   }
 
-  /** See journal/bugs/cleaners-and-passes.md. */
   @Test
-  @Tag("known-issue")
-  void aCleanerThatGoesByAgeIsMissedWhileASetupScriptRuns() throws Exception {
+  void aSetupIsNotWholeIfACleanerThatGoesByAgeCameWhileItsScriptRan() throws Exception {
     Lease.Builder lease = script("true").setSetupKey("k");
     lease
         .getSpecBuilder()
@@ -90,10 +86,7 @@ class TroubleTest extends Bench {
     outside(
         "until [ -e unpacked ]; do sleep 0.02; done; find work -type f -mtime +7 -delete; touch"
             + " go");
-    Outcome outcome = job.end().outcome();
-    assertThatThrownBy(
-            () -> assertThat(outcome).as("the outcome").isEqualTo(Outcome.OUTCOME_SETUP_FAILED))
-        .hasMessageContaining("the outcome");
+    assertThat(job.end().outcome()).isEqualTo(Outcome.OUTCOME_SETUP_FAILED);
   }
 
   @Test
@@ -126,22 +119,6 @@ class TroubleTest extends Bench {
     outside("find work -type f -delete; touch go");
     assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
     assertThat(job.saves).isEmpty();
-  }
-
-  /** See journal/bugs/cleaners-and-passes.md. */
-  @Test
-  @Tag("known-issue")
-  void aSaveThatFollowsTheLossOfAJobsOwnFilesIsKept() throws Exception {
-    Job job =
-        start(
-                script(
-                    "touch test; echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; [ -e test ]"
-                        + " || echo no tests; echo done > n; mv n $SQUALL_CHECKPOINT"))
-            .saying("ready");
-    outside("find work -type f -delete; touch go");
-    assertThat(job.end().output()).contains("no tests");
-    assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
-        .hasMessageContaining("the saves");
   }
 
   @Test
@@ -298,9 +275,5 @@ class TroubleTest extends Bench {
     assertThat(ending.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
     assertThat(ending.trouble()).isNull();
     assertThat(ending.output()).contains("cannot run");
-  }
-
-  private void outside(String script) throws Exception {
-    new ProcessBuilder("sh", "-c", script).directory(dir.toFile()).start().waitFor();
   }
 }

@@ -1,0 +1,113 @@
+package squall.worker.process;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.common.collect.Comparators;
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times in a tree of folders, without those on other file systems.
+ *
+ * @param written the earliest of its files, or {@link #NEVER} if it has none
+ * @param read the same
+ * @param namesChanged when one of its folders last changed, or NEVER if not all were looked at
+ */
+record Ages(FileTime written, FileTime read, FileTime namesChanged) {
+  private static final FileTime NEVER = FileTime.from(Instant.MAX);
+
+  static final Ages NO_FILES = new Ages(NEVER, NEVER, FileTime.fromMillis(0));
+
+  /** Each level takes a descriptor. */
+  private static final int DEEPEST = 64;
+
+  static Ages of(Path root) {
+    return of(root, Long.MAX_VALUE);
+  }
+
+  static Ages of(Path root, long mostNames) {
+    try {
+      Walk walk = new Walk(Files.getAttribute(root, "unix:dev"), mostNames);
+      Files.walkFileTree(root, Set.of(), DEEPEST, walk);
+      return walk.ages;
+    } catch (IOException _) {
+      return Walk.UNFINISHED;
+    }
+  }
+
+  Ages with(Ages other) {
+    return new Ages(
+        Comparators.min(written, other.written),
+        Comparators.min(read, other.read),
+        Comparators.max(namesChanged, other.namesChanged));
+  }
+
+  boolean hasFiles() {
+    return !written.equals(NEVER);
+  }
+
+  boolean hasOlderFileThan(Ages other) {
+    return written.compareTo(other.written) < 0 || read.compareTo(other.read) < 0;
+  }
+
+  /** Makes a file as old as the tree's oldest, so that a cleaner that goes by age takes it too. */
+  void date(Path file) throws IOException {
+    if (hasFiles()) {
+      Files.getFileAttributeView(file, BasicFileAttributeView.class).setTimes(written, read, null);
+    }
+  }
+
+  private static final class Walk extends SimpleFileVisitor<Path> {
+    static final Ages UNFINISHED = new Ages(NEVER, NEVER, NEVER);
+
+    private final Object device;
+    private long namesLeft;
+    private Ages ages = NO_FILES;
+
+    Walk(Object device, long mostNames) {
+      this.device = device;
+      namesLeft = mostNames;
+    }
+
+    @Override
+    public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes facts) {
+      try {
+        return device.equals(Files.getAttribute(path, "unix:dev", NOFOLLOW_LINKS))
+            ? add(new Ages(NEVER, NEVER, (FileTime) Files.getAttribute(path, "unix:ctime")))
+            : FileVisitResult.SKIP_SUBTREE;
+      } catch (IOException _) {
+        return FileVisitResult.SKIP_SUBTREE;
+      }
+    }
+
+    @Override
+    public FileVisitResult visitFile(Path path, BasicFileAttributes facts) {
+      Ages file = new Ages(facts.lastModifiedTime(), facts.lastAccessTime(), NO_FILES.namesChanged);
+      return add(facts.isRegularFile() ? file : NO_FILES);
+    }
+
+    @Override
+    public FileVisitResult visitFileFailed(Path path, IOException e) {
+      return FileVisitResult.CONTINUE;
+    }
+
+    @Override
+    public FileVisitResult postVisitDirectory(Path path, @Nullable IOException e) {
+      return FileVisitResult.CONTINUE;
+    }
+
+    private FileVisitResult add(Ages one) {
+      ages = ages.with(--namesLeft < 0 ? UNFINISHED : one);
+      return namesLeft < 0 ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
+    }
+  }
+}
