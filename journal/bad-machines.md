@@ -35,7 +35,7 @@ verdict occupies no slot.
 `BadMachineTest` runs the real worker on simulated time. The first version failed two of its seven black-hole cases.
 
 - Two broken machines among 40, with jobs of 60 s: between them they used up a job's five doubts before any healthy slot
-  came free. The bound is now five for each machine and 15 in all.
+  came free. The bound is now five for each machine and 15 in all, once a second machine has seen the job fail.
 - One among three, with 30 jobs of 200 ms: the healthy machines had finished before the broken one asked, so nobody was
   busy. That added the look at neighbouring indexes.
 
@@ -43,4 +43,4 @@ verdict occupies no slot.
 
 An all-failing sweep of 400 jobs a machine runs under 20% extra, and one of up to about 20 a machine runs exactly once.
 The slow case is a machine with no recent success that gets four or more truly failing jobs while all others are full:
-their verdicts wait for a free slot elsewhere, for at most about six minutes.
+their verdicts wait for a free slot elsewhere, or for a success here, however long that takes ([leases-5](bugs/leases-5.md)).

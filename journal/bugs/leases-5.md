@@ -1,15 +1,20 @@
-# A failing sweep gets few verdicts while the other machines are full
+# A failing sweep gets no verdicts while the other machines are full
 
-Found by the models that searched 0.2.0 for bugs. Open: a fix was built, and undone.
+Found by the models that searched 0.2.0 for bugs. Open, since every fix fails sound jobs.
 
-**How it shows.** 200 runs of `false` on one free machine, beside one that is full of long work: 42 have verdicts after 14 minutes, and jobs behind them wait.
+**How it shows.** 200 runs of `false` on one free machine, beside one that is full of long work: none has a verdict until that one has room. The jobs behind them are reached at 24 in about 25 minutes.
 
-**Cause.** `Judge` doubts each new group of 24 afresh, with pauses of up to five minutes.
+**Cause.** `Judge` wants a second opinion, and the only machine that could give it has no room.
 
-**What failed.** After three pauses with no second opinion, and with no job of the sweep seen to get on anywhere, the worker reported 240 failures on its own word, and twice as many in each further round.
-That ended the wait. But a broken machine that alone has room gives exactly the same evidence, and it then failed 240 sound jobs after 21 s, where it had failed 24 in six minutes. A tester saw it do so even while the sweep ran well elsewhere, since its sample missed those jobs. False verdicts are worse than late ones.
+**Why it cannot be mended.** A machine that lacks a library which only this sweep needs sees exactly what a sound one sees of a failing sweep: the same exit codes, times and fleet.
+Any rule that reports the one reports the other. So one of the two must suffer, and a late verdict is the lesser harm ([sound jobs failed](broken-machine-fails-sound-jobs.md)).
 
-**What is left to try.** A job of another sweep that passes here tells the two apart, and would not wait behind this one. For that the worker must be able to refuse one sweep and take others, which the `Work` stream cannot say.
+| Way out | Why not |
+|---|---|
+| Report on its own word after three pauses | Built, and undone: a broken machine failed 240 sound jobs after 21 s |
+| Report each 24 after five pauses | Released, and a broken machine failed 24 sound jobs in six minutes |
+| Refuse that sweep, and trust the machine once another passes | That clears a full disk, but not a missing library, and would then fail the whole sweep. A success releases only the verdicts that are held |
+| Run `true` as a control | The same |
+| Run one job on the full machine | It would take slots, memory or devices that a running job was promised |
 
-**Tests.** `faults/test_worker_blame.py` shows the bug. `BadMachineTest.aMachineThatBreaksAsASweepBegins…` fails with the fix that was undone.
-`aBrokenMachineThatAloneHasRoomForTenMinutesFailsSoundJobs` shows the false failures that remain once the pauses are over.
+**Tests.** `faults/test_worker_blame.py` shows the wait. `BadMachineTest.aFailingSweepGetsItsVerdictsOnce…`, `failuresThatWaitFor…` and `failuresThatNoOtherMachine…` show the three ways in which it ends.

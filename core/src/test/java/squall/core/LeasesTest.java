@@ -97,6 +97,27 @@ class LeasesTest {
     assertThat(shard.lease().hasProvisional()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aProvisionalPassThatAnotherHolderRecordsIsFlakyOnlyAfterAFailureInDoubt(boolean doubted) {
+    JobId job = shard.submitOne(spec());
+    Outcome first = doubted ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
+    Verdict.Builder handBack = Verdict.newBuilder().setOutcome(first).setExitCode(doubted ? 1 : 0);
+    shard.apply(
+        Commands.newBuilder()
+            .addFinishes(shard.finish(shard.lease(), handBack).setExited(doubted)));
+    Verdict.Builder pass = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
+    shard.apply(
+        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), pass).setProvisional(true)));
+    shard.letLeasesLapse();
+    Lease next = shard.lease();
+    assertThat(next.hasProvisional()).isTrue();
+    shard.complete(next, next.getProvisional().getExitCode(), "");
+
+    assertThat(shard.job(job).getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_SUCCEEDED);
+    assertThat(shard.job(job).getFlaky()).isEqualTo(doubted);
+  }
+
   private Ruling failProvisionally(Lease lease) {
     Verdict.Builder failure =
         Verdict.newBuilder()

@@ -30,6 +30,7 @@ final class Claim {
 
   final LeaseRef ref;
   final String queue;
+  final String family;
   final int slots;
   final int memoryMib;
   final Map<String, Integer> use;
@@ -131,6 +132,7 @@ final class Claim {
     suspect = lease.getLosses() >= Limits.LOSSES_TO_SUSPECT;
     sequence = lease.getCheckpoint().getSequence();
     queue = lease.getSpec().getQueue();
+    family = Failure.Background.family(lease);
     saveTimeMs = Limits.saveTimeMs(lease.getSpec());
     hasFinally = !lease.getSpec().getFinallyScript().isEmpty();
     skipOn = List.copyOf(lease.getSpec().getSkipOnList());

@@ -79,7 +79,7 @@ final class Claims {
             witness,
             observer,
             room::busySlots,
-            this::isTidyingAQuickFailure,
+            test -> byJob.values().stream().anyMatch(it -> it.run != null && test.test(it)),
             this::report,
             (claim, ending) -> outbox.postProvisional(claim, ending, () -> {}),
             onChange);
@@ -124,17 +124,6 @@ final class Claims {
     return running > 0;
   }
 
-  private boolean isTidyingAQuickFailure() {
-    long nowMs = scheduler.nowMs();
-    return byJob.values().stream()
-        .anyMatch(
-            it ->
-                it.run != null
-                    && it.verdict != null
-                    && !it.verdict.succeeded()
-                    && it.ranMs(nowMs) < Judge.QUICK_MS);
-  }
-
   /**
    * Takes a lease.
    *
@@ -162,7 +151,11 @@ final class Claims {
       replace(old, claim);
     }
     String accusation = losses.accusation(lease) + claim.signals.accusation();
-    if (lease.hasProvisional()) {
+    Ending unrecorded = lease.hasProvisional() ? null : judge.doubts.takeUnrecorded(lease);
+    if (unrecorded != null) {
+      finish(
+          claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, unrecorded.output(), unrecorded));
+    } else if (lease.hasProvisional()) {
       finish(claim, claim.completion(lease.getProvisional()));
     } else if (leaving) {
       release(claim, UNUSED);

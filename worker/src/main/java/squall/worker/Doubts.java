@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.LeaseRef;
+import squall.api.Outcome;
 
 /**
  * The failures that this machine has handed back in doubt of itself. If such a job comes back and
@@ -33,7 +35,7 @@ final class Doubts {
   }
 
   /** Of the last failure it keeps as much as the job's history does. */
-  private record Doubt(Ending last, Spell spell) {}
+  private record Doubt(Ending last, Spell spell, int times, int epoch) {}
 
   /** The time between two successes. */
   private static final class Spell {
@@ -44,14 +46,26 @@ final class Doubts {
   private final SequencedMap<String, Doubt> byJob = new LinkedHashMap<>();
   private Spell spell = new Spell();
 
-  void add(String jobId, Ending failure) {
-    String output = Texts.detail(failure.output()) + NOTE;
-    Ending brief = Ending.of(failure.outcome(), failure.exitCode(), output);
-    Doubt before = byJob.putLast(jobId, new Doubt(brief, spell));
+  void add(LeaseRef lease, Ending failure) {
+    String jobId = lease.getJobId();
+    Ending brief = Ending.of(failure.outcome(), failure.exitCode(), Texts.detail(failure.output()));
+    Doubt before =
+        byJob.putLast(jobId, new Doubt(brief, spell, timesOf(jobId) + 1, lease.getEpoch()));
     spell.lasting |= before != null && before.spell().equals(spell);
     if (byJob.size() > REMEMBERED) {
       byJob.pollFirstEntry();
     }
+  }
+
+  /** Whether no other worker has doubted that job. Workers may share a name, so this one counts. */
+  boolean areAllOurs(Failure failure) {
+    Failure.Background job = failure.background();
+    return job.doubts() == job.ourDoubts() && job.doubts() <= timesOf(failure.claim().jobId());
+  }
+
+  private int timesOf(String jobId) {
+    Doubt doubt = byJob.get(jobId);
+    return doubt == null ? 0 : doubt.times();
   }
 
   void onSuccess() {
@@ -63,6 +77,20 @@ final class Doubts {
     byJob.clear();
   }
 
+  /** A failure whose lease was lost before it could be handed back. This one must carry it. */
+  @Nullable Ending takeUnrecorded(Lease lease) {
+    Doubt here = byJob.get(lease.getJobId());
+    if (here == null
+        || lease.getAttemptsList().stream()
+            .noneMatch(
+                it -> it.getEpoch() == here.epoch() && it.getOutcome() == Outcome.OUTCOME_LOST)) {
+      return null;
+    }
+    byJob.put(
+        lease.getJobId(), new Doubt(here.last(), here.spell(), here.times(), lease.getEpoch()));
+    return here.last();
+  }
+
   @Nullable Charge chargeFor(Lease lease) {
     Doubt here = byJob.get(lease.getJobId());
     if (here == null) {
@@ -71,7 +99,9 @@ final class Doubts {
     JobSpec spec = lease.getSpec();
     long used = lease.getAttemptsList().stream().filter(it -> usedARetry(it, spec)).count();
     boolean stands = used < spec.getRetries() || here.spell().lasting;
-    return new Charge(here.last(), stands, List.copyOf(spec.getSkipOnList()));
+    Ending last = here.last();
+    Ending noted = Ending.of(last.outcome(), last.exitCode(), last.output() + NOTE);
+    return new Charge(noted, stands, List.copyOf(spec.getSkipOnList()));
   }
 
   private static boolean usedARetry(Attempt attempt, JobSpec spec) {

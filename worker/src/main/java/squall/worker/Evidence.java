@@ -2,19 +2,30 @@ package squall.worker;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import squall.api.Job;
+import squall.api.JobSpec;
 import squall.api.JobState;
+import squall.api.Limits;
 
 /**
  * What the rest of the fleet says about a run of failures on this machine.
  *
  * @param others there are other machines
+ * @param mayMissOthers the servers have not said whether there are, or whether one is fit
+ * @param anotherFits one of them could run the job that was asked about
  * @param othersBusy they are running jobs, which machines that hold verdicts back are not
  * @param neighbours the jobs next to the failed ones in their sweeps
  */
-record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
+record Evidence(
+    boolean others,
+    boolean mayMissOthers,
+    boolean anotherFits,
+    boolean othersBusy,
+    Tally neighbours) {
   private static final int REACH = 4;
 
   /** Some jobs, counted by state. */
@@ -49,22 +60,42 @@ record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
     }
   }
 
+  /** Asks about machines that are fit for {@code needs} only if that is given. */
   static void gather(
-      Witness witness, List<Failure> failures, int ourSlots, Consumer<Evidence> then) {
+      Witness witness,
+      List<Failure> failures,
+      @Nullable JobSpec needs,
+      int ourSlots,
+      Consumer<Evidence> then) {
     List<String> ids = neighboursOf(failures);
-    witness.fleet(
-        fleet -> {
-          Consumer<List<Job>> conclude =
-              jobs ->
-                  then.accept(
-                      new Evidence(
-                          fleet.machines() > 1, fleet.busySlots() > ourSlots, Tally.of(jobs)));
-          if (ids.isEmpty()) {
-            conclude.accept(List.of());
-          } else {
-            witness.jobs(ids, conclude);
-          }
-        });
+    Consumer<OptionalInt> withFitting =
+        fitting ->
+            witness.fleet(
+                fleet -> {
+                  Consumer<List<Job>> conclude =
+                      jobs -> then.accept(of(fleet, fitting, ourSlots, jobs));
+                  if (ids.isEmpty()) {
+                    conclude.accept(List.of());
+                  } else {
+                    witness.jobs(ids, conclude);
+                  }
+                });
+    if (needs == null) {
+      withFitting.accept(OptionalInt.of(0));
+    } else {
+      witness.fitting(needs, withFitting);
+    }
+  }
+
+  private static Evidence of(
+      Witness.Census fleet, OptionalInt fitting, int ourSlots, List<Job> neighbours) {
+    boolean others = fleet.machines() > 1;
+    return new Evidence(
+        others,
+        others ? fitting.isEmpty() : !fleet.whole(),
+        fitting.orElse(0) > 1,
+        fleet.busySlots() > ourSlots,
+        Tally.of(neighbours));
   }
 
   /** Whether jobs like ours get on well elsewhere. */
@@ -85,6 +116,6 @@ record Evidence(boolean others, boolean othersBusy, Tally neighbours) {
       }
     }
     failures.forEach(failure -> ids.remove(failure.claim().jobId()));
-    return List.copyOf(ids);
+    return ids.stream().limit(Limits.ITEMS_IN_CALL).toList();
   }
 }

@@ -3,6 +3,7 @@ package squall.worker;
 import java.util.ArrayList;
 import java.util.List;
 import squall.api.Attempt;
+import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
 
@@ -17,6 +18,7 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
    * What a lease says that bears on who is to blame if its job fails.
    *
    * @param family the sweep, or for a lone job its program: jobs that tend to fail alike
+   * @param needs what it asks of a machine
    * @param doubts how often machines that doubted themselves have handed it back
    * @param ourDoubts how often that was this machine
    * @param troubles how many of the doubts came of trouble that a machine could see
@@ -25,6 +27,7 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
    */
   record Background(
       String family,
+      JobSpec needs,
       int doubts,
       int ourDoubts,
       int troubles,
@@ -41,6 +44,7 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
       expected.addAll(lease.getSpec().getSkipOnList());
       return new Background(
           family(lease),
+          needs(lease.getSpec()),
           doubts.size(),
           countOn(worker, doubts),
           troubles.size(),
@@ -48,11 +52,28 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
           expected);
     }
 
+    private static JobSpec needs(JobSpec spec) {
+      JobSpec.Builder needs =
+          JobSpec.newBuilder()
+              .setSlots(spec.getSlots())
+              .setMemoryMib(spec.getMemoryMib())
+              .putAllRequire(spec.getRequireMap())
+              .addAllSecrets(spec.getSecretsList())
+              .putAllUse(spec.getUseMap());
+      if (!spec.getSetupScript().isEmpty()) {
+        needs
+            .setSetupScript(spec.getSetupScript())
+            .setFilesDigest(spec.getFilesDigest())
+            .putAllEnv(spec.getEnvMap());
+      }
+      return needs.build();
+    }
+
     private static int countOn(String worker, List<Attempt> attempts) {
       return (int) attempts.stream().filter(it -> it.getWorker().equals(worker)).count();
     }
 
-    private static String family(Lease lease) {
+    static String family(Lease lease) {
       int colon = lease.getJobId().indexOf(':');
       if (colon >= 0) {
         return lease.getJobId().substring(0, colon);

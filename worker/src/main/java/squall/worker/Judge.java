@@ -1,12 +1,16 @@
 package squall.worker;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import squall.api.JobSpec;
+import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Report;
 
@@ -30,10 +34,16 @@ final class Judge {
   /** This many are, even when nothing shows that other machines do better. */
   private static final int MANY = 24;
 
-  /** A job gets its verdict once this machine, or all machines, have handed it back so often. */
+  /**
+   * A job gets its verdict once this machine, or all machines, have handed it back so often, unless
+   * it has failed only here and another machine could run it.
+   */
   private static final int MOST_OWN_DOUBTS = 5;
 
   static final int MOST_DOUBTS = 15;
+
+  /** For how long a question about the fleet is repeated while it gets no full answer. */
+  private static final long ASKING_MS = 30_000;
 
   private static final long PROVEN_MS = 600_000;
   private static final long EXCUSE_MS = 60_000;
@@ -54,7 +64,7 @@ final class Judge {
   private final Witness witness;
   private final Observer observer;
   private final IntSupplier busySlots;
-  private final BooleanSupplier moreFailuresDue;
+  private final Predicate<Predicate<Claim>> anyRuns;
   private final Probation probation;
   private final BiConsumer<Claim, Report> report;
   private final BiConsumer<Claim, Ending> reportProvisionally;
@@ -68,20 +78,21 @@ final class Judge {
   private long provenUntilMs = Long.MIN_VALUE;
   private long excusedUntilMs = Long.MIN_VALUE;
   private long holdUntilMs;
+  private long askUntilMs;
   private long pausedAtMs;
   private int pausesInARow;
 
   /**
    * Makes a judge that trusts its machine.
    *
-   * @param moreFailuresDue whether a command has failed at once, and its finally script still runs
+   * @param anyRuns whether any job that has started, and is not yet tidied up, passes a test
    */
   Judge(
       Scheduler scheduler,
       Witness witness,
       Observer observer,
       IntSupplier busySlots,
-      BooleanSupplier moreFailuresDue,
+      Predicate<Predicate<Claim>> anyRuns,
       BiConsumer<Claim, Report> report,
       BiConsumer<Claim, Ending> reportProvisionally,
       Runnable onChange) {
@@ -89,7 +100,7 @@ final class Judge {
     this.witness = witness;
     this.observer = observer;
     this.busySlots = busySlots;
-    this.moreFailuresDue = moreFailuresDue;
+    this.anyRuns = anyRuns;
     probation = new Probation(scheduler, onChange);
     this.report = report;
     this.reportProvisionally = reportProvisionally;
@@ -164,10 +175,14 @@ final class Judge {
     Failure.Background job = failure.background();
     long nowMs = scheduler.nowMs();
     return isQuick(failure)
-        && job.ourDoubts() < MOST_OWN_DOUBTS
-        && job.doubts() < MOST_DOUBTS
+        && (!hasUsedUpDoubts(failure) || doubts.areAllOurs(failure))
         && !(job.doubts() > job.ourDoubts() && isProven())
         && !(excused.contains(job.family()) && nowMs < excusedUntilMs);
+  }
+
+  private static boolean hasUsedUpDoubts(Failure failure) {
+    Failure.Background job = failure.background();
+    return job.ourDoubts() >= MOST_OWN_DOUBTS || job.doubts() >= MOST_DOUBTS;
   }
 
   private void hold(Failure failure) {
@@ -179,7 +194,8 @@ final class Judge {
     // Jobs that have just started get as long to fail as this one took, and some more.
     holdUntilMs = scheduler.nowMs() + 2 * HOLD_MS + failure.ranMs();
     alarm.setIn(HOLD_MS);
-    if (held.size() >= MANY) {
+    // Those that only wait for another machine must not keep this one from the jobs behind them.
+    if (held.stream().filter(it -> !hasUsedUpDoubts(it)).count() >= MANY) {
       askFleet();
     }
   }
@@ -194,7 +210,7 @@ final class Judge {
     if (failure.equals(held.getFirst())) {
       witness.fleet(
           fleet -> {
-            if (fleet.machines() == 1 && state == State.WORKING) {
+            if (fleet.isOnlyMachine() && state == State.WORKING) {
               reportHeld();
             }
           });
@@ -206,13 +222,13 @@ final class Judge {
       case WORKING -> onFailuresStopped();
       case PAUSED -> witness.jobs(victimIds(), jobs -> onVictims(Evidence.Tally.of(jobs)));
       case QUARANTINED -> enter(State.WORKING);
-      case ASKING -> {}
+      case ASKING -> gatherEvidence();
     }
   }
 
   private void onFailuresStopped() {
     boolean busy = busySlots.getAsInt() > 0;
-    if (busy && (scheduler.nowMs() < holdUntilMs || isAwaitingFailures())) {
+    if (busy && (scheduler.nowMs() < holdUntilMs || isAwaitingFailures() || hasYoungSibling())) {
       alarm.setIn(HOLD_MS);
     } else if (busy || held.size() < FEW || isProven()) {
       reportHeld();
@@ -225,7 +241,21 @@ final class Judge {
   private boolean isAwaitingFailures() {
     return !held.isEmpty()
         && held.stream().allMatch(it -> it.claim().hasFinally)
-        && moreFailuresDue.getAsBoolean();
+        && anyRuns.test(
+            it ->
+                it.verdict != null
+                    && !it.verdict.succeeded()
+                    && it.ranMs(scheduler.nowMs()) < QUICK_MS);
+  }
+
+  /** On a crowded machine a job may take seconds to fail as the last few did at once. */
+  private boolean hasYoungSibling() {
+    return held.size() > 1
+        && anyRuns.test(
+            it ->
+                it.commandAtMs <= holdUntilMs
+                    && scheduler.nowMs() - it.commandAtMs < QUICK_MS
+                    && it.family.equals(held.getLast().claim().family));
   }
 
   private boolean isProven() {
@@ -234,13 +264,37 @@ final class Judge {
 
   private void askFleet() {
     enter(State.ASKING);
-    Evidence.gather(witness, held, busySlots.getAsInt(), this::onEvidence);
+    alarm.clear();
+    askUntilMs = scheduler.nowMs() + ASKING_MS;
+    gatherEvidence();
   }
 
-  private void onEvidence(Evidence evidence) {
+  private void gatherEvidence() {
+    JobSpec needs =
+        held.stream()
+            .filter(it -> it.background().doubts() > 0 && doubts.areAllOurs(it))
+            .map(Failure::background)
+            .max(Comparator.comparingInt(Failure.Background::doubts))
+            .map(Failure.Background::needs)
+            .orElse(null);
+    Evidence.gather(witness, held, needs, busySlots.getAsInt(), it -> onEvidence(it, needs));
+  }
+
+  /** {@code needs} are those of the job that has come back most often with no second opinion. */
+  private void onEvidence(Evidence evidence, @Nullable JobSpec needs) {
+    if (evidence.mayMissOthers() && !held.isEmpty() && scheduler.nowMs() < askUntilMs) {
+      alarm.setIn(2 * HOLD_MS);
+      return;
+    }
+    if (needs != null && !evidence.anotherFits() && reportUsedUp(needs)) {
+      alarm.setIn(HOLD_MS);
+      enter(State.WORKING);
+      return;
+    }
     boolean firstOpinion = held.stream().allMatch(each -> each.background().doubts() == 0);
     boolean many = held.size() >= MANY;
-    boolean doubt = evidence.othersDoBetter() || (many && firstOpinion);
+    boolean untried = evidence.anotherFits() && held.stream().allMatch(doubts::areAllOurs);
+    boolean doubt = evidence.othersDoBetter() || (many && (firstOpinion || untried));
     if (doubt && evidence.others() && !held.isEmpty()) {
       pause();
       return;
@@ -256,6 +310,16 @@ final class Judge {
     enter(State.WORKING);
   }
 
+  /** Returns whether it held any such job. */
+  private boolean reportUsedUp(JobSpec needs) {
+    List<Failure> usedUp =
+        held.stream()
+            .filter(it -> hasUsedUpDoubts(it) && it.background().needs().equals(needs))
+            .toList();
+    usedUp.forEach(this::reportPlainly);
+    return held.removeAll(usedUp);
+  }
+
   /** Jobs that passed elsewhere while ours failed show only once their verdicts stand. */
   private long othersReportByMs() {
     long lastFailureMs = held.isEmpty() ? Long.MIN_VALUE : held.getLast().claim().decidedAtMs;
@@ -264,6 +328,10 @@ final class Judge {
 
   private void pause() {
     observer.onNote(held.size() + " jobs in a row failed at once. Trying them on other machines.");
+    if (held.stream().anyMatch(Judge::hasUsedUpDoubts)) {
+      observer.onNote(
+          "They get no verdict until another machine has room for them, or a job passes here.");
+    }
     victims.clear();
     victims.addAll(held);
     held.forEach(this::handBack);
@@ -334,11 +402,14 @@ final class Judge {
   private void handBack(Failure failure) {
     Ending ending = failure.ending();
     Claim claim = failure.claim();
-    doubts.add(claim.jobId(), ending);
+    doubts.add(claim.ref, ending);
     report.accept(claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, ending.output(), ending));
   }
 
   private List<String> victimIds() {
-    return victims.stream().map(victim -> victim.claim().jobId()).toList();
+    return victims.stream()
+        .map(victim -> victim.claim().jobId())
+        .limit(Limits.ITEMS_IN_CALL)
+        .toList();
   }
 }

@@ -57,7 +57,7 @@ final class Troubles {
     if (trouble.mayBeJobsDoing() && job.troubles() >= ENOUGH_DOUBTS) {
       witness.fleet(
           fleet -> {
-            if (fleet.machines() == 1) {
+            if (fleet.isOnlyMachine()) {
               blame(failure);
             } else {
               handBack(failure, trouble);

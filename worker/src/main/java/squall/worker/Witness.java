@@ -1,8 +1,10 @@
 package squall.worker;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import squall.api.Job;
+import squall.api.JobSpec;
 
 /**
  * What a worker that doubts itself can learn about the rest of the fleet. Each question is answered
@@ -14,7 +16,12 @@ public interface Witness {
       new Witness() {
         @Override
         public void fleet(Consumer<Census> answer) {
-          answer.accept(Census.UNKNOWN);
+          answer.accept(new Census(0, 0, true));
+        }
+
+        @Override
+        public void fitting(JobSpec needs, Consumer<OptionalInt> answer) {
+          answer.accept(OptionalInt.empty());
         }
 
         @Override
@@ -25,11 +32,22 @@ public interface Witness {
 
   void fleet(Consumer<Census> answer);
 
+  /** Counts the machines that could run such a job, the asker included, if the servers say. */
+  void fitting(JobSpec needs, Consumer<OptionalInt> answer);
+
   /** Reads jobs' states. The answer is empty if the servers could not be asked. */
   void jobs(List<String> ids, Consumer<List<Job>> answer);
 
-  /** The whole fleet, the asker included. */
-  record Census(long machines, long busySlots) {
-    public static final Census UNKNOWN = new Census(0, 0);
+  /**
+   * The fleet, the asker included.
+   *
+   * @param whole every server has counted its machines
+   */
+  record Census(long machines, long busySlots, boolean whole) {
+    public static final Census UNKNOWN = new Census(0, 0, false);
+
+    boolean isOnlyMachine() {
+      return whole && machines == 1;
+    }
   }
 }

@@ -1,15 +1,16 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.api.Outcome.OUTCOME_LOST;
 import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,9 +47,7 @@ class BadMachineTest {
 
   @Test
   void aMachineThatBreaksAsASweepBeginsFailsNoneOfItWhileTheOthersAreFull() {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
+    fillAMachineFor(3_600_000);
     FakeMachine machine = start(1).getFirst();
     cluster.sweep(1, 10);
     time.advance(100);
@@ -59,22 +58,102 @@ class BadMachineTest {
     assertThat(jobs).noneMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
-  /** See journal/bugs/leases-5.md. */
-  @Test
-  @Tag("known-issue")
-  void aBrokenMachineThatAloneHasRoomForTenMinutesFailsSoundJobs() {
-    start(1);
-    cluster.sweep(4, 600_000);
-    time.advance(100);
+  @ParameterizedTest
+  @CsvSource({"600000, 200", "600000, 4", "14400000, 200"})
+  void aBrokenMachineThatAloneHasRoomFailsNoSoundJobHoweverLongThatLasts(long fullMs, int count) {
+    fillAMachineFor(fullMs);
     start(1).getFirst().broken = true;
-    List<FakeJob> jobs = cluster.sweep(200, 1_000);
-    time.advance(1_200_000);
+    List<FakeJob> jobs = cluster.sweep(count, 1_000);
+    time.advance(fullMs + 600_000);
 
-    assertThat(jobs).map(job -> job.state).isSubsetOf(JOB_STATE_SUCCEEDED, JOB_STATE_FAILED);
-    long failed = jobs.stream().filter(job -> job.state == JOB_STATE_FAILED).count();
-    assertThat(failed).isLessThanOrEqualTo(24);
-    assertThatThrownBy(() -> assertThat(failed).as("sound jobs that failed").isZero())
-        .hasMessageContaining("sound jobs that failed");
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @Test
+  void aFailingSweepGetsItsVerdictsOnceAnotherMachineHasRoom() {
+    fillAMachineFor(3_600_000);
+    start(1);
+    List<FakeJob> jobs = failing(200);
+    time.advance(3_660_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void failuresThatWaitForAnotherMachineStandOnceAJobBehindThemPasses() {
+    fillAMachineFor(14_400_000);
+    start(1);
+    List<FakeJob> jobs = failing(30);
+    FakeJob behind = cluster.submit(100);
+    time.advance(420_000);
+
+    assertThat(behind.state).isEqualTo(JOB_STATE_SUCCEEDED);
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void failuresThatNoOtherMachineCouldRunDoNotWaitForOne() {
+    fillAMachineFor(14_400_000);
+    Map<String, String> rare = Map.of("board", "rare");
+    var _ =
+        new FakeMachine(
+            cluster, new Settings("rig", 4, 0, rare, List.of(), Map.of(), Duration.ZERO));
+    List<FakeJob> jobs = failing(10);
+    jobs.forEach(job -> job.spec.putAllRequire(rare));
+    time.advance(420_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void workersThatShareANameGiveEachOtherASecondOpinion() {
+    IntStream.range(0, 2).forEach(_ -> new FakeMachine(cluster, Settings.of("twin", 4)));
+    List<FakeJob> jobs = failing(800);
+    time.advance(10_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aBrokenMachineDoesNotTakeSlowServersToSayThatItIsAlone() {
+    start(3).getFirst().broken = true;
+    cluster.censusFromMs = time.nowMs() + 15_000;
+    List<FakeJob> jobs = cluster.sweep(600, 1_000);
+    time.advance(200_000);
+
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @Test
+  void failuresAreReportedThoughTheFleetCanNeverBeCounted() {
+    start(1);
+    cluster.censusFromMs = Long.MAX_VALUE;
+    List<FakeJob> jobs = failing(200);
+    time.advance(40_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED && job.executions == 1);
+  }
+
+  @Test
+  void aBrokenMachineDoesNotExcuseItselfWhileIdleMachinesAreSlowToGetItsVictims() {
+    FakeMachine slow = start(1).getFirst();
+    slow.session().replyDelayMs = 3_000;
+    start(1).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(100, 10);
+    time.advance(400_000);
+
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @Test
+  void aBrokenMachineIsCaughtThoughItIsSoCrowdedThatSomeJobsTakeSecondsToFail() {
+    FakeMachine bad = start(3).getFirst();
+    bad.broken = true;
+    bad.failMs = () -> (bad.copies.size() - 1) / 4 % 2 == 0 ? 100 : 3_000;
+    List<FakeJob> jobs = cluster.sweep(600, 1_000);
+    time.advance(200_000);
+
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
   }
 
   @Test
@@ -150,9 +229,7 @@ class BadMachineTest {
   @CsvSource({"1, 0, false", "1, 1, true", "2, 0, true", "2, 1, true"})
   void failuresCountAfterAllIfTheJobPassesOnTheMachineThatDoubtedItself(
       int failures, int retries, boolean passes) {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
+    fillAMachineFor(3_600_000);
     start(1);
     List<FakeJob> jobs = cluster.sweep(4, 10);
     jobs.forEach(job -> job.earlyFailures = failures);
@@ -163,6 +240,24 @@ class BadMachineTest {
     assertThat(jobs)
         .map(job -> job.state + " " + job.flaky)
         .containsOnly(passes ? "JOB_STATE_SUCCEEDED true" : "JOB_STATE_FAILED false");
+  }
+
+  @Test
+  void aPassIsFlakyThoughTheLeaseOfItsFailureInDoubtWasLost() {
+    fillAMachineFor(3_600_000);
+    FakeMachine machine = start(1).getFirst();
+    List<FakeJob> jobs = cluster.sweep(4, 10);
+    jobs.forEach(job -> job.earlyFailures = 1);
+    jobs.forEach(job -> job.spec.setRetries(1));
+    cluster.reportDelayMs = 200;
+    while (machine.reports().isEmpty()) {
+      time.advance(1);
+    }
+    jobs.forEach(job -> job.endAttempt(OUTCOME_LOST, JobState.JOB_STATE_QUEUED));
+    time.advance(60_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED && job.flaky);
+    assertThat(jobs).allMatch(job -> job.executions == 2);
   }
 
   @Test
@@ -191,6 +286,10 @@ class BadMachineTest {
     time.advance(20 * 3_600_000);
 
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+    assertThat(jobs).allMatch(job -> job.flaky == job.executions > 1);
+    assertThat(jobs).anyMatch(job -> !job.flaky);
+    assertThat(jobs)
+        .anyMatch(job -> job.flaky && job.holder.equals(job.attempts.getFirst().getWorker()));
   }
 
   @ParameterizedTest
@@ -233,9 +332,7 @@ class BadMachineTest {
   @ParameterizedTest
   @ValueSource(longs = {3_000, 40_000})
   void anOutageOnTheOnlyFreeMachineMakesJobsFlakyButFailsNone(long outageMs) {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
+    fillAMachineFor(3_600_000);
     FakeMachine late = start(1).getFirst();
     late.broken = true;
     List<FakeJob> jobs = cluster.sweep(20, 1_000);
@@ -248,9 +345,7 @@ class BadMachineTest {
 
   @Test
   void aMachineStopsWaitingForVictimsThatWereCancelled() {
-    start(1);
-    cluster.sweep(4, 3_600_000);
-    time.advance(100);
+    fillAMachineFor(3_600_000);
     FakeMachine paused = start(1).getFirst();
     List<FakeJob> victims = failing(10);
     time.advance(12_000);
@@ -297,6 +392,12 @@ class BadMachineTest {
         IntStream.range(0, count).mapToObj(_ -> new FakeMachine(cluster, 4)).toList();
     time.advance(100);
     return machines;
+  }
+
+  private void fillAMachineFor(long ms) {
+    start(1);
+    cluster.sweep(4, ms);
+    time.advance(100);
   }
 
   private List<FakeJob> failing(int count) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,11 +16,14 @@ import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Credit;
 import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.JobSpecOrBuilder;
 import squall.api.JobState;
 import squall.api.LeaseRef;
 import squall.api.Offer;
 import squall.api.Outcome;
 import squall.api.Rejection;
+import squall.api.ReleaseRequest;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 import squall.api.Report;
@@ -50,6 +54,9 @@ final class FakeCluster implements Witness {
   int reportsToBounce;
   int renewalsInLease = 6;
   boolean countsLosses;
+
+  /** Until then questions about the fleet get no answer. */
+  long censusFromMs;
 
   /** The queues that get no credit, with "" for light saves. */
   final Set<String> paced = new HashSet<>();
@@ -112,7 +119,17 @@ final class FakeCluster implements Witness {
   public void fleet(Consumer<Census> answer) {
     List<Session> open = sessions.stream().filter(it -> it.open).toList();
     long busy = open.stream().mapToLong(it -> it.status.getBusySlots()).sum();
-    time.after(2 * LATENCY_MS, () -> answer.accept(new Census(open.size(), busy)));
+    if (time.nowMs() < censusFromMs) {
+      time.after(3_000, () -> answer.accept(Census.UNKNOWN));
+    } else {
+      time.after(2 * LATENCY_MS, () -> answer.accept(new Census(open.size(), busy, true)));
+    }
+  }
+
+  @Override
+  public void fitting(JobSpec needs, Consumer<OptionalInt> answer) {
+    long count = sessions.stream().filter(it -> it.open && it.suits(needs)).count();
+    time.after(2 * LATENCY_MS, () -> answer.accept(OptionalInt.of((int) count)));
   }
 
   @Override
@@ -220,9 +237,16 @@ final class FakeCluster implements Witness {
           && time.nowMs() - renewedAtMs.getLast() < leaseMs / 3;
     }
 
+    private boolean suits(JobSpecOrBuilder spec) {
+      Map<String, String> labels =
+          received.isEmpty() ? Map.of() : received.getFirst().getHello().getLabelsMap();
+      return labels.entrySet().containsAll(spec.getRequireMap().entrySet());
+    }
+
     private boolean accepts(FakeJob job) {
       String setup = job.spec.getSetupScript();
-      return offer.getSlots() - slotsGranted >= job.spec.getSlots()
+      return suits(job.spec)
+          && offer.getSlots() - slotsGranted >= job.spec.getSlots()
           && (job.losses < 3 || offer.getSuspects() > suspectsGranted)
           && status.getFailedSetupsList().stream()
               .noneMatch(
@@ -306,6 +330,7 @@ final class FakeCluster implements Witness {
           if (held) {
             if (report.getRelease().getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
               job.provisional = null;
+              job.failedInDoubt |= !isHarmless(report.getRelease(), job.spec);
             }
             job.endedAtMs = time.nowMs();
             job.endAttempt(
@@ -316,6 +341,15 @@ final class FakeCluster implements Witness {
           yield held;
         }
       };
+    }
+
+    /** LeasesTest holds the real servers to this rule. */
+    private static boolean isHarmless(ReleaseRequest release, JobSpecOrBuilder spec) {
+      int code = release.getExitCode();
+      return release.hasExitCode()
+          && (code == 0
+              || spec.getSkipOnList().contains(code)
+              || spec.getRetryOnList().contains(code));
     }
 
     private boolean save(CheckpointRequest save) {
@@ -338,7 +372,7 @@ final class FakeCluster implements Witness {
       } else if (result.getExitCode() != 0) {
         job.endAttempt(Outcome.OUTCOME_FAILED, JobState.JOB_STATE_FAILED);
       } else {
-        job.flaky = job.outcomes().contains(Outcome.OUTCOME_MACHINE_IN_DOUBT);
+        job.flaky = job.failedInDoubt;
         job.endAttempt(Outcome.OUTCOME_SUCCEEDED, JobState.JOB_STATE_SUCCEEDED);
       }
       return true;

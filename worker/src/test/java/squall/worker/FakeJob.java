@@ -23,6 +23,7 @@ final class FakeJob {
   int earlyFailures;
 
   boolean flaky;
+  boolean failedInDoubt;
   int diskNeed;
   int losses;
   int executions;

@@ -3,6 +3,7 @@ package squall.worker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -17,6 +18,9 @@ final class FakeMachine implements Runner {
   final List<Copy> copies = new ArrayList<>();
   @Nullable Exit exit;
   boolean broken;
+
+  /** How long each next job takes to fail while it is broken. */
+  LongSupplier failMs = () -> 10;
 
   /** Its jobs stand for processes, which a shutdown can reach. */
   boolean realProcesses;
@@ -92,7 +96,7 @@ final class FakeMachine implements Runner {
     } else if (broken && !lease.getSetupKey().isEmpty()) {
       copy.endIn(10, Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
     } else if (broken) {
-      copy.endIn(10, Ending.exited(1, "disk is read-only\n"));
+      copy.endIn(failMs.getAsLong(), Ending.exited(1, "disk is read-only\n"));
     } else {
       copy.endIn(job.runMs, Ending.exited(job.exitCode, "done"));
     }

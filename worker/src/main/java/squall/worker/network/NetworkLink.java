@@ -7,17 +7,22 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Files;
+import squall.api.FitReply;
+import squall.api.Fleet;
+import squall.api.FleetCounts;
 import squall.api.FleetRequest;
 import squall.api.FleetsGrpc;
 import squall.api.GetJobsReply;
 import squall.api.GetJobsRequest;
 import squall.api.Job;
 import squall.api.JobRequest;
+import squall.api.JobSpec;
 import squall.api.JobsGrpc;
 import squall.api.LeasesGrpc;
 import squall.api.ServerMessage;
@@ -111,12 +116,22 @@ public final class NetworkLink implements Link, Witness {
         FleetsGrpc.getGetFleetMethod(),
         FleetRequest.getDefaultInstance(),
         QUESTION_MS,
-        reply ->
-            answer.accept(
-                reply
-                    .map(fleet -> fleet.getTotal())
-                    .map(total -> new Census(total.getMachines(), total.getBusySlots()))
-                    .orElse(Census.UNKNOWN)));
+        reply -> answer.accept(reply.map(NetworkLink::census).orElse(Census.UNKNOWN)));
+  }
+
+  private static Census census(Fleet fleet) {
+    FleetCounts total = fleet.getTotal();
+    return new Census(
+        total.getMachines(), total.getBusySlots(), fleet.getSilentServersCount() == 0);
+  }
+
+  @Override
+  public void fitting(JobSpec needs, Consumer<OptionalInt> answer) {
+    ask(
+        FleetsGrpc.getFitMethod(),
+        needs,
+        QUESTION_MS,
+        reply -> answer.accept(reply.stream().mapToInt(FitReply::getFitting).findAny()));
   }
 
   @Override

@@ -20,7 +20,7 @@ public record Access(String action, Set<Role> roles) {
           Set.of(Role.ROLE_ADMIN, Role.ROLE_USER, Role.ROLE_READ_ONLY, Role.ROLE_AUTOSCALER));
 
   private static final Set<String> FOR_WORKERS =
-      Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet");
+      Set.of("GetJob", "GetJobs", "GetFiles", "GetFleet", "Fit");
 
   public static Access of(MethodDescriptor<?, ?> method) {
     String name = String.valueOf(method.getBareMethodName());

@@ -56,7 +56,8 @@ class TokenTableTest {
             "GetJob",
             "GetJobs",
             "GetFiles",
-            "GetFleet");
+            "GetFleet",
+            "Fit");
   }
 
   @Test
