@@ -10,7 +10,14 @@ A second tester, a model, cut only the link between the two servers. So a drain 
 
 **Test.** `MissedDrainsTest.aServerThatWasPausedDuringADrainGivesThatMachineNoJob`, and the one after it.
 
-**Cost.** One read of the directory before the next grant, and 1.3 s more for a drain while a server is out of reach. A server that stalls again before it has run on time does not ask again, or a starved one would never grant.
-So it may still apply a drain a second late, as may one whose cut ends within 0.2 s of the drain's answer.
-That is still open: `MissedDrainsTest.norDoesOneThatWasPausedTwiceRunning` is expected to fail. With 10 to 90 ms between the pauses,
-the drained machine got the job in nearly all of 16 seeds, and with 600 ms in none. The short cut has no test.
+**Cost.** One read of the directory before the next grant, and 1.3 s more for a drain while a server is out of reach.
+
+**What that missed.** A server that stalls again before it has run on time does not ask again, or a starved one would never grant. So after two pauses the drained machine got the job in 8 seeds of 8.
+Two servers of five that were cut off together never counted as alone, and gave it the job in 18 of 24.
+
+**Second fix.** After any pause, or any time without a majority, leases that come back wait for a read of the drains that began after their grant, and go back to the queue if their machine is drained.
+That read may be as slow as it likes, so a starved server still grants. No lease is ever passed to a machine that its server knows to be drained. See `Drains.vet`.
+
+**Tests.** `MissedDrainsTest.norDoesOneThatWasPausedTwiceRunning` and `norDoesOneWhoseCutEndsJustAfterTheDrain`.
+
+**Cost.** Such a job's history shows an attempt that was handed back. So are leases for which that read takes over half a lease.

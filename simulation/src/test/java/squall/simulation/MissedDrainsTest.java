@@ -1,17 +1,15 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.simulation.Lab.ENDLESS;
 import static squall.simulation.Lab.LEASE_MS;
 
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Done;
 import squall.api.Drain;
@@ -63,29 +61,51 @@ final class MissedDrainsTest {
     assertThat(lab.callAt(far, Lab.acquire(1)).value().getLeasesList()).isEmpty();
   }
 
-  /** See journal/bugs/t-operator-3.md. It is a race, so any one of the seeds may show it. */
-  @Test
-  @Tag("known-issue")
-  void norDoesOneThatWasPausedTwiceRunning() {
-    boolean granted = LongStream.rangeClosed(1, 8).anyMatch(MissedDrainsTest::grantsAfterTwoPauses);
-
-    assertThatThrownBy(() -> assertThat(granted).as("a drained machine got a job").isFalse())
-        .hasMessageContaining("a drained machine got a job");
-  }
-
-  private static boolean grantsAfterTwoPauses(long seed) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void norDoesOneThatWasPausedTwiceRunning(long seed) {
     Lab lab = new Lab(seed, Setup.standard(3));
     SimServer paused = lab.servers().getFirst();
     lab.sim.runFor(1_000);
     paused.host().pause();
     lab.sim.runFor(2_500);
     paused.host().resume();
-    var _ = pullAsDesk(lab, paused);
+    List<Reply<LeaseReply>> replies = pullAsDesk(lab, paused);
     lab.sim.runFor(10);
 
-    String job = drainDeskAndSubmitDuringAPause(lab, paused);
+    var _ = drainDeskAndSubmitDuringAPause(lab, paused);
 
-    return lab.job(job).getAttemptsList().stream().anyMatch(it -> it.getWorker().equals("desk"));
+    assertOnlyAnotherMachineGetsTheJob(lab, paused, replies);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3,1,0", "2,3,1,3000", "1,5,2,0", "2,5,2,1500", "3,5,2,3000", "4,5,2,6000"})
+  void norDoesOneWhoseCutEndsJustAfterTheDrain(long seed, int servers, int cutOff, int beforeMs) {
+    Lab lab = new Lab(seed, Setup.standard(3).withServers(servers));
+    List<SimServer> few = lab.servers().subList(0, cutOff);
+    List<SimServer> rest = lab.servers().subList(cutOff, servers);
+    lab.sim.runFor(1_000 + 130 * seed);
+    List<Reply<LeaseReply>> replies = pullAsDesk(lab, few.getFirst());
+    lab.sim.runFor(100);
+    var network = lab.stage.world().network();
+    for (SimServer far : few) {
+      rest.forEach(other -> network.cut(far.host(), other.host()));
+      rest.forEach(other -> network.cut(other.host(), far.host()));
+    }
+    lab.sim.runFor(beforeMs);
+
+    var _ = drainDeskAndSubmit(lab, rest.getFirst());
+    network.heal();
+    lab.sim.runFor(3_000);
+
+    assertOnlyAnotherMachineGetsTheJob(lab, few.getFirst(), replies);
+  }
+
+  private static void assertOnlyAnotherMachineGetsTheJob(
+      Lab lab, SimServer server, List<Reply<LeaseReply>> desksReplies) {
+    assertThat(desksReplies)
+        .noneMatch(it -> it.code() == Status.Code.OK && it.value().getLeasesCount() > 0);
+    assertThat(lab.callAt(server, Lab.acquire(1)).value().getLeasesList()).hasSize(1);
   }
 
   /** The list gains the reply. */
@@ -102,14 +122,18 @@ final class MissedDrainsTest {
     SimServer other = lab.anyBut(paused);
     paused.host().pause();
     lab.sim.runFor(2_500);
+    String job = drainDeskAndSubmit(lab, other);
+    paused.host().resume();
+    lab.sim.runFor(3_000);
+    return job;
+  }
+
+  private static String drainDeskAndSubmit(Lab lab, SimServer other) {
     var drain = SetFleetRequest.newBuilder().setDrain(Drain.newBuilder().setMachine("desk"));
     var _ =
         lab.<Done>callAt(other, (front, caller) -> front.fleets().setFleet(drain.build(), caller))
             .value();
-    String job = lab.callAt(other, lab.submission(1, ENDLESS).call()).value().getIds(0);
-    paused.host().resume();
-    lab.sim.runFor(3_000);
-    return job;
+    return lab.callAt(other, lab.submission(1, ENDLESS).call()).value().getIds(0);
   }
 
   @Test

@@ -7,9 +7,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import squall.api.Hello;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.proto.Shape;
@@ -51,9 +53,16 @@ public final class Dispatcher {
   private final SequencedSet<Line> newWork = new LinkedHashSet<>();
   private final int maxJobsInFlight;
   private Runnable beforeGrants = () -> {};
+  private Gate gate = (_, leases, pass) -> pass.accept(leases);
   private boolean roundQueued;
   private boolean held;
   private long jobsInFlight;
+
+  /** Stands between a grant and its machine. */
+  public interface Gate {
+    /** Passes on, now or later, either all the leases or none, which it has then handed back. */
+    void vet(Hello machine, List<ByteString> leases, Consumer<List<ByteString>> pass);
+  }
 
   /** {@code machines} counts those connected to this server. */
   public Dispatcher(FrontParts parts, IntSupplier machines) {
@@ -92,6 +101,10 @@ public final class Dispatcher {
   /** Runs a check before it asks for any jobs. That may {@link #hold} it, or close pulls. */
   public void beforeGrants(Runnable check) {
     beforeGrants = check;
+  }
+
+  public void afterGrants(Gate gate) {
+    this.gate = gate;
   }
 
   public boolean isHeld() {
@@ -248,7 +261,7 @@ public final class Dispatcher {
 
     @Override
     public void answered(Granted reply) {
-      settle(reply.getLeasesList());
+      gate.vet(pull.machine, reply.getLeasesList(), this::settle);
     }
 
     /** May be called from within {@link #ask}, so it leaves the rest to a later task. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Done;
@@ -51,7 +52,13 @@ final class Drains {
   private Map<String, Drain> inForce = Map.of();
   private boolean catchingUp;
   private long awakeMs;
-  private boolean alone;
+  private boolean inMinority;
+
+  /** Counts the pauses and cuts, in any of which a drain may have been answered without it. */
+  private long gaps = 1;
+
+  /** How many of those had come before it last asked for the drains. */
+  private long gapsCovered;
 
   /** It has run on time since it last caught up. Otherwise a starved server would never grant. */
   private boolean steady;
@@ -73,6 +80,7 @@ final class Drains {
     catchUp();
     awakeMs = parts.loop().nowMs();
     sessions.dispatcher().beforeGrants(this::noticePause);
+    sessions.dispatcher().afterGrants(this::vet);
     parts.loop().execute(this::keepReviewing);
     parts.loop().execute(this::beat);
   }
@@ -137,10 +145,14 @@ final class Drains {
   private void beat() {
     steady |= !catchingUp && parts.loop().nowMs() - awakeMs <= PAUSE_MS;
     noticePause();
-    boolean wasAlone = alone;
-    alone = parts.cluster().members().stream().filter(Cluster.Member::reachable).count() <= 1;
-    if (alone != wasAlone && !catchingUp) {
-      catchUp();
+    List<Cluster.Member> members = parts.cluster().members();
+    boolean was = inMinority;
+    inMinority = 2 * members.stream().filter(Cluster.Member::reachable).count() <= members.size();
+    if (inMinority != was) {
+      gaps++;
+      if (!catchingUp) {
+        catchUp();
+      }
     }
     parts.loop().schedule(BEAT_MS, this::beat);
   }
@@ -149,9 +161,46 @@ final class Drains {
   private void noticePause() {
     boolean paused = parts.loop().nowMs() - awakeMs > PAUSE_MS;
     awakeMs = parts.loop().nowMs();
+    gaps += paused ? 1 : 0;
     if (paused && steady) {
       catchUp();
     }
+  }
+
+  /**
+   * After a gap, leases wait for a read of the drains that began after their grant. However late it
+   * ends, it has every drain that was answered before that grant.
+   */
+  private void vet(Hello machine, List<ByteString> leases, Consumer<List<ByteString>> pass) {
+    noticePause();
+    if (leases.isEmpty()) {
+      pass.accept(leases);
+    } else if (gapsCovered == gaps) {
+      passUnless(isDrained(machine), leases, pass);
+    } else {
+      long gapsNow = gaps;
+      long staleMs = parts.loop().nowMs() + parts.config().leaseMs() / 2;
+      Consumer<Object> then =
+          _ -> {
+            review();
+            gapsCovered = Math.max(gapsCovered, gapsNow);
+            passUnless(isDrained(machine) || parts.loop().nowMs() > staleMs, leases, pass);
+          };
+      // If only the directory is out of reach, the other servers' pulses have told it by then.
+      Calls.whenDone(latest.get(), then::accept, then::accept);
+    }
+  }
+
+  private void passUnless(
+      boolean refused, List<ByteString> leases, Consumer<List<ByteString>> pass) {
+    pass.accept(refused ? List.of() : leases);
+    if (refused) {
+      sessions.handBack(leases);
+    }
+  }
+
+  private boolean isDrained(Hello machine) {
+    return !inForce.isEmpty() && orderFor(machine) != Order.ORDER_RESUME;
   }
 
   /**
@@ -166,9 +215,13 @@ final class Drains {
       sessions.holdGrants(true);
     }
     boolean wasCutOff = hearsNoPartition();
+    long gapsNow = gaps;
     Calls.whenDone(
         Settings.refresh(parts),
-        _ -> caughtUp(),
+        _ -> {
+          gapsCovered = Math.max(gapsCovered, gapsNow);
+          caughtUp();
+        },
         _ ->
             parts
                 .loop()
@@ -200,7 +253,7 @@ final class Drains {
     if (!now.equals(inForce)) {
       inForce = now;
       sessions.all().forEach(this::apply);
-      sessions.setDrained(hello -> orderFor(hello) != Order.ORDER_RESUME);
+      sessions.setDrained(this::isDrained);
     }
   }
 

@@ -19,7 +19,6 @@ import squall.api.SetupFailure;
 import squall.api.Tail;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
-import squall.core.model.EncodedLeases;
 import squall.server.call.Refusal;
 import squall.server.dispatch.Pull;
 import squall.server.jobs.input.Checks;
@@ -199,7 +198,7 @@ public final class Session implements Pull.Taker, Credits.Asker {
   @Override
   public void take(List<ByteString> leases) {
     if (closed) {
-      EncodedLeases.decode(leases).forEach(sessions.reports::handBack);
+      sessions.handBack(leases);
       return;
     }
     answers.add(hello.getProtocol() == 1 ? FirstProtocol.adapt(leases) : leases);

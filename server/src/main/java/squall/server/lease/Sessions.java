@@ -1,5 +1,6 @@
 package squall.server.lease;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.Hello;
 import squall.api.Order;
+import squall.core.model.EncodedLeases;
 import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.Thresholds;
@@ -123,6 +125,11 @@ public final class Sessions {
       open.values().forEach(Session::updatePull);
       List.copyOf(acquisitions).forEach(Acquisition::look);
     }
+  }
+
+  /** Gives up serialized leases that no worker has seen. */
+  public void handBack(List<ByteString> leases) {
+    EncodedLeases.decode(leases).forEach(reports::handBack);
   }
 
   /** Whether such a worker may hold leases, though it is not among those {@link #alive}. */
