@@ -2,7 +2,6 @@ package squall.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import java.io.IOException;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -50,6 +48,7 @@ class EachFileTest {
         file("empty rows", "\n,\ntest,seed\n\nréveil,007\n , \n\"a,b\",1.50\n,\n\n"),
         file("empty columns", ",test,seed,,\n,réveil,007,,\n,\"a,b\",1.50\n"),
         file("a delimiter after each line", "test,seed,\nréveil,007,\n\"a,b\",1.50,\n"),
+        file("one after each row, as it is", "test,seed\nréveil,007,\n\"a,b\",1.50,\n", "--as-is"),
         file("typed with spaces", "test, seed\nréveil , 007\n\"a,b\", 1.50\n"),
         file("a title", "Plan\n" + PLAIN, "--skip-lines", "1"),
         encoded("Excel's Unicode text", "\ufefftest\tseed\nréveil\t007\na,b\t1.50\n", "UTF-16LE"),
@@ -94,16 +93,14 @@ class EachFileTest {
     assertThat(staged()).containsExactly(List.of(" x ", "say \"hi\"\nbye"));
   }
 
-  /** See journal/bugs/command-5.md. */
-  @Test
-  @Tag("known-issue")
-  void anUnquotedCommaBeforeAnEmptyLastCellShiftsTheOnlyRow() {
-    Desk.Run run = submit("boards,flags\nm4,m7,\n".getBytes(UTF_8), List.of());
+  @ParameterizedTest
+  @ValueSource(strings = {"m4,m7,", "m4,m7,\nm0,m3,", "m4,m7, "})
+  void anUnquotedCommaBeforeAnEmptyLastCellShiftsNoRow(String rows) {
+    Desk.Run run = submit(("boards,flags\n" + rows).getBytes(UTF_8), List.of());
 
-    assertThat(run.err()).contains("Put quotes around");
-    assertThatThrownBy(
-            () -> assertThat(cluster.received(StageRowsRequest.class)).as("rows sent").isEmpty())
-        .hasMessageContainingAll("rows sent", "values: \"m4\"", "values: \"m7\"");
+    assertThat(run.exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(run.err()).contains("line 2:", "Put quotes around");
+    assertThat(cluster.received(StageRowsRequest.class)).isEmpty();
   }
 
   @Test
@@ -209,14 +206,6 @@ class EachFileTest {
   @ValueSource(strings = {"-- sh -c run|awk\t'{print}'", "-- awk {print}", "--env K={x} -- sim"})
   void bracesOfAnotherLanguageCastNoDoubtOnAHeader(String job) {
     assertThat(dryRun("test,firmware/boot,4.1/usb,4.2", job).out()).contains("2 jobs");
-  }
-
-  @Test
-  void aDelimiterAfterEveryRowButTheHeaderIsPassedOverAndNamed() {
-    Desk.Run run = submit("test,seed\nréveil,007,\n\"a,b\",1.50,\n".getBytes(UTF_8), List.of());
-
-    assertThat(staged()).isEqualTo(ROWS);
-    assertThat(run.err()).contains("every row has more cells than the header");
   }
 
   @Test

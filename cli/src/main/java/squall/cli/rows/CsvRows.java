@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -103,6 +102,7 @@ final class CsvRows implements RowSource {
   public @Nullable List<String> next() {
     String[] cells = nextCells();
     if (cells == null) {
+      checkHabit();
       return null;
     }
     if (cells.length < width && cells[0].startsWith("#")) {
@@ -145,6 +145,16 @@ final class CsvRows implements RowSource {
     if (cells.length != usual && Math.max(cells.length, usual) > header.size()) {
       throw wrongWidth(
           cells.length > usual ? line : first.number(), Math.max(cells.length, usual), QUOTE_IT);
+    }
+  }
+
+  /** Nothing tells that habit from a delimiter in a value of every row. */
+  private void checkHabit() {
+    if (!asIs && first != null && first.cells().size() > header.size()) {
+      throw wrongWidth(
+          first.number(),
+          first.cells().size(),
+          QUOTE_IT + " If every row just ends with a delimiter, add --as-is.");
     }
   }
 
@@ -197,17 +207,6 @@ final class CsvRows implements RowSource {
   @Override
   public boolean isFreehand() {
     return true;
-  }
-
-  @Override
-  public Optional<String> doubt() {
-    return Optional.ofNullable(first)
-        .filter(row -> row.cells().size() > header.size())
-        .map(
-            _ ->
-                "every row has more cells than the header, and the empty ones at its end are passed"
-                    + " over. "
-                    + QUOTE_IT);
   }
 
   @Override

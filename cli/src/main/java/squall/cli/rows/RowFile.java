@@ -126,7 +126,6 @@ public final class RowFile {
       }
       if (doubts) {
         odd.finish().forEach(terminal::warn);
-        source.doubt().ifPresent(terminal::warn);
       }
       return rows;
     } catch (IOException | RuntimeException e) {

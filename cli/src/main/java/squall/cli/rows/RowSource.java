@@ -2,7 +2,6 @@ package squall.cli.rows;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A file's table, one row at a time. Whatever is wrong with it is thrown as a {@link BadRow}. */
@@ -18,11 +17,6 @@ interface RowSource {
   /** Whether its format lets titles, headings and comments pass for rows. */
   default boolean isFreehand() {
     return false;
-  }
-
-  /** Once all rows are read: a way in which they may all have been misread alike. */
-  default Optional<String> doubt() {
-    return Optional.empty();
   }
 
   /** Whether an empty row comes just before the row last returned. */
