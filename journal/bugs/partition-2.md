@@ -25,14 +25,10 @@ In a repair, its home and each other partition now tell one another that they ho
 | The end of a wait for `after` | The part asks its prerequisites itself. A tester, a model, found this too: 320 jobs of a sweep stayed queued for ever |
 | A count of failures, or the cancel for too many | It is sent again |
 
-Each partition now keeps the bitmap of a spread rerun's indexes. One that was submitted in a format up to 3 has none, and cannot be made again.
+Each partition now keeps the bitmap of a spread rerun's indexes. One that was submitted in a format up to 3 has none, so its part is made again with every job that it may have had.
 A part that survives but has lost a cancel, a hold or a priority stays without it, as any other job of that partition does.
 
 A server could also keep the lanes of the lost history, if the new one had passed their version before it asked. Hints now name
 their branch, and a board that meets another asks for everything. See `BoardTest`.
 
-**Still open.** Each has a test in `LostNoticesTest` that is expected to fail.
-
-- The lost part of a spread rerun of an earlier release stays missing: `aSpreadRerunOfAnEarlierReleaseIsWhole…`.
-- A lost part of a rerun comes back cancelled, and a result stands over a rerun that was cancelled. So under `--with-reruns` an earlier pass stands, even if
-  the lost run had failed. A tester, a model, suspected it from the code: `anEarlierPassDoesNotStandForARerunThatWasLost`.
+What a lost part of a rerun did to verdicts is in [pass-over-a-lost-rerun](pass-over-a-lost-rerun.md).

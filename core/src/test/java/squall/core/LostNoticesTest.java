@@ -29,6 +29,7 @@ import squall.core.model.Codecs;
 import squall.core.model.Entry;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
 import squall.core.proto.FollowQuery;
 import squall.core.proto.LendPermits;
@@ -360,46 +361,115 @@ class LostNoticesTest {
     assertThat(first.query(Query.newBuilder().setFiles(again)).getFiles()).isEqualTo(files);
   }
 
-  /** See journal/bugs/partition-2.md. */
-  @Test
-  @Tag("known-issue")
-  void aSpreadRerunOfAnEarlierReleaseIsWholeThoughAPartitionHadLostIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSpreadRerunOfAnEarlierReleaseIsWholeThoughAPartitionHadLostIt(int loser) {
     shards.forEach(shard -> shard.format = 3);
-    long sweep = spread(first);
-    settle();
-    runAll();
-    Runnable back = second.copy();
+    long sweep = passed(SweepOptions.newBuilder());
+    Runnable back = shards.get(loser).copy();
     long rerun = rerunAll(sweep);
-    assertThat(second.counts(rerun).getTotal()).isEqualTo(1);
+    runAll();
     shards.forEach(shard -> shard.format = Entry.FORMAT);
 
-    goBack(second, back);
+    goBack(shards.get(loser), back);
 
-    long jobs = second.counts(rerun).getTotal();
-    assertThatThrownBy(() -> assertThat(jobs).as("the jobs of the lost part").isEqualTo(1))
-        .hasMessageContaining("the jobs of the lost part");
+    assertThat(shards.get(loser).counts(rerun).getCancelled()).isEqualTo(1);
+    assertThat(passes(sweep, rerun)).isEqualTo(2);
   }
 
-  /** See journal/bugs/partition-2.md. */
-  @Test
-  @Tag("known-issue")
-  void anEarlierPassDoesNotStandForARerunThatWasLost() {
-    long sweep = spread(first);
-    settle();
-    runAll();
-    Runnable back = second.copy();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anEarlierPassDoesNotStandForARerunThatWasLost(int number) {
+    Shard loser = shards.get(number);
+    long sweep = passed(SweepOptions.newBuilder());
+    Runnable back = loser.copy();
     long rerun = rerunAll(sweep);
-    second.complete(second.lease(), 1, "");
+    loser.complete(loser.lease(), 1, "");
     runAll();
-    Scope.Builder folded = Scope.newBuilder().setBatch(sweep).addReruns(rerun);
-    assertThat(second.count(folded).getFailed()).isEqualTo(1);
+    assertThat(passes(sweep, rerun)).isEqualTo(2);
+
+    goBack(loser, back);
+
+    assertThat(loser.counts(rerun).getCancelled()).isEqualTo(1);
+    assertThat(passes(sweep, rerun)).isEqualTo(2);
+    long cancelled = rerunAll(sweep);
+    first.act(cancelled, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
+    settle();
+    assertThat(passes(sweep, rerun, cancelled)).isEqualTo(2);
+    long again = rerunAll(sweep);
+    runAll();
+    assertThat(passes(sweep, rerun, cancelled, again)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForALostFailureThatCancelledItsRerun(boolean othersFailure) {
+    long sweep = passed(SweepOptions.newBuilder().setMaxFailures(1));
+    long rerun = rerunAll(sweep);
+    Runnable back = second.copy();
+    Shard failing = othersFailure ? shards.get(2) : second;
+    failing.complete(failing.lease(), 1, "");
+    settle();
 
     goBack(second, back);
 
     assertThat(second.counts(rerun).getCancelled()).isEqualTo(1);
-    long passed = shards.stream().mapToLong(shard -> shard.count(folded).getSucceeded()).sum();
-    assertThatThrownBy(() -> assertThat(passed).as("the tests that count as passed").isEqualTo(2))
-        .hasMessageContaining("the tests that count as passed");
+    assertThat(passes(sweep, rerun)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0, 0", "5, 1, 0", "5, 2, 0", "4, 2, 1"})
+  void norDoesItStartADependantWhileTheLossIsRepaired(byte format, int number, int started) {
+    shards.forEach(shard -> shard.format = format);
+    Shard loser = shards.get(number);
+    long sweep = passed(SweepOptions.newBuilder());
+    Runnable back = loser.copy();
+    rerunAll(sweep);
+    loser.complete(loser.lease(), 1, "");
+    runAll();
+
+    back.run();
+    reboot(loser);
+    JobId deploy = dependant("sweep", sweep);
+    settle();
+
+    assertThat(second.lease(9)).hasSize(started);
+    assertThat(second.job(deploy).getCancelReason().isEmpty()).isEqualTo(started == 1);
+  }
+
+  @Test
+  void aDependantDoesNotWaitForEverForARerunThatAnEarlierReleaseLeftLost() {
+    shards.forEach(shard -> shard.format = 3);
+    long sweep = passed(SweepOptions.newBuilder());
+    Runnable back = second.copy();
+    rerunAll(sweep);
+    runAll();
+    shards.forEach(shard -> shard.format = 4);
+    goBack(second, back);
+    shards.forEach(shard -> shard.format = Entry.FORMAT);
+
+    JobId deploy = dependant("sweep", sweep);
+    settle();
+
+    assertThat(second.job(deploy).getCancelReason()).contains("lost with a server");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "5, 0"})
+  void anEntryOfAnEarlierFormatJudgesALostRunAsItDid(byte format, int started) {
+    shards.forEach(shard -> shard.format = 4);
+    long sweep = passed(SweepOptions.newBuilder());
+    Runnable back = second.copy();
+    long rerun = rerunAll(sweep);
+    runAll();
+    goBack(second, back);
+    shards.forEach(shard -> shard.format = format);
+
+    dependant("sweep", sweep);
+    settle();
+
+    assertThat(second.lease(9)).hasSize(started);
+    assertThat(passes(sweep, rerun)).isEqualTo(2);
   }
 
   /** See journal/bugs/hosts-5.md. */
@@ -428,13 +498,37 @@ class LostNoticesTest {
 
   /** As a server submits it, with a bitmap of its indexes. */
   private long rerunAll(long sweep) {
+    ByteString bitmap = Codecs.encode(RoaringBitmap.bitmapOf(1, 65, 129));
+    SweepOptions options = header(first, sweep).getSweep().getOptions();
     Order.Builder order = spreadSweep(spec());
     var header = order.getSubmitBuilder().getBatchesBuilder(0).getHeaderBuilder();
-    ByteString bitmap = Codecs.encode(RoaringBitmap.bitmapOf(1, 65, 129));
-    header.getSweepBuilder().clearIndexes().setIndexBitmap(bitmap).setRerunOf(sweep);
+    header
+        .getSweepBuilder()
+        .clearIndexes()
+        .setIndexBitmap(bitmap)
+        .setRerunOf(sweep)
+        .setOptions(options);
     long rerun = first.submit(order);
     settle();
     return rerun;
+  }
+
+  private static BatchHeader header(Shard home, long sweep) {
+    PartsQuery.Builder part = PartsQuery.newBuilder().addBatches(sweep).setHeader(true);
+    return home.query(Query.newBuilder().setParts(part)).getParts(0).getHeader();
+  }
+
+  private long passed(SweepOptions.Builder options) {
+    var definition = SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true);
+    long sweep = first.submit(Shard.sweep(spec(), definition.setOptions(options)));
+    settle();
+    runAll();
+    return sweep;
+  }
+
+  private long passes(long sweep, Long... reruns) {
+    Scope.Builder folded = Scope.newBuilder().setBatch(sweep).addAllReruns(List.of(reruns));
+    return shards.stream().mapToLong(shard -> shard.count(folded).getSucceeded()).sum();
   }
 
   private List<String> endJobs(int count) {

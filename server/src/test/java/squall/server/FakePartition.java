@@ -21,9 +21,11 @@ import squall.replication.Machine;
 /** A real state machine as a partition's only replica, with the faults that a test can give it. */
 public final class FakePartition {
   private final Loop loop;
-  private final Log log = new Log();
-  private final Memory memory = new Memory();
-  private final Machine machine;
+  private final Supplier<Machine> opener;
+  private Log log = new Log();
+  private Memory memory = new Memory();
+  private Machine machine;
+  private long boots = 1;
   private boolean down;
   private int answersToLose;
   private long commitMs;
@@ -31,8 +33,25 @@ public final class FakePartition {
 
   FakePartition(int number, Loop loop, Machine.Factory factory) {
     this.loop = loop;
-    machine = factory.open(number, loop, memory, log);
+    opener = () -> factory.open(number, loop, memory, log);
+    machine = opener.get();
     loop.execute(() -> machine.lead(log));
+  }
+
+  /** Gives what makes it go on from its log as that is now, as after the loss of its servers. */
+  public Runnable copy() {
+    List<ByteString> entries = List.copyOf(log.entries);
+    return () ->
+        loop.execute(
+            () -> {
+              machine.follow();
+              boots++;
+              log = new Log();
+              memory = new Memory();
+              machine = opener.get();
+              entries.forEach(this::apply);
+              machine.lead(log);
+            });
   }
 
   /** While down it drops whatever reaches it, as if it had no leader. */
@@ -114,7 +133,7 @@ public final class FakePartition {
 
     @Override
     public void watchContinuity(Consumer<Map<String, Long>> listener) {
-      listener.accept(Map.of("only", 1L));
+      listener.accept(Map.of("only", boots));
     }
 
     @Override

@@ -9,6 +9,7 @@ import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
 import squall.core.filter.Conditions;
+import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
 
 /**
@@ -55,6 +56,11 @@ public record OneJob(Job job, RoaringBitmap all, List<String> columns) implement
     return Columns.lookUp(job.getParamsMap(), column) == null
         ? inState("cancelled", among)
         : withValue(column, value, among);
+  }
+
+  @Override
+  public RoaringBitmap lost(RoaringBitmap among) {
+    return itIf(job.getCancelReason().equals(Fold.LOST), among);
   }
 
   /** Each state has a count of the same name. */

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import squall.api.Job;
 import squall.api.JobState;
 import squall.core.filter.Conditions;
+import squall.core.filter.Fold;
 import squall.core.proto.Filter;
 
 class OneJobTest {
@@ -18,5 +19,20 @@ class OneJobTest {
     assertThat(new OneJob(job.build(), List.of("fw")).passes(firmware)).isTrue();
     assertThat(new OneJob(job.putParams("fw", "4.1").build(), List.of("fw")).passes(firmware))
         .isFalse();
+  }
+
+  @Test
+  void anExportedRunWhoseRecordWasLostStandsOverAnEarlierPass() {
+    OneJob passed = new OneJob(Job.newBuilder().setState(JobState.JOB_STATE_SUCCEEDED).build());
+    Job.Builder rerun = Job.newBuilder().setState(JobState.JOB_STATE_CANCELLED);
+    OneJob cancelled = new OneJob(rerun.setCancelReason("not needed").build());
+    OneJob lost = new OneJob(rerun.setCancelReason("its record was lost with a server").build());
+
+    assertThat(Fold.of(List.of(passed, cancelled), passed.all()))
+        .map(Fold.Standing::member)
+        .containsExactly(passed);
+    assertThat(Fold.of(List.of(passed, lost), passed.all()))
+        .map(Fold.Standing::member)
+        .containsExactly(lost);
   }
 }

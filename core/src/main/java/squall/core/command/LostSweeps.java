@@ -1,12 +1,16 @@
 package squall.core.command;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import squall.api.Verb;
+import squall.core.filter.Fold;
+import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.HeldSweeps;
 import squall.core.proto.Notice;
+import squall.core.proto.SweepDefinition;
 import squall.core.state.Batch;
 import squall.core.state.State;
 
@@ -19,8 +23,6 @@ import squall.core.state.State;
  * hold that they were under.
  */
 final class LostSweeps {
-  private static final String LOST = "its record was lost with a server";
-
   private final State state;
   private final Submissions submissions;
   private final BiConsumer<Batch, Act> actOn;
@@ -63,25 +65,58 @@ final class LostSweeps {
 
   void hearLacking(long id, int from) {
     Batch part = state.batches.find(id);
-    if (part != null) {
-      submissions
-          .headerWithIndexes(part)
-          .ifPresent(
-              header ->
-                  state.outbox.post(
-                      Notice.newBuilder().setTo(from).setSweep(id).setReinstall(header)));
+    if (part == null) {
+      return;
+    }
+    Optional<BatchHeader> header = submissions.headerWithIndexes(part);
+    if (header.isPresent() || state.now.format() >= 5) {
+      Notice.Builder answer = Notice.newBuilder().setTo(from).setSweep(id);
+      state.outbox.post(answer.setReinstall(header.orElseGet(part::header)));
+    }
+  }
+
+  /** A cancel for too many failures may come to a part that has since lost some of those. */
+  void beforeCancel(Notice notice) {
+    Batch part = state.batches.find(notice.getSweep());
+    if (part != null
+        && part.failed().getCardinality() < notice.getCountedFailures(state.now.partition)) {
+      state.ledger.cancel(part, part.all(), Fold.LOST);
     }
   }
 
   void reinstall(long id, BatchHeader given) {
-    if (state.batches.find(id) != null || state.prerequisites.wasDeleted(id)) {
-      return;
+    if (state.batches.find(id) == null && !state.prerequisites.wasDeleted(id)) {
+      withIndexes(given).ifPresent(header -> install(id, header));
+      if (lacksIndexes(given.getSweep())) {
+        state.batches.dropIndexes(id); // The guess holds for this partition alone.
+      }
     }
+  }
+
+  /**
+   * Nobody else knows which jobs a part had of a rerun from a format up to 3. So all that it may
+   * have had count as lost. If its original is gone too, it stays missing.
+   */
+  private Optional<BatchHeader> withIndexes(BatchHeader header) {
+    SweepDefinition sweep = header.getSweep();
+    if (!lacksIndexes(sweep)) {
+      return Optional.of(header);
+    }
+    return Optional.ofNullable(state.batches.find(sweep.getRerunOf()))
+        .map(original -> sweep.toBuilder().setIndexBitmap(Codecs.encode(original.all())))
+        .map(guessed -> header.toBuilder().setSweep(guessed).build());
+  }
+
+  private static boolean lacksIndexes(SweepDefinition sweep) {
+    return sweep.getIndexes().isEmpty() && sweep.getIndexBitmap().isEmpty();
+  }
+
+  private void install(long id, BatchHeader given) {
     boolean atHome = state.now.isHomeOf(id);
     boolean filesLost = atHome && state.files.lacks(given.getSpec());
     // A home has lost the key with the sweep, so that may name another by now.
     BatchHeader header = given.toBuilder().clearKey().setFilesLost(filesLost).build();
-    Batch part = submissions.install(id, header, LOST);
+    Batch part = submissions.install(id, header, Fold.LOST);
     if (atHome) {
       state.files.share(part);
       state.dependants.add(part);

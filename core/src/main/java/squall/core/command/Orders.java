@@ -140,6 +140,9 @@ public final class Orders {
   private long heed(Notice notice) {
     switch (notice.getKindCase()) {
       case ACT -> {
+        if (notice.getCountedFailuresCount() > 0) {
+          lostSweeps.beforeCancel(notice);
+        }
         return actions.onPart(notice.getSweep(), notice.getAct());
       }
       case POLICY -> {

@@ -12,9 +12,12 @@ import org.roaringbitmap.RoaringBitmap;
  * Folds a sweep and its reruns into one. Jobs with the same index and parameters are runs of one
  * test, and one of them stands for it: the newest that has not ended, or else the newest that
  * passed or failed, or else the newest that was skipped, or else the newest. A job with other
- * parameters is another test.
+ * parameters is another test. A job whose record was lost may have failed, so it ranks with those.
  */
 public final class Fold {
+  /** Why such a job is cancelled. Stored data and exports have these very words. */
+  public static final String LOST = "its record was lost with a server";
+
   /**
    * The jobs of one member that stand.
    *
@@ -85,6 +88,7 @@ public final class Fold {
     /** Where this run of a test, or one that it stands for, has had a failure. */
     private final RoaringBitmap everFailed;
 
+    /** Without those that were lost. */
     private final RoaringBitmap cancelled;
 
     /** Those that were cancelled or skipped. */
@@ -97,9 +101,10 @@ public final class Fold {
       this.jobs = jobs;
       RoaringBitmap failed = member.inState("failed", jobs);
       everFailed = RoaringBitmap.or(failed, member.inState("flaky", jobs));
-      cancelled = member.inState("cancelled", jobs);
+      RoaringBitmap lost = member.lost(jobs);
+      cancelled = RoaringBitmap.andNot(member.inState("cancelled", jobs), lost);
       untested = RoaringBitmap.or(cancelled, member.inState("skipped", jobs));
-      ended = RoaringBitmap.or(cancelled, member.inState("succeeded", jobs), failed);
+      ended = RoaringBitmap.or(cancelled, member.inState("succeeded", jobs), failed, lost);
     }
 
     /** Leaves each of these tests with only the run that stands for it. */

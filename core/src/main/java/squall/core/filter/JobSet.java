@@ -26,6 +26,9 @@ public interface JobSet {
    */
   RoaringBitmap perhapsWithValue(String column, String value, RoaringBitmap among);
 
+  /** Those that were cancelled as {@link Fold#LOST}. */
+  RoaringBitmap lost(RoaringBitmap among);
+
   /** The state is one of {@link Scopes#STATES}. Any other gives none. */
   RoaringBitmap inState(String state, RoaringBitmap among);
 }

@@ -9,6 +9,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
+import squall.core.filter.Fold;
 import squall.core.model.Codecs;
 import squall.core.proto.Part;
 import squall.core.proto.PartsQuery;
@@ -59,7 +60,7 @@ final class PartsRead extends Read {
     if (batch == null) {
       return;
     }
-    part.setAwaiting(batch.awaitingCount());
+    part.setAwaiting(batch.awaitingCount()).setHasLost(!batch.cancelledFor(Fold.LOST).isEmpty());
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
     List<Bucket.Kind> startable =
         batch.buckets().stream().map(Bucket::kind).filter(batch::isStartable).toList();

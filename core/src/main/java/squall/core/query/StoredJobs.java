@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
+import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
 import squall.core.model.Parameters;
 import squall.core.proto.SweepDefinition;
@@ -62,6 +63,13 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
         value,
         among,
         (place, some) -> rows.pick(batch, place, value, some, batch.cancelledAmong(some)));
+  }
+
+  @Override
+  public RoaringBitmap lost(RoaringBitmap among) {
+    return partition.now().isApplyingFormatBelow(5)
+        ? new RoaringBitmap()
+        : RoaringBitmap.and(among, batch.cancelledFor(Fold.LOST));
   }
 
   @Override

@@ -463,6 +463,10 @@ public final class Batch {
     return RoaringBitmap.or(cancelledByReason.values().iterator());
   }
 
+  public RoaringBitmap cancelledFor(String reason) {
+    return cancelledByReason.getOrDefault(reason, NO_JOBS);
+  }
+
   public RoaringBitmap cancelledAmong(RoaringBitmap indexes) {
     RoaringBitmap found = new RoaringBitmap();
     cancelledByReason.values().forEach(jobs -> found.or(RoaringBitmap.and(indexes, jobs)));

@@ -153,6 +153,10 @@ public final class Batches {
     store.put(Keys.sweepIndexes(sweep), bitmap.toByteArray());
   }
 
+  public void dropIndexes(long sweep) {
+    store.delete(Keys.sweepIndexes(sweep));
+  }
+
   public Optional<ByteString> keptIndexes(long sweep) {
     return Optional.ofNullable(store.get(Keys.sweepIndexes(sweep))).map(ByteString::copyFrom);
   }
@@ -195,7 +199,7 @@ public final class Batches {
     store.delete(Keys.progress(batch.id));
     store.delete(inQueue(batch));
     if (BatchIds.isSpread(batch.id)) {
-      store.delete(Keys.sweepIndexes(batch.id));
+      dropIndexes(batch.id);
     }
     // A scan costs more than all the rest, and a queue may have a million batches to delete.
     int pages = batch.header().hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);

@@ -62,8 +62,12 @@ public final class FailureLimits {
   public void hear(long sweep, int failures, int from) {
     Batch batch = batches.find(sweep);
     if (batch != null) {
-      FailureCounts counts = counts(sweep).setByPartition(from, failures).build();
-      store.put(Keys.failureCounts(sweep), counts.toByteArray());
+      FailureCounts.Builder counts = counts(sweep);
+      // The counts that led to a cancel stay, to show which partition has lost some since.
+      if (!counts.getAnnounced() || now.format < 5) {
+        counts.setByPartition(from, failures);
+        store.put(Keys.failureCounts(sweep), counts.build().toByteArray());
+      }
       enforce(batch);
     }
   }
@@ -96,7 +100,10 @@ public final class FailureLimits {
 
   private Notice.Builder cancelNotice(Batch sweep) {
     Act.Builder cancel = Act.newBuilder().setVerb(Verb.VERB_CANCEL).setReason(reason(limit(sweep)));
-    return Notice.newBuilder().setSweep(sweep.id).setAct(cancel);
+    Notice.Builder notice = Notice.newBuilder().setSweep(sweep.id).setAct(cancel);
+    return now.format < 5
+        ? notice
+        : notice.addAllCountedFailures(counts(sweep.id).getByPartitionList());
   }
 
   private FailureCounts.Builder counts(long sweep) {

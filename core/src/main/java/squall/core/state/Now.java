@@ -98,6 +98,11 @@ public final class Now {
     return format;
   }
 
+  /** For rules that reads share. A read goes by today's, whatever the last entry's format was. */
+  public boolean isApplyingFormatBelow(int first) {
+    return format < first && !entry.isEmpty();
+  }
+
   public long clockMs() {
     return clockMs;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
+import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.Endings;
@@ -129,7 +130,13 @@ public final class Prerequisites {
     RoaringBitmap over = happened(family, events);
     if (!over.isEmpty()) {
       RoaringBitmap bad = unsuccessful(family, over, gate);
-      tell(partition, batch.id, over, bad, Endings.newBuilder().setWaited(waited));
+      int members = now.format >= 5 && BatchIds.isSpread(batch.id) ? family.size() : 0;
+      tell(
+          partition,
+          batch.id,
+          over,
+          bad,
+          Endings.newBuilder().setWaited(waited).setMembers(members));
     }
     return over;
   }

@@ -21,9 +21,13 @@ import squall.core.proto.Round;
  * Asks the {@link Prerequisites} of other partitions about events, and puts their answers together.
  *
  * <p>A waiver or a rerun can change how a spread sweep's part stands while other parts still run.
- * So all parts are asked in <i>rounds</i>, and only a round in which none had to wait decides.
+ * So all parts are asked in <i>rounds</i>, and only a round in which none had to wait decides. They
+ * must also know of as many reruns, or one of those is still on its way, or was lost.
  */
 final class Questions {
+  /** So many rounds outlast any notice. Nothing will bring the missing rerun back. */
+  private static final int MOST_UNEVEN_ROUNDS = 1_000;
+
   private final Store store;
   private final Now now;
   private final Outbox outbox;
@@ -60,7 +64,7 @@ final class Questions {
     }
     byte[] stored = store.get(Keys.round(sweep));
     if (stored == null) {
-      beginRound(sweep);
+      beginRound(sweep, 0);
       return;
     }
     Round round = Codecs.parse(Round.parser(), stored);
@@ -75,8 +79,8 @@ final class Questions {
     askAboutAll(sweep);
   }
 
-  private void beginRound(long sweep) {
-    Round.Builder round = Round.newBuilder().setAsked(next());
+  private void beginRound(long sweep, int unevenBefore) {
+    Round.Builder round = Round.newBuilder().setAsked(next()).setUnevenBefore(unevenBefore);
     if (now.format >= 4) {
       IntStream.range(0, now.partitions).forEach(round::addSilent);
     }
@@ -146,16 +150,27 @@ final class Questions {
     if (!problem.isEmpty()) {
       round.setProblem(problem);
     }
+    if (endings.getMembers() > 0) {
+      boolean differs = round.getMembers() > 0 && round.getMembers() != endings.getMembers();
+      round.setUneven(round.getUneven() || differs).setMembers(endings.getMembers());
+    }
     if (round.getAnswers() < now.partitions) {
       store.put(Keys.round(sweep), round.build().toByteArray());
       return;
     }
     store.delete(Keys.round(sweep));
+    if (round.getUneven() && !round.getWaited()) {
+      if (round.getUnevenBefore() < MOST_UNEVEN_ROUNDS) {
+        beginRound(sweep, round.getUnevenBefore() + 1);
+        return;
+      }
+      round.setProblem("has a rerun that was partly lost with a server");
+    }
     if (!round.getWaited()) {
       decide(sweep, RoaringBitmap.bitmapOf(ALL), round.getProblem(), round.getAsked(), decided);
     }
     if (round.getWaited() || round.getJoined()) {
-      beginRound(sweep);
+      beginRound(sweep, 0);
     }
   }
 

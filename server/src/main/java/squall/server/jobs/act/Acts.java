@@ -102,7 +102,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
 
   /**
    * A spread sweep's home sees only its own part. Ended jobs stay so, which makes a read enough.
-   * Gives whether a sweep that is to be deleted has only cancelled jobs.
+   * Gives whether a sweep that is to be deleted has left no result.
    */
   private CompletableFuture<Boolean> checkEnded(Deed deed) {
     Target target = deed.target();
@@ -120,7 +120,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                           if (!settled) {
                             throw unfinished(target);
                           }
-                          return sweep.counts().getCancelled() == sweep.counts().getTotal();
+                          return sweep.leftNoResult();
                         }));
   }
 

@@ -126,12 +126,25 @@ public final class Finder {
     return read.apply(target)
         .exceptionallyCompose(
             failure ->
-                Refusal.Kind.NOT_FOUND.explains(failure)
-                    ? resolve(named)
+                Refusal.Kind.NOT_FOUND.explains(failure) && named.withReruns()
+                    ? settle(Stream.of(named.batch()))
+                        .thenCompose(_ -> resolve(named))
                         .thenCompose(
                             now ->
-                                now.equals(target) ? failedFuture(failure) : read(named, now, read))
+                                now.equals(target)
+                                    ? failedFuture(whyMissing(target, failure))
+                                    : read(named, now, read))
                     : failedFuture(failure));
+  }
+
+  /** With no delete on its way, a partition lacks what others have only after a loss. */
+  private static Throwable whyMissing(Target folded, Throwable failure) {
+    return folded.scope().getRerunsCount() == 0
+        ? failure
+        : Refusal.Kind.UNAVAILABLE.because(
+            ("A partition has lost its part of %s or of a rerun, so there is no verdict until that"
+                    + " is repaired. If this lasts, submit the sweep again.")
+                .formatted(folded.id()));
   }
 
   private CompletableFuture<Target> resolve(Target named) {
@@ -157,17 +170,25 @@ public final class Finder {
     return scan(target, scan).thenApply(_ -> sum.build());
   }
 
-  /** The reruns of some sweeps that share a home, and theirs. */
+  /**
+   * The reruns of some sweeps that share a home, and theirs. All their partitions are asked, since
+   * the home may have lost one.
+   */
   private CompletableFuture<List<Long>> descendants(List<Long> sweeps) {
     if (sweeps.isEmpty()) {
       return completedFuture(List.of());
     }
-    PartsQuery.Builder parts = PartsQuery.newBuilder().addAllBatches(sweeps);
-    return partitions
-        .query(BatchIds.home(sweeps.getFirst()), Query.newBuilder().setParts(parts).build())
+    Query query =
+        Query.newBuilder().setParts(PartsQuery.newBuilder().addAllBatches(sweeps)).build();
+    List<Integer> holders = Target.holders(sweeps.getFirst(), partitionCount());
+    return Calls.all(holders.stream().map(holder -> partitions.query(holder, query)).toList())
         .thenApply(
-            reply ->
-                reply.getPartsList().stream().flatMap(p -> p.getRerunsList().stream()).toList())
+            replies ->
+                replies.stream()
+                    .flatMap(reply -> reply.getPartsList().stream())
+                    .flatMap(part -> part.getRerunsList().stream())
+                    .distinct()
+                    .toList())
         .thenCompose(
             children ->
                 descendants(children)

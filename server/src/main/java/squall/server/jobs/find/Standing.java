@@ -45,6 +45,12 @@ public record Standing(long batch, List<Part> parts) {
     return counts.getQueued() + counts.getRunning();
   }
 
+  /** Whether all its jobs were cancelled, and none of them in place of a lost result. */
+  public boolean leftNoResult() {
+    Counts counts = counts();
+    return counts.getCancelled() == counts.getTotal() && parts.stream().noneMatch(Part::getHasLost);
+  }
+
   /** Whether it and all its reruns have ended. Until then its verdict is open. */
   public CompletableFuture<Boolean> isSettled(Finder finder) {
     boolean ended = exists() && unfinished() == 0;

@@ -1,0 +1,78 @@
+"""What `cluster remove --lost` takes of a rerun must not let an earlier pass count."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from faults.case import FaultTest
+from faults.cluster import Cluster, Json
+from faults.processes import until
+
+JOBS = 1100
+
+
+def lease(cluster: Cluster, count: int) -> list[Json]:
+    leases: list[Json] = []
+
+    def enough() -> bool:
+        request = {"worker": "w", "slots": count - len(leases), "waitMs": 500}
+        leases.extend(cluster.ok("/v1/leases", request).get("leases", []))
+        return len(leases) == count
+
+    until(enough, 120, f"{count} jobs have started")
+    return leases
+
+
+def complete(cluster: Cluster, held: Json, code: int) -> None:
+    cluster.ok(f"/v1/jobs/{held['jobId']}/complete", {"epoch": held["epoch"], "exitCode": code})
+
+
+def run(cluster: Cluster, count: int) -> None:
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda held: complete(cluster, held, 0), lease(cluster, count)))
+
+
+def remove_lost(cluster: Cluster, server: str) -> None:
+    remove = ("cluster", "remove", server, "--lost")
+    until(lambda: cluster.squall(*remove, check=False).code == 0, 120, f"{server} is removed")
+
+
+def partition_of(sweep: str, index: int, partitions: int) -> int:
+    home = int(sweep[1:], 36) % 1024
+    return (home + (index - 1) // 64) % partitions
+
+
+class LostRerunsTest(FaultTest):
+    def test_a_gate_fails_until_a_lost_rerun_is_run_again(self) -> None:
+        cluster = self.cluster("abcd", "--partitions", 4, "--lease", "10m")
+        until(lambda: cluster.ok("/v1/cluster").get("balanced"), 120, "the replicas are placed")
+        voters = [each["voters"] for each in cluster.ok("/v1/cluster")["partitions"]]
+        sweep = cluster.submitted("--array", f"1-{JOBS}", "--", "true")
+        run(cluster, JOBS)
+        behind, *lost = voters[partition_of(sweep, 65, 4)]
+        [fourth] = set(cluster.names) - {behind, *lost}
+        cluster.squall("wait", sweep)
+        cluster.stop(behind)
+        cluster.names = fourth + "".join(lost)
+        rerun = cluster.squall("rerun", f"{sweep}:1,65,129,193", "--state", "succeeded").out.strip()
+        for held in lease(cluster, 4):
+            complete(cluster, held, int(held["index"] == 65))
+        gate = ("wait", sweep, "--with-reruns")
+        self.assertEqual(1, cluster.squall(*gate, check=False).code)
+
+        cluster.stop(lost)
+        cluster.start(behind)
+        cluster.names = fourth + behind
+        with ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(cluster.squall, *gate, check=False, within_s=300)
+            for name in lost:
+                remove_lost(cluster, name)
+            self.assertEqual(1, waiting.result().code, waiting.result())
+
+        self.assertEqual(1, cluster.squall(*gate, check=False).code)
+        export = self.host.new_path("export")
+        cluster.squall("export", sweep, "--out", export)
+        report = ("results", sweep, "--with-reruns", "--state", "cancelled", "--from", export)
+        self.assertIn(":65", cluster.squall(*report).out)
+        cluster.squall("rerun", rerun, "--state", "cancelled")
+        counts = cluster.ok("/v1/query/count", {"id": sweep, "withReruns": True})
+        run(cluster, int(counts["queued"]))
+        cluster.squall(*gate)

@@ -1,0 +1,27 @@
+# An earlier pass stood for a rerun that had failed and was lost
+
+Found by a tester, a model, who read the fix of [partition-2](partition-2.md).
+
+**How it showed.** On four servers a test passed, and then failed in a rerun. `remove --lost` took its partition back to before the rerun, and `wait --with-reruns` exited with 0.
+
+**Cause.** A lost part is made again with its jobs cancelled, and a result stands over a cancelled rerun.
+
+**Fix.** A job whose record was lost may have failed, so `Fold` ranks it with those that have a result. It fails a gate until a later run passes. Its cancel reason marks it, so this
+also holds for exports, and for parts that were made again before the upgrade. The same pass had five more ways to stand:
+
+| Way | Now |
+|---|---|
+| A gate asked in the moment before the repair. If the sweep's home had lost the rerun it passed, and otherwise it got 404 | Every partition is asked for the reruns. While one lacks any, the answer is 503 |
+| `--after` was decided in that moment | Each part says how many reruns it knows, and a round in which they differ is begun again. After 1,000 such rounds the dependant is cancelled |
+| All the rerun's jobs were lost, so it could be deleted as one that left no result | It stays while its original does |
+| The lost failure had reached `--max-failures`, and the repeated cancel took the job that had failed | The cancel names the failures that it counted. A part that has fewer marks its unfinished jobs as lost |
+| A rerun of 0.2.0 kept no list of its jobs, so its part stayed missing | The part is made with all of the original's jobs in that partition, as lost |
+
+**Tests.** `LostNoticesTest`, `LostRerunTest`, `OneJobTest`, and on real processes `faults/test_lost_reruns.py`.
+
+**Cost.** The entry format 5: earlier entries judge dependants and waivers as they did. A read with reruns of a spread sweep asks every partition for them, and not only its home.
+A rerun of 0.2.0 may come back with more jobs than it had. One whose original was deleted stays missing, which passes no gate. If an earlier release had left a part missing,
+a gate on its original gets 503 until another loss is repaired, where it got 404 or a pass.
+
+**What cannot be mended.** A rerun of a sweep that is not spread lives in one partition. If that loses it, no trace is left anywhere: its ID gets 404, and the earlier result stands.
+Nor is there a trace of a lost result whose job is queued again, and then cancelled by hand before it runs. Both are the acknowledged work that `--lost` gives up.
