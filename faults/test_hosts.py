@@ -5,8 +5,8 @@ import os
 import signal
 
 from faults.case import FaultTest
-from faults.cluster import Cluster
-from faults.processes import until
+from faults.cluster import Cluster, port
+from faults.processes import SQUALL, until
 
 
 def full_pipe() -> int:
@@ -28,6 +28,16 @@ class HostTest(FaultTest):
 
         self.assertEqual(worker.stop(signal.SIGTERM), 0)
         self.assertEqual(cluster.servers["a"].stop(signal.SIGTERM), 0)
+
+    def test_a_server_on_every_address_starts_though_its_machines_name_is_unknown(self) -> None:
+        cluster = Cluster(self.host, "a")
+        named = ["unshare", "--uts", "sh", "-c", 'hostname no-such-name && exec "$@"', "-", SQUALL]
+        options = ["--config", cluster.config("a"), "--listen", f"0.0.0.0:{port('a')}"]
+
+        server = self.host.spawn(*named, "server", *options, "--set=allow_plaintext=true")
+
+        until(lambda: "Caught up" in server.log or not server.running, 90, "it serves or exits")
+        self.assertIn("Caught up", server.log)
 
     def test_a_worker_does_not_blame_its_options_for_a_full_disk(self) -> None:
         cluster = Cluster(self.host, "a")

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -140,10 +141,17 @@ public final class ApiServer implements AutoCloseable {
     server = built;
     // Armeria shows its listening socket only as the parent of a connection.
     try (Socket first = new Socket()) {
-      first.connect(built.activePorts().keySet().iterator().next());
+      first.connect(reachable(built.activePorts().keySet().iterator().next()));
       Channel socket = listener.join();
       socket.eventLoop().submit(() -> socket.pipeline().addFirst(acceptor)).syncUninterruptibly();
     }
+  }
+
+  /** For a wildcard, Java would look up the machine's own name, which may be unknown or stale. */
+  private static InetSocketAddress reachable(InetSocketAddress bound) {
+    return bound.getAddress().isAnyLocalAddress()
+        ? new InetSocketAddress(InetAddress.getLoopbackAddress(), bound.getPort())
+        : bound;
   }
 
   /** Until now it has sent callers to other servers whenever it was slow. */
