@@ -39,6 +39,12 @@ class OutcomesTest(unittest.TestCase):
         self.assertEqual(keys[::2], keys[1::2])
         self.assertEqual(len(set(keys) - {None}), len(paths) + 2)
 
+    def test_wait_ends_only_when_two_counts_in_a_row_have_the_same_jobs(self) -> None:
+        counts = [{"total": total, "succeeded": total} for total in (1, 2)]
+        counts += [{"total": 3, "succeeded": 2, "failed": 1}] * 2
+        with scripted(lambda *_: (200, counts.pop(0))) as url, Client(url, "token") as client:
+            self.assertEqual(client.wait(squall.Selection(queue="ci")).failed, 1)
+
     def test_a_refusal_after_a_lost_answer_is_an_unknown_outcome(self) -> None:
         for status in (409, 401):
             with (

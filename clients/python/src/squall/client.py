@@ -163,12 +163,20 @@ class Client:
                 " Leave it out, or count by state with status."
             )
         started = time.monotonic()
-        while not (counts := self.status(target)).ended:
+        before = None
+        while True:
+            counts = self.status(target)
+            # One count can see that a job has ended, and miss the one that it submitted.
+            if counts.ended and (counts == before or not isinstance(target, Selection)):
+                return counts
+            to_confirm = counts.ended and not (before and before.ended)
+            before = counts
+            if to_confirm:
+                continue
             waited_s = time.monotonic() - started
             if timeout_s is not None and waited_s >= timeout_s:
                 raise TimeoutError(f"After {timeout_s:g} s, {target} has not ended: {counts}")
             time.sleep(min(0.5, 0.02 + waited_s / 10))
-        return counts
 
     def sweeps(
         self, search: str = "", *, queue: str = "", unfinished: bool = False, late: bool = False

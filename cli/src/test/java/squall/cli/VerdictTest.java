@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Counts;
+import squall.api.Selector;
 import squall.api.Verb;
 import squall.client.JobStates;
 
@@ -57,6 +58,22 @@ class VerdictTest {
     Desk.Run timedOut = desk.run("wait", "s2", "--timeout", "2s");
     assertThat(timedOut.exitCode()).isEqualTo(ExitCode.TIMEOUT);
     assertThat(timedOut.err()).contains("s2: 1 job: 1 running");
+  }
+
+  /** A count reads partitions in turn, so it can miss a job that an ended one had submitted. */
+  @Test
+  void waitOnAQueueEndsOnlyWhenTwoCountsInARowHaveTheSameJobs() {
+    cluster.deleteSweep("s1");
+    cluster.addSweep("s2", "", job(1, JOB_STATE_SUCCEEDED));
+    Runnable lastFails = () -> cluster.addSweep("s4", "", job(1, JOB_STATE_FAILED));
+    Runnable nextPasses =
+        () -> {
+          cluster.addSweep("s3", "", job(1, JOB_STATE_SUCCEEDED));
+          cluster.before(Selector.class, lastFails);
+        };
+    cluster.before(Selector.class, () -> cluster.before(Selector.class, nextPasses));
+
+    assertThat(desk.run("wait", "--queue", "ci").exitCode()).isEqualTo(ExitCode.FAILED);
   }
 
   @Test

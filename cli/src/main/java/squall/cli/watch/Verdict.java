@@ -34,11 +34,20 @@ public record Verdict(Selector selector, Counts counts, @Nullable Job job) {
   static Verdict await(Terminal terminal, SquallClient client, Selector selector)
       throws InterruptedException {
     Verdict verdict;
-    do { // More jobs may join a queue, or a family, between the last two readings.
-      new Watch(terminal, client, selector).awaitEnd();
+    Counts before;
+    do {
+      before = new Watch(terminal, client, selector).awaitEnd();
       verdict = new Outages(terminal).read(() -> read(client, selector));
-    } while (!JobStates.allEnded(verdict.counts()));
+    } while (!JobStates.allEnded(verdict.counts()) || !areOfTheSameJobs(before, verdict.counts()));
     return verdict;
+  }
+
+  /**
+   * A count reads partitions at different moments, so it can see that a job has ended and miss the
+   * one that it submitted. Two that agree show how things stood between them.
+   */
+  private static boolean areOfTheSameJobs(Counts before, Counts after) {
+    return before.getTotal() == after.getTotal() && before.getReruns() == after.getReruns();
   }
 
   private static Verdict read(SquallClient client, Selector selector) {

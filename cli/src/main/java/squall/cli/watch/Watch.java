@@ -38,9 +38,9 @@ final class Watch {
     this.selector = selector;
   }
 
-  void awaitEnd() throws InterruptedException {
+  Counts awaitEnd() throws InterruptedException {
     try (ProgressLine line = new ProgressLine(terminal)) {
-      var _ = new Outages(terminal).readUntil(() -> show(line, read()), JobStates::allEnded);
+      return new Outages(terminal).readUntil(() -> show(line, read()), JobStates::allEnded);
     } finally {
       // A wait that is cut short leaves no progress line behind, and a log has had none.
       if (latest.getQueued() + latest.getRunning() > 0) {
