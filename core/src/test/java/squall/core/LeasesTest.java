@@ -118,6 +118,37 @@ class LeasesTest {
     assertThat(shard.job(job).getFlaky()).isEqualTo(doubted);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "5, OUTCOME_MACHINE_IN_DOUBT, 1, 0, true",
+    "5, OUTCOME_MACHINE_IN_DOUBT, 1, 2, true",
+    "5, OUTCOME_FAILED, 1, 1, true",
+    "5, OUTCOME_FAILED, 75, 0, false",
+    "5, OUTCOME_MACHINE_IN_DOUBT, 77, 0, false",
+    "4, OUTCOME_MACHINE_IN_DOUBT, 1, 0, false",
+    "4, OUTCOME_FAILED, 1, 1, false"
+  })
+  void aSkipDoesNotEraseAFailure(byte format, Outcome first, int code, int retries, boolean fails) {
+    shard.format = format;
+    JobId job = shard.submitOne(spec().addSkipOn(77).addRetryOn(75).setRetries(retries));
+    Verdict.Builder failure =
+        Verdict.newBuilder()
+            .setOutcome(first)
+            .setExitCode(code)
+            .setOutput(ByteString.copyFromUtf8("bad CRC"));
+    shard.apply(
+        Commands.newBuilder().addFinishes(shard.finish(shard.lease(), failure).setExited(true)));
+    while (!shard.job(job).hasResult()) {
+      shard.advance(5_000);
+      shard.complete(shard.lease(), 77, "no board");
+    }
+
+    var result = shard.job(job).getResult();
+    assertThat(result.getOutcome() == Outcome.OUTCOME_FAILED).isEqualTo(fails);
+    assertThat(result.getSkipped()).isEqualTo(!fails);
+    assertThat(result.getOutput()).startsWith("no board").endsWith(fails ? "bad CRC" : "no board");
+  }
+
   private Ruling failProvisionally(Lease lease) {
     Verdict.Builder failure =
         Verdict.newBuilder()

@@ -4,11 +4,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Outcome;
+import squall.api.Retries;
 
 /**
  * The failures that this machine has handed back in doubt of itself. If such a job comes back and
@@ -97,22 +97,10 @@ final class Doubts {
       return null;
     }
     JobSpec spec = lease.getSpec();
-    long used = lease.getAttemptsList().stream().filter(it -> usedARetry(it, spec)).count();
+    long used = lease.getAttemptsList().stream().filter(it -> Retries.usesOne(it, spec)).count();
     boolean stands = used < spec.getRetries() || here.spell().lasting;
     Ending last = here.last();
     Ending noted = Ending.of(last.outcome(), last.exitCode(), last.output() + NOTE);
     return new Charge(noted, stands, List.copyOf(spec.getSkipOnList()));
-  }
-
-  private static boolean usedARetry(Attempt attempt, JobSpec spec) {
-    return switch (attempt.getOutcome()) {
-      case OUTCOME_FAILED -> !spec.getRetryOnList().contains(attempt.getExitCode());
-      case OUTCOME_TIMEOUT,
-          OUTCOME_OUT_OF_MEMORY,
-          OUTCOME_CHECKPOINT_TOO_LARGE,
-          OUTCOME_LAUNCH_FAILED ->
-          true;
-      default -> false;
-    };
   }
 }

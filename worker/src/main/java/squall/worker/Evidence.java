@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -28,18 +29,23 @@ record Evidence(
     Tally neighbours) {
   private static final int REACH = 4;
 
-  /** Some jobs, counted by state. */
-  record Tally(long queued, long running, long passed, long failed, long cancelled) {
+  /** Some jobs, counted by state. Those that were cancelled or skipped themselves are mute. */
+  record Tally(long queued, long running, long passed, long failed, long mute) {
     /** So many jobs must agree before they are believed. */
     private static final int QUORUM = 3;
 
-    static Tally of(List<Job> jobs) {
+    /** {@code ours} are failures of jobs like them. */
+    static Tally of(List<Job> all, List<Failure> ours) {
+      Set<Integer> skipOn =
+          ours.stream().flatMap(it -> it.claim().skipOn.stream()).collect(Collectors.toSet());
+      List<Job> jobs =
+          all.stream().filter(job -> !skipOn.contains(job.getResult().getExitCode())).toList();
       return new Tally(
           count(jobs, JobState.JOB_STATE_QUEUED),
           count(jobs, JobState.JOB_STATE_RUNNING),
           count(jobs, JobState.JOB_STATE_SUCCEEDED),
           count(jobs, JobState.JOB_STATE_FAILED),
-          count(jobs, JobState.JOB_STATE_CANCELLED));
+          count(jobs, JobState.JOB_STATE_CANCELLED) + all.size() - jobs.size());
     }
 
     boolean mostlyPassed() {
@@ -48,7 +54,7 @@ record Evidence(
 
     /** Nothing more can be learnt from them. */
     boolean allHaveEnded() {
-      return queued + running == 0 && passed + failed + cancelled > 0;
+      return queued + running == 0 && passed + failed + mute > 0;
     }
 
     boolean severalFailed() {
@@ -73,7 +79,7 @@ record Evidence(
             witness.fleet(
                 fleet -> {
                   Consumer<List<Job>> conclude =
-                      jobs -> then.accept(of(fleet, fitting, ourSlots, jobs));
+                      jobs -> then.accept(of(fleet, fitting, ourSlots, Tally.of(jobs, failures)));
                   if (ids.isEmpty()) {
                     conclude.accept(List.of());
                   } else {
@@ -88,14 +94,14 @@ record Evidence(
   }
 
   private static Evidence of(
-      Witness.Census fleet, OptionalInt fitting, int ourSlots, List<Job> neighbours) {
+      Witness.Census fleet, OptionalInt fitting, int ourSlots, Tally neighbours) {
     boolean others = fleet.machines() > 1;
     return new Evidence(
         others,
         others ? fitting.isEmpty() : !fleet.whole(),
         fitting.orElse(0) > 1,
         fleet.busySlots() > ourSlots,
-        Tally.of(neighbours));
+        neighbours);
   }
 
   /** Whether jobs like ours get on well elsewhere. */

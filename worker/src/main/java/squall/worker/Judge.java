@@ -220,7 +220,7 @@ final class Judge {
   private void onAlarm() {
     switch (state) {
       case WORKING -> onFailuresStopped();
-      case PAUSED -> witness.jobs(victimIds(), jobs -> onVictims(Evidence.Tally.of(jobs)));
+      case PAUSED -> witness.jobs(victimIds(), jobs -> onVictims(Evidence.Tally.of(jobs, victims)));
       case QUARANTINED -> enter(State.WORKING);
       case ASKING -> gatherEvidence();
     }

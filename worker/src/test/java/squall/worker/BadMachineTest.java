@@ -157,6 +157,19 @@ class BadMachineTest {
   }
 
   @Test
+  void victimsThatSkipThemselvesElsewhereDoNotClearABrokenMachine() {
+    start(3).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(600, 1_000);
+    jobs.forEach(job -> job.spec.addSkipOn(77));
+    IntStream.range(0, 300).forEach(i -> jobs.get(2 * i).exitCode = 77);
+    time.advance(200_000);
+
+    assertThat(jobs)
+        .filteredOn(job -> job.exitCode == 0)
+        .allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
   void aMachineThatBreaksAfterHoursOfGoodWorkTurnsNoJobRed() {
     List<FakeMachine> machines = start(3);
     List<FakeJob> jobs = cluster.sweep(600, 1_000);

@@ -27,6 +27,7 @@ import squall.api.ReleaseRequest;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
 import squall.api.Report;
+import squall.api.Result;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
@@ -137,7 +138,12 @@ final class FakeCluster implements Witness {
     List<Job> found =
         ids.stream()
             .filter(jobs::containsKey)
-            .map(id -> Job.newBuilder().setState(job(id).state).build())
+            .map(
+                id ->
+                    Job.newBuilder()
+                        .setState(job(id).state)
+                        .setResult(Result.newBuilder().setExitCode(job(id).lastExitCode))
+                        .build())
             .toList();
     time.after(2 * LATENCY_MS, () -> answer.accept(found));
   }
@@ -367,9 +373,11 @@ final class FakeCluster implements Witness {
         return false;
       }
       job.endedAtMs = time.nowMs();
+      job.lastExitCode = result.getExitCode();
+      boolean skips = job.spec.getSkipOnList().contains(job.lastExitCode) && !job.failedInDoubt;
       if (result.getOutcome() != Outcome.OUTCOME_UNSPECIFIED) {
         job.endAttempt(result.getOutcome(), JobState.JOB_STATE_FAILED);
-      } else if (result.getExitCode() != 0) {
+      } else if (result.getExitCode() != 0 && !skips) {
         job.endAttempt(Outcome.OUTCOME_FAILED, JobState.JOB_STATE_FAILED);
       } else {
         job.flaky = job.failedInDoubt;

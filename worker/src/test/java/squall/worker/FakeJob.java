@@ -22,6 +22,7 @@ final class FakeJob {
   /** So many of its first executions fail at once, on any machine. */
   int earlyFailures;
 
+  int lastExitCode;
   boolean flaky;
   boolean failedInDoubt;
   int diskNeed;

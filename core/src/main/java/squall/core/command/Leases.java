@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Attempt;
 import squall.api.JobSpec;
 import squall.api.Outcome;
+import squall.api.Retries;
 import squall.core.proto.Ended;
 import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
@@ -36,6 +37,9 @@ public final class Leases {
   private static final long LONGEST_PAUSE_MS = 60_000;
 
   /** How much of its output an attempt keeps if it gave no result. */
+  private static final String SKIP_AFTER_FAILURE =
+      "\nsquall: this attempt skipped itself, but an earlier one failed, and that stands.\n";
+
   private static final int DETAIL_BYTES = 1_024;
 
   private final Now now;
@@ -186,11 +190,30 @@ public final class Leases {
   }
 
   /** Only a job's own exit can skip it: not a timeout, whatever code that left. */
-  private static Verdict withSkip(Started job, Verdict verdict) {
+  private Verdict withSkip(Started job, Verdict verdict) {
     boolean skipped =
         verdict.getOutcome() == Outcome.OUTCOME_FAILED
             && job.batch.spec().getSkipOnList().contains(verdict.getExitCode());
-    return skipped ? verdict.toBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).build() : verdict;
+    if (!skipped) {
+      return verdict;
+    }
+    return now.format() >= 5 && ledger.hasFailedBefore(job)
+        ? withEarlierFailure(job, verdict)
+        : verdict.toBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).build();
+  }
+
+  /** A test that fails, and then skips itself on a machine without its device, has not passed. */
+  private Verdict withEarlierFailure(Started job, Verdict skip) {
+    JobSpec spec = job.batch.spec();
+    String said =
+        ledger.earlierAttempts(job).reversed().stream()
+            .filter(it -> it.getFailedInDoubt() || Retries.usesOne(it, spec))
+            .filter(it -> !spec.getSkipOnList().contains(it.getExitCode()))
+            .map(Attempt::getDetail)
+            .findFirst()
+            .orElse("");
+    ByteString note = ByteString.copyFromUtf8(SKIP_AFTER_FAILURE + said);
+    return skip.toBuilder().clearDeflated().setOutput(JobViews.output(skip).concat(note)).build();
   }
 
   /** Says more of a report that met a stale epoch. It only reads, and may read the disk. */

@@ -191,6 +191,10 @@ public final class Ledger {
     return attempts.of(job);
   }
 
+  public boolean hasFailedBefore(Started job) {
+    return job.failures() > 0 || attempts.of(job).stream().anyMatch(Attempt::getFailedInDoubt);
+  }
+
   /** Whether its present worker, by name, has lost it before. */
   public boolean wasLostByItsWorker(Started job) {
     return attempts.of(job).stream()
@@ -263,9 +267,7 @@ public final class Ledger {
     Batch batch = job.batch;
     boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
     if (succeeded) {
-      boolean flaky =
-          job.failures() > 0 || attempts.of(job).stream().anyMatch(Attempt::getFailedInDoubt);
-      batch.addSucceeded(job.index, flaky, verdict.getExitCode() != 0);
+      batch.addSucceeded(job.index, hasFailedBefore(job), verdict.getExitCode() != 0);
     } else {
       batch.addFailed(job.index);
     }

@@ -1,0 +1,18 @@
+package squall.api;
+
+/** Which of a job's earlier attempts count against its {@code retries}. */
+public final class Retries {
+  private Retries() {}
+
+  public static boolean usesOne(Attempt attempt, JobSpec spec) {
+    return switch (attempt.getOutcome()) {
+      case OUTCOME_FAILED -> !spec.getRetryOnList().contains(attempt.getExitCode());
+      case OUTCOME_TIMEOUT,
+          OUTCOME_OUT_OF_MEMORY,
+          OUTCOME_CHECKPOINT_TOO_LARGE,
+          OUTCOME_LAUNCH_FAILED ->
+          true;
+      default -> false;
+    };
+  }
+}
