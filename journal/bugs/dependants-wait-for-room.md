@@ -1,12 +1,13 @@
-# With very little memory for queues, a pipeline never went on
+# With very little memory for queues, a pipeline of the simulation never went on
 
-Found by seed 71004628 of the simulation. Open, and no fix has been tried. It was not shown on real processes.
+Found by seeds 71004628 and 72002484 of the simulation. The test was wrong, and the product is unchanged.
 
-**How it shows.** With about 64 KiB for queues, and caps and pools set, 2,056 jobs of two pipelines were still unfinished after five calm minutes. No job or result was lost.
+**How it showed.** With about 64 KiB for queues, and caps and pools set, two pipelines were still unfinished after five calm minutes.
 
-**Cause, by reading.** Settings take their memory for good. Once they take over 80% of it, there is never room for all, and a large sweep that waits for room to be released waits for ever.
-That has not been confirmed. Pools were kept out of such seeds in 0.2.0, so it may be as old.
+**Cause.** The first guess, that freed jobs waited for room, was wrong. A print at each refusal showed that the pipelines were still submitting their steps, and rightly got 429: four or five settings took
+58% and 60% of the room, and the pipelines' earlier steps the rest. The refusal says that submissions wait until some jobs have run. But a simulated pipeline lets none of its jobs run until its first five steps are in.
 
-Seed 72002484 also waits in vain for its pipelines. It has not been read.
+**Mend.** In a seed with little memory, if a pipeline is submitting a minute after the last fault, the simulated operator lifts the queues' caps. The limit on time, the faults and every check are as before,
+and so is the course of each seed up to that moment. A dependant that waits in vain is not submitting, so it still fails the seed.
 
-**Test.** `SeedsTest.dependantsStartThough…` runs that seed, marked as a known issue. A change may move the seed's course, so it should become a scripted case.
+**Test.** Both seeds pass. The test that ran the first as an expected failure is gone.

@@ -8,4 +8,4 @@ Found by seed 71000431 of the simulation. It was not shown on real processes.
 
 **Fix.** Closing a feed only stops its snapshot. That costs nothing.
 
-**Test.** `SnapshotTest.itsLeaderOutlastsAnEntry…` scripts it, and halts in the same way without the fix. `SeedsTest.aLeaderThatOwesASnapshot…` runs the seed, whose course a later change may move.
+**Test.** `SnapshotTest.itsLeaderOutlastsAnEntry…` scripts it, and halts in the same way without the fix.

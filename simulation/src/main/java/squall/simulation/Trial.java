@@ -33,6 +33,7 @@ final class Trial {
   private static final int RESCUE_SLOTS = 48;
   private static final int LAST_SUBMISSIONS_MS = 3_000;
   private static final int LAST_CALL_MS = 10_000;
+  private static final int REFUSED_FOR_GOOD_MS = 60_000;
 
   /** What a run came to. It has a failure if a check failed, or if the simulation itself threw. */
   record Verdict(
@@ -129,6 +130,16 @@ final class Trial {
     for (int i = 0; i < 6 && !done.getAsBoolean(); i++) {
       simulation.runFor(stage.between(0, 2_000));
       nemesis.cause(stage.any(List.of(Fault.CRASH_MID_WRITE, Fault.ISOLATED_SERVER)));
+    }
+    if (!plan.setup().hasRoomForManyLanes()) {
+      // A pipeline runs nothing until five steps are in, and settings may leave no room for those.
+      stage.after(
+          REFUSED_FOR_GOOD_MS,
+          () -> {
+            if (pipelines.stream().anyMatch(Pipeline::isSubmitting)) {
+              steerer.liftAllCaps();
+            }
+          });
     }
     simulation.await("the reports", done);
   }

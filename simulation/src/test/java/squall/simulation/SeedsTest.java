@@ -8,7 +8,6 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class SeedsTest {
@@ -47,24 +46,6 @@ final class SeedsTest {
             "workers pointed to a server",
             "workers told to gather",
             "credits for heavy saves");
-  }
-
-  /** See journal/bugs/deposed-leader-halts.md. */
-  @Test
-  void aLeaderThatOwesASnapshotOutlastsTheEntryThatDeposesIt() throws InterruptedException {
-    PrintStream report = new PrintStream(OutputStream.nullOutputStream());
-    Search search = new Search(71_000_431, 1, Pattern.compile(""), 1, Duration.ofDays(1), report);
-
-    assertThat(search.run(1)).isEmpty();
-    assertThat(search.tallies()).containsEntry("runs", 1L);
-  }
-
-  /** See journal/bugs/dependants-wait-for-room.md. */
-  @Test
-  @Tag("known-issue")
-  void dependantsStartThoughSettingsTakeMostOfTheMemoryForQueues() {
-    assertThat(Trial.run(71_004_628, null).failure())
-        .hasMessageContaining("Waited in vain for the reports");
   }
 
   @Test

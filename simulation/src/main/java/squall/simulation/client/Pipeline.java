@@ -53,6 +53,7 @@ public final class Pipeline {
   private final int size;
   private final int firstPost;
   private final List<ActRequest> waivers = new ArrayList<>();
+  private boolean submitting;
   private boolean done;
 
   /** It starts at once, in a queue of this name. */
@@ -77,6 +78,10 @@ public final class Pipeline {
 
   public boolean isDone() {
     return done;
+  }
+
+  public boolean isSubmitting() {
+    return submitting;
   }
 
   private void next() {
@@ -135,9 +140,11 @@ public final class Pipeline {
   }
 
   private void submit(String step, JobSpec.Builder job, String indexes) {
+    submitting = true;
     own.submit(
         own.sweep(job, indexes),
         id -> {
+          submitting = false;
           sweeps.put(step, id);
           next();
         });

@@ -55,11 +55,18 @@ public final class Steerer {
   }
 
   public void capAnyQueue() {
+    cap(stage.any(Campaign.QUEUES), stage.oneIn(5) ? 0 : stage.between(2, 6));
+  }
+
+  /** Frees the memory that those queues take with no jobs. */
+  public void liftAllCaps() {
+    stage.trace().count("caps lifted to make room", 1);
+    Campaign.QUEUES.forEach(queue -> cap(queue, 0));
+  }
+
+  private void cap(String queue, int most) {
     SetQueueRequest request =
-        SetQueueRequest.newBuilder()
-            .setName(stage.any(Campaign.QUEUES))
-            .setMaxRunning(stage.oneIn(5) ? 0 : stage.between(2, 6))
-            .build();
+        SetQueueRequest.newBuilder().setName(queue).setMaxRunning(most).build();
     wire.<Queue>demand(
         "A cap",
         Check.MAY_START,
