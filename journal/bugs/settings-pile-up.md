@@ -1,11 +1,16 @@
 # Repeats of a setting with no key held up all others
 
-Found by a tester, a model, in a run of the audit. Open, and no fix has been tried. It was not tried on 0.2.0.
+Found by a tester, a model, in a run of the audit. It was not tried on 0.2.0.
 
-**How it shows.** On crowded cores, callers timed out and repeated `SetPool` and `SetQueue` with no key. For five minutes no cap, pool size or action on a queue was answered, at any server. Nothing was lost. With keys it does not happen.
+**How it showed.** On crowded cores, callers timed out and repeated `SetPool` and `SetQueue` with no key. For five minutes no cap, pool size or action on a queue was answered, at any server. Nothing was lost.
 
-**Cause, by reading.** Each copy adds a notice for all partitions to partition 0's outbox, which has no limit and delivers one such notice in each parcel. Every caller waits for all earlier ones.
+**Cause.** Each copy adds a notice for all partitions to partition 0's outbox, which had no limit and delivers one such notice in each parcel. Every caller waits for all earlier ones.
 
-**Left to try.** Refuse a setting with 429 while that outbox is long.
+**Fix.** Partition 0 counts the policies that have yet to reach every partition, and refuses a setting while there are 32. The caller gets 429 with a hint. The bound is in the partition, and not in the server that takes the call,
+so that it holds across servers, outlasts callers that have left, and comes after the look-up of the key: a repeat of a setting that was saved is never refused.
 
-**Test.** `MemoryShortageTest.aSettingIsAnsweredOrRefused…`, marked as a known issue.
+A hold, a release and the brake are always taken, since they are how an operator stops trouble. Repeats of those with no key can still gather.
+
+**Tests.** `MemoryShortageTest.aSettingIsAnsweredBehindManyRepeatsWithNoKey`, which failed, and `SettingsUnderWayTest`.
+
+**Cost.** A field in the saved image. Callers that make over 32 settings at once must repeat some. While a partition is down, the first 32 settings take effect in the others, and later ones are refused.

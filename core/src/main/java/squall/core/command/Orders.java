@@ -109,6 +109,9 @@ public final class Orders {
             reply.getNextBatch() == 0 && !order.getProvisional() ? order.getActions() : 0);
       }
       case SET_POLICY -> {
+        if (state.policies.mustWait(order.getSetPolicy())) {
+          return reply.setRuling(Ruling.RULING_SETTINGS_BEHIND);
+        }
         long recorded = order.hasAudit() ? state.actionsWithNext() : 0;
         state.noteActionsReached(recorded);
         reply

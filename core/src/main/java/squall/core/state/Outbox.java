@@ -52,12 +52,14 @@ public final class Outbox {
   private final long[] lastDelivered;
 
   private long last;
+  private int policies;
 
   Outbox(Store store, Now now, Queues queues, StoredOutbox stored) {
     this.store = store;
     this.now = now;
     this.queues = queues;
     last = stored.getLast();
+    policies = stored.getPolicies();
     heard = byPartition(stored.getHeardList());
     heardChanged = byPartition(stored.getHeardChangedList());
     heardBranch = byPartition(stored.getHeardBranchesList());
@@ -90,6 +92,7 @@ public final class Outbox {
     StoredOutbox.Builder stored =
         StoredOutbox.newBuilder()
             .setLast(last)
+            .setPolicies(policies)
             .addAllHeard(Longs.asList(heard))
             .addAllHeardBranches(Longs.asList(heardBranch))
             .addAllLastDelivered(Longs.asList(lastDelivered))
@@ -104,6 +107,11 @@ public final class Outbox {
   /** Notices that some addressee has yet to get. */
   int size() {
     return queues.totals().getOutbox();
+  }
+
+  /** Policies that some partition has yet to get. Each takes a trip to every partition. */
+  int policies() {
+    return policies;
   }
 
   /**
@@ -129,6 +137,7 @@ public final class Outbox {
     Notice notice = draft.setFrom(now.partition).setSequence(++last).build();
     store.put(Keys.notice(last), notice.toByteArray());
     enqueue(notice);
+    policies += notice.hasPolicy() && now.format >= 5 ? 1 : 0;
     var totals = queues.changeTotals();
     totals.setOutbox(totals.getOutbox() + 1);
     return last;
@@ -155,6 +164,7 @@ public final class Outbox {
           store.delete(Keys.notice(notice.getSequence()));
           var totals = queues.changeTotals();
           totals.setOutbox(totals.getOutbox() - 1);
+          policies = Math.max(0, policies - (notice.hasPolicy() ? 1 : 0));
           complete = notice.hasTo() ? complete : notice;
         }
       }

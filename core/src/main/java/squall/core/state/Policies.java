@@ -17,6 +17,8 @@ public final class Policies {
   /** In entries of formats 1 and 2, permits gather while the outbox is longer than this. */
   private static final int SHORT_OUTBOX = 2;
 
+  private static final int MOST_UNDER_WAY = 32;
+
   private final Now now;
   private final Queues queues;
   private final Outbox outbox;
@@ -25,6 +27,14 @@ public final class Policies {
     this.now = now;
     this.queues = queues;
     this.outbox = outbox;
+  }
+
+  /**
+   * Every later setting, and every action on a queue, waits for the policies that are under way. A
+   * hold or a release is always taken, since it may be what stops the trouble.
+   */
+  public boolean mustWait(SetPolicy change) {
+    return !change.hasHeld() && outbox.policies() >= MOST_UNDER_WAY;
   }
 
   /** Returns the notice that tells the others, also of its place in the record of actions. */

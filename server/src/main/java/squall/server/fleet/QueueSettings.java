@@ -42,6 +42,7 @@ public final class QueueSettings {
   private static final int MAX_WEIGHT = 1_000_000;
   private static final int MAX_CAP = 100_000_000;
   private static final int MAX_POOLS_LISTED = 10_000;
+  private static final int BEHIND_WAIT_MS = 1_000;
 
   private final FrontParts parts;
   private final Courier courier;
@@ -180,6 +181,12 @@ public final class QueueSettings {
         reply -> {
           if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
             throw Keys.conflict();
+          }
+          if (reply.getRuling() == Ruling.RULING_SETTINGS_BEHIND) {
+            throw Refusal.overloaded(
+                "Many earlier settings of queues and pools have yet to reach every partition.",
+                BEHIND_WAIT_MS,
+                parts.loop().random());
           }
           return Calls.afterSaving(courier.delivered(Board.POLICY_HOME, reply.getNotice()));
         });

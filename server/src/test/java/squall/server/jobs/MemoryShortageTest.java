@@ -1,7 +1,6 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -10,10 +9,10 @@ import static squall.server.jobs.Desk.queue;
 
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -219,42 +218,36 @@ final class MemoryShortageTest {
     assertThat(desk.submit(job("plain"))).isNotEmpty();
   }
 
-  /** See journal/bugs/settings-at-once.md. */
   @Test
-  @Tag("known-issue")
   void poolsThatAreMadeAtOnceAreBoundedToo() {
-    var calls =
-        IntStream.range(0, 300)
-            .mapToObj(i -> SetPoolRequest.newBuilder().setName("p" + i).setSize(1).build())
-            .map(request -> desk.cluster.start(desk.cluster.front(0).fleets()::setPool, request))
-            .map(call -> call.handle((_, refusal) -> refusal == null))
-            .toList();
+    long made = 0;
+    for (int round = 0; round < 10; round++) {
+      var calls =
+          IntStream.range(300 * round, 300 * round + 300)
+              .mapToObj(i -> SetPoolRequest.newBuilder().setName("p" + i).setSize(1).build())
+              .map(request -> desk.cluster.start(desk.cluster.front(0).fleets()::setPool, request))
+              .map(call -> call.handle((_, refusal) -> refusal == null))
+              .toList();
+      made += Collections.frequency(desk.cluster.await(Calls.all(calls)), true);
+    }
 
-    List<Boolean> made = desk.cluster.await(Calls.all(calls));
-
+    assertThat(made).as("pools made, of which about 105 fit").isBetween(100L, 140L);
     assertRefused(429, () -> sizePool("one-more")).contains("so many queues");
-    assertThatThrownBy(() -> assertThat(made).as("whether each pool was made").contains(false))
-        .hasMessageContaining("whether each pool was made");
+    assertThat(desk.submit(job("plain"))).isNotEmpty();
   }
 
-  /** See journal/bugs/settings-pile-up.md. */
   @Test
-  @Tag("known-issue")
-  void aSettingIsAnsweredOrRefusedBehindManyRepeatsWithNoKey() {
+  void aSettingIsAnsweredBehindManyRepeatsWithNoKey() {
     SetPoolRequest request = SetPoolRequest.newBuilder().setName("p").setSize(1).build();
     for (int repeat = 0; repeat < 5_000; repeat++) {
       var _ = desk.cluster.start(desk.cluster.front(0).fleets()::setPool, request);
     }
     desk.cluster.advance(1_000);
 
-    var served =
-        desk.cluster
-            .start(desk.cluster.front(1).fleets()::setPool, request)
-            .handle((_, refusal) -> refusal == null || refusal.toString().contains("EXHAUSTED"));
+    var served = desk.cluster.start(desk.cluster.front(1).fleets()::setPool, request);
     desk.cluster.advance(5_000);
 
-    assertThatThrownBy(() -> assertThat(served.getNow(false)).as("a 200 or a 429").isTrue())
-        .hasMessageContaining("a 200 or a 429");
+    assertThat(served).isCompleted();
   }
 
   private void sizePool(String name) {

@@ -183,6 +183,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
           RULING_CANCELLED,
           RULING_OLD_SEQUENCE,
           RULING_ROWS_CHANGED,
+          RULING_SETTINGS_BEHIND,
           UNRECOGNIZED ->
           throw new IllegalStateException("An action was answered with " + reply.getRuling());
     };
