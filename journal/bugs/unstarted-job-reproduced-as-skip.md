@@ -5,5 +5,6 @@ Found by a tester, a model, who gave `--skip-on` the codes with which `cd` and `
 The script's exit code was taken for the job's. The script now leaves a mark before its last line. Without the mark nothing is a skip, and 126 and 127 are
 skips only if the program and its `#!` interpreter can be run.
 
-Test: `ReproduceTest.aJobThatCannotStartIsNotSkipped`. Cost: none. A shell cannot tell a binary whose loader is missing from one that exits with 127, so with `--skip-on 127` that still counts as skipped here.
-That is open, and `ReproduceTest.aBinaryWhoseLoaderIsMissingIsCalledSkipped` shows it.
+A shell cannot tell a binary whose loader is missing from one that exits with 127, so at first that still counted as skipped. `reproduce` now reads the loader's name from the program, or from its interpreter.
+
+Tests: `ReproduceTest.aJobThatCannotStartIsNotSkipped` and `norIsOneWhoseLoaderIsMissing`. Cost: none.

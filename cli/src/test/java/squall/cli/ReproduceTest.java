@@ -2,7 +2,6 @@ package squall.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.cli.FakeCluster.job;
 
@@ -11,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,20 +101,19 @@ class ReproduceTest {
     assertThat(reproduce(starts.setCwd("/no/such/share"), "REPRODUCE").exitCode()).isOne();
   }
 
-  /** See journal/bugs/unstarted-job-reproduced-as-skip.md. */
   @Test
-  @Tag("known-issue")
-  void aBinaryWhoseLoaderIsMissingIsCalledSkipped() throws Exception {
+  void norIsOneWhoseLoaderIsMissing() throws Exception {
     String binary = Files.readString(Path.of("/bin/true"), ISO_8859_1);
     Path orphan =
         Files.writeString(dir.resolve("orphan"), binary.replace("/ld-", "/no-"), ISO_8859_1);
-    assertThat(orphan.toFile().setExecutable(true)).isTrue();
-    JobSpec.Builder spec = JobSpec.newBuilder().addCommand(orphan.toString()).addSkipOn(127);
+    Path script = Files.writeString(dir.resolve("script"), "#!" + orphan + "\n");
 
-    Launcher.Result result = reproduce(spec, "REPRODUCE");
-
-    assertThat(result.err()).contains("Here: exit code 127");
-    assertThatThrownBy(() -> assertThat(result.exitCode()).as("the verdict").isOne())
-        .hasMessageContaining("the verdict");
+    for (Path program : List.of(orphan, script)) {
+      assertThat(program.toFile().setExecutable(true)).isTrue();
+      JobSpec.Builder spec = JobSpec.newBuilder().addCommand(program.toString()).addSkipOn(127);
+      Launcher.Result result = reproduce(spec, "REPRODUCE");
+      assertThat(result.err()).contains("Here: exit code 127.");
+      assertThat(result.exitCode()).isOne();
+    }
   }
 }

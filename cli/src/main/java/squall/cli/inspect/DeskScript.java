@@ -19,6 +19,7 @@ import squall.api.CountedThings;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.cli.output.Text;
+import squall.worker.linux.Elf;
 
 /**
  * The shell script that runs a job as a worker would. It expects the job's shipped files in
@@ -98,10 +99,15 @@ final class DeskScript {
     }
     try (InputStream in = Files.newInputStream(program)) {
       Matcher interpreter = INTERPRETER.matcher(new String(in.readNBytes(256), UTF_8));
-      return !interpreter.lookingAt() || isProgram(cwd.resolve(interpreter.group(1)));
+      return canLoad(interpreter.lookingAt() ? cwd.resolve(interpreter.group(1)) : program, cwd);
     } catch (IOException _) {
       return true; // A binary need not be readable.
     }
+  }
+
+  private static boolean canLoad(Path binary, Path cwd) {
+    return isProgram(binary)
+        && Elf.loader(binary).map(it -> isProgram(cwd.resolve(it))).orElse(true);
   }
 
   private static boolean isProgram(Path file) {
