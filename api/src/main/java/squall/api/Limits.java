@@ -74,6 +74,13 @@ public final class Limits {
 
   private Limits() {}
 
+  /**
+   * A shutdown meets a job at the same point as one after {@code ranMs}, if within so much of it.
+   */
+  public static long samePointMs(long ranMs) {
+    return Math.max(5_000, ranMs / 10);
+  }
+
   /** How long a job has to save, once it is asked to. */
   public static int saveTimeMs(JobSpec spec) {
     return spec.getSaveTimeMs() == 0 ? DEFAULT_SAVE_TIME_MS : spec.getSaveTimeMs();

@@ -34,7 +34,6 @@ final class Claim {
   final int slots;
   final int memoryMib;
   final Map<String, Integer> use;
-  final boolean suspect;
   final int saveTimeMs;
   final boolean hasFinally;
   final List<Integer> skipOn;
@@ -42,6 +41,9 @@ final class Claim {
 
   /** It has a checkpoint signal. */
   final boolean signalled;
+
+  /** It takes the machine's one place for a job that may kill machines. */
+  boolean suspect;
 
   int priority;
 

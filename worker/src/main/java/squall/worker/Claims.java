@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Outcome;
@@ -394,6 +395,14 @@ final class Claims {
     }
   }
 
+  private void clearSuspect(Claim claim) {
+    if (claim.suspect && claim.isInterruptible()) {
+      claim.suspect = false;
+      room.keepSuspectsPlace(-1);
+      onChange.run();
+    }
+  }
+
   private void neverStart(Claim claim) {
     if (claim.unstarted != null) {
       claim.unstarted = null;
@@ -419,11 +428,13 @@ final class Claims {
     private final Claim claim;
     private final Failure.Background background;
     private final String setupKey;
+    private final OptionalLong clearedAfterMs;
 
     Attempt(Claim claim, Lease lease) {
       this.claim = claim;
       background = Failure.Background.of(lease, worker);
       setupKey = lease.getSetupKey();
+      clearedAfterMs = claim.suspect ? Losses.clearedAfterMs(lease) : OptionalLong.empty();
       if (setupKey.isEmpty()) {
         onCommand();
       } else {
@@ -434,6 +445,7 @@ final class Claims {
     private void onCommand() {
       claim.commandAtMs = scheduler.nowMs();
       judge.onCommand(claim, background);
+      clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> clearSuspect(claim)));
     }
 
     @Override

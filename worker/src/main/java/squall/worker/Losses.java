@@ -3,6 +3,7 @@ package squall.worker;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import squall.api.Attempt;
@@ -41,6 +42,23 @@ final class Losses {
     return lease.getLosses() >= Limits.LOSSES_TO_SUSPECT
         || lostAttempts(lease).stream()
             .anyMatch(it -> !it.getShutDown() && it.getWorker().equals(worker));
+  }
+
+  /**
+   * How long a suspect must run to be past the point at which all its machines were shut down. One
+   * that has lost many, or any in another way, has no such point.
+   */
+  static OptionalLong clearedAfterMs(Lease lease) {
+    List<Attempt> lost = lostAttempts(lease);
+    if (lost.size() >= Limits.LOSSES_TO_FAIL
+        || lost.size() < lease.getLosses()
+        || !lost.stream().allMatch(Attempt::getShutDown)) {
+      return OptionalLong.empty();
+    }
+    return lost.stream()
+        .mapToLong(it -> it.getEndedMs() - it.getStartedMs())
+        .map(ranMs -> ranMs + Limits.samePointMs(ranMs))
+        .max();
   }
 
   /** Why the job is to be failed without being run, or "". */

@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.Attempt;
+import squall.api.Outcome;
 
 /** A TERM that was not meant for one job gives it no verdict, and keeps none from it for ever. */
 class StraySignalsTest {
@@ -64,6 +66,27 @@ class StraySignalsTest {
     assertThat(suspects).map(job -> job.executions).containsExactly(1, 0);
     time.advance(500);
     assertThat(suspects).map(job -> job.executions).containsExactly(1, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void aSuspectThatOutlivesThePointOfItsShutdownsLetsTheNextStart(boolean shutDown, int started) {
+    Attempt gone =
+        Attempt.newBuilder()
+            .setOutcome(shutDown ? OUTCOME_RELEASED : Outcome.OUTCOME_LOST)
+            .setShutDown(shutDown)
+            .setEndedMs(4_000)
+            .build();
+    List<FakeJob> suspects = cluster.sweep(2, 3_600_000);
+    for (FakeJob job : suspects) {
+      job.losses = 3;
+      job.attempts.addAll(List.of(gone, gone, gone));
+    }
+    machine();
+    time.advance(7_500);
+    assertThat(suspects).map(job -> job.executions).containsExactly(1, 0);
+    time.advance(2_000);
+    assertThat(suspects).map(job -> job.executions).containsExactly(1, started);
   }
 
   @ParameterizedTest

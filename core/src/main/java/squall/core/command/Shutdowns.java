@@ -2,6 +2,7 @@ package squall.core.command;
 
 import java.util.List;
 import squall.api.Attempt;
+import squall.api.Limits;
 import squall.api.Outcome;
 
 /**
@@ -12,9 +13,6 @@ import squall.api.Outcome;
 final class Shutdowns {
   /** Lets a wave of shutdowns pass, which would meet the job on each machine that it fled to. */
   static final long SUSPECTS_PAUSE_MS = 10_000;
-
-  /** Two attempts are alike if their times differ by at most this, or by a tenth. */
-  private static final long ALIKE_MS = 5_000;
 
   /** Once its history holds so many machines that went, each one counts. */
   private static final int MOST_BY_CHANCE = 10;
@@ -34,6 +32,6 @@ final class Shutdowns {
 
   private static boolean isAlike(Attempt last, long tookMs) {
     long lastMs = last.getEndedMs() - last.getStartedMs();
-    return last.getShutDown() && Math.abs(tookMs - lastMs) <= Math.max(ALIKE_MS, lastMs / 10);
+    return last.getShutDown() && Math.abs(tookMs - lastMs) <= Limits.samePointMs(lastMs);
   }
 }
