@@ -1,6 +1,6 @@
 # The end of a slice killed test scripts that source a file
 
-Partly open. Found by a tester, a model, whose runner saved between tests, each a bash script with `source env.sh` and a trap on `EXIT`.
+Found by a tester, a model, whose runner saved between tests, each a bash script with `source env.sh` and a trap on `EXIT`.
 
 **How it showed.** The checkpoint signal killed the running test, the runner saved that exit code, and the sound suite failed.
 
@@ -8,10 +8,13 @@ Partly open. Found by a tester, a model, whose runner saved between tests, each 
 
 **Fix.** `ShellLibraries` reads the sourced files, up to 16 of 64 KiB each, where their paths are certain.
 
-**Still open.** A shell that uses `eval`, or sources a path from a variable, is still signalled. The kernel shows no difference between it and one that traps the signal.
+That left a shell that uses `eval`, or sources a path from a variable. The kernel shows no difference between it and one that traps the signal.
 Sparing it whenever a process above it has a handler was rejected: `make` has one, and a script under it whose library saves on the signal would silently lose its saves.
-The manual names the way out, `trap '' USR1`.
+But bash exports its table of traps, and `BashTraps` now reads the signal's entry from `/proc/PID/mem`. That is exact, so the script is read only where the table cannot be.
 
-**Tests.** `CheckpointFileTest.aWrapperIsJudgedWith…` and `aWrapperThatChangesFolder…`. `aWrapperThatSourcesAPathFromAVariable…` is expected to fail.
+**Open** only there: for a bash that was built without that export, on a system that keeps a process from its descendants' memory, or for dash and INT. Nothing else holds the answer.
+`CheckpointFileTest.oneWhoseTrapsCannotBeRead…` is expected to fail. The manual names the way out, `trap '' USR1`.
+
+**Tests.** `CheckpointFileTest.aBashIsJudgedByTheTraps…`, `aWrapperIsJudgedWith…` and `aWrapperThatChangesFolder…`, and the two `…though_it_uses_eval` of `faults/test_worker_saves.py`.
 
 **Cost.** Those files are read before the signal goes. One that has been rewritten since it was sourced is judged by its new text.

@@ -6,13 +6,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import squall.worker.linux.BashTraps;
 import squall.worker.linux.Processes;
 import squall.worker.linux.Signal;
 
 /**
  * A bash with a trap on EXIT catches every fatal signal, only to run that trap and die. The kernel
- * shows no difference from one that also traps the checkpoint signal, so its script must. Any shell
- * catches INT in the same way.
+ * shows no difference from one that also traps the checkpoint signal, so its table of traps must,
+ * or failing that its script. Any shell catches INT in the same way.
  */
 final class ExitTraps {
   /** Traps may be set by what these read. */
@@ -47,6 +48,12 @@ final class ExitTraps {
     if (!mayOnlySeemToHandle(pid, signal)) {
       return false;
     }
+    return BashTraps.hasTrap(pid, signal)
+        .map(trapped -> !trapped)
+        .orElseGet(() -> hasNoTrapInItsScript(pid, signal));
+  }
+
+  private static boolean hasNoTrapInItsScript(int pid, Signal signal) {
     if (ANSWERS.size() >= MOST_ANSWERS) {
       ANSWERS.clear();
     }
