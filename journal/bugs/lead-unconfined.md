@@ -5,6 +5,7 @@ Open. Where the system refuses namespaces, a job of the worker's own user can re
 It was shown with Docker's default capabilities, in `faults/test_worker_tokens.py`. The worker says so as it starts, and `docs/security.md` gives the way out:
 with `--job-user` the same job is denied, which that file also tests.
 
-Nothing but a namespace or another user keeps a process from its own user's file; [confinement.md](../confinement.md) says why Landlock does not serve.
+Without a namespace or another user, only Landlock keeps a process from its own user's file, and it lists only what is allowed. We tried it, allowing every name beside the token and beside each folder above it.
+The token was denied. So was a file that the job itself had just written in the token's folder, which is often its home or `/tmp`. Sound jobs would fail, and be blamed.
 So the only fix is to refuse to start. That would stop every worker in a default container or on Ubuntu 24.04 that follows the manual, `squall up` included,
 on the day of an upgrade, and was not done.

@@ -12,9 +12,12 @@ have meant only the jobs. A job may send that TERM itself, so its fifth such att
 `faults/test_worker_signals.py`. Cost: a job that lived through the TERM unharmed runs again too.
 
 **`os.replace` from `/tmp` fails the job,** with EXDEV. The kernel renames only within one mount, and a mount is what hides a job's neighbours. The
-job's output now says what to do, and `faults/test_worker_saves.py` has the failing test. These were weighed again:
+job's output now says what to do, and `faults/test_worker_saves.py` has the failing test. These were weighed again, and the second was tried:
 
 | Way | Why not |
 |---|---|
 | A `TMPDIR` inside the job's folder | Jobs that share a board through a lock file in the temporary folder would silently stop sharing it. That gives wrong verdicts, where this fails loudly at the first save. |
-| Cover each neighbour and leave the job's own path bare | A cover goes when a cleaner removes the empty folder under it, and workers that start later would show until they are covered. It weakens confinement. |
+| Cover each neighbour and leave the job's own path bare | Tried with `unshare` and `mount`. The rename worked. But the job then read the secret of a neighbour that started later, and of one whose folder was removed and made again. |
+
+A rename needs a path to the job's folder that crosses no mount. Each folder on that path is then the real one, and shows whatever is made in it later. Only folders that are all made in advance, and shared by
+all of a machine's workers, would avoid that: see [confinement.md](../confinement.md). `--no-confine` allows the rename.
