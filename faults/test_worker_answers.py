@@ -1,11 +1,9 @@
 """Which of a job's saves answers the checkpoint signal."""
 
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 
 class AnswersTest(WorkerTest):
-    @KnownIssue("t-worker-16", "the last save is kept")
     def test_a_periodic_save_that_ends_with_the_signal_is_not_taken_for_its_answer(self) -> None:
         """The handler ends the periodic save, as one that was already under way would end."""
         worker = self.worker()

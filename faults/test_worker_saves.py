@@ -5,7 +5,7 @@ import sys
 import time
 from pathlib import Path
 
-from faults.processes import until
+from faults.processes import Process, until
 from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
@@ -39,17 +39,38 @@ void *dlsym(void *handle, const char *name) {
 }
 """
 
-# Takes 2 s to open the script of a bash.
+# Takes 2 s to open the script of a bash, or its memory.
 SLOW_SCRIPTS = r"""
 #include <string.h>
 #include <unistd.h>
 #include <sys/syscall.h>
 
 int open(const char *path, int flags, int mode) {
-  if (strstr(path, "/fd/255")) sleep(2);
+  if (strstr(path, "/fd/255") || (strstr(path, "/proc/") && !strcmp(strrchr(path, '/'), "/mem")))
+    sleep(2);
   return syscall(SYS_openat, -100, path, flags, mode);
 }
 int open64(const char *path, int flags, int mode) { return open(path, flags, mode); }
+"""
+
+# Calls every disk read-only while a file exists. A real one cannot be remounted so mid-write.
+READ_ONLY = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+static int read_only(const char *path, struct statvfs *facts) {
+  int result = statvfs(path, facts);
+  if (!access("BROKEN", F_OK)) facts->f_flag |= ST_RDONLY;
+  return result;
+}
+
+void *dlsym(void *handle, const char *name) {
+  void *(*real)(void *, const char *) = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
+  return !strcmp(name, "statvfs") ? (void *)read_only : real(handle, name);
+}
 """
 
 RESUME = '[ "$SQUALL_ATTEMPT" = 1 ] || exec cat "$SQUALL_CHECKPOINT"\n'
@@ -234,6 +255,37 @@ class SavesTest(WorkerTest):
         self.assertEqual(worker.stop(signal.SIGTERM), 0)
         self.worker()
         self.assertEqual(self.output(job), "state")
+
+    def spared_though_it_uses_eval(self, worker: Process) -> None:
+        text = f"""{RESUME} printf state > scratch; eval "trap 'rm scratch' EXIT"
+            sh -c 'sleep 600 & trap "sleep 1; cp scratch n; mv n $SQUALL_CHECKPOINT; exit" USR1
+            touch {self.host.folder}/ready; wait'; echo done"""
+        job = self.one.submitted("--checkpoint-signal=USR1", "--", "bash", "-c", text)
+        self.await_file("ready")
+        self.assertEqual(worker.stop(signal.SIGTERM), 0)
+        self.worker()
+        self.assertEqual(self.output(job), "state")
+
+    def test_another_users_wrapper_is_spared_the_signal_though_it_uses_eval(self) -> None:
+        self.spared_though_it_uses_eval(self.worker("--job-user", "nobody"))
+
+    def test_in_a_container_a_wrapper_is_spared_though_it_uses_eval(self) -> None:
+        self.spared_though_it_uses_eval(self.worker("--job-user", "nobody", under=IN_A_CONTAINER))
+
+    def test_a_save_that_a_read_only_disk_may_have_cut_short_is_not_kept(self) -> None:
+        broken = self.host.folder / "broken"
+        self.worker(env=self.host.preload(READ_ONLY.replace("BROKEN", str(broken))))
+        job = self.script(
+            f"""{RESUME} printf whole > n; mv n "$SQUALL_CHECKPOINT"; await broken
+            printf half > "$SQUALL_CHECKPOINT"; sleep 2; touch "$T/cut"; await mended; exit 75""",
+            "--retry-on=75",
+        )
+        until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")
+        broken.touch()
+        self.await_file("cut")
+        broken.unlink()
+        (self.host.folder / "mended").touch()
+        self.assertEqual(self.output(job), "whole")
 
     def test_a_whole_save_in_place_counts_on_a_disk_that_is_only_nearly_full(self) -> None:
         disk = self.host.new_folder("disk")

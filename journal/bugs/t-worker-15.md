@@ -11,3 +11,5 @@ Found by a tester, a model, who emptied a setup folder under a job that saves af
 **What failed.** The first version let the job run on. A tester showed that one which removes a scratch file then never advanced under churn, nor did its neighbours. Now it has a folder of its own after three saves.
 
 **Test.** `faults/test_worker_setups.py`. **Cost.** One check of the folder for each save, shared among the jobs that ask together. A job that removes a file of its shared setup is stopped at its first save, three times.
+
+`TroubleTest.aJobThatSavesAfterRemovingAFileOfASharedSetup…` shows that a dropped save hands the job back, until it has a folder of its own.

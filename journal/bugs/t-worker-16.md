@@ -6,9 +6,13 @@ Found by a tester, a model, who stopped a worker whose jobs saved every 50 ms, a
 
 **Cause.** Saves are passed on up to 0.3 s late, and the first to arrive after the request stopped the job.
 
-**Fix.** Saves are numbered as they are made, and only one that follows the request stops the job. A periodic save that ends just after the signal still looks like its answer.
+**Fix.** Saves are numbered as they are made, and only one that follows the request stops the job.
 
 **Test.** `faults/test_worker_saves.py`. No cost.
 
-**Open in part.** On a busy machine the tester's case still lost the last save of 1 and 3 jobs of 8, where it had lost all. `faults/test_worker_answers.py` shows the cause. Left to try: number the saves
-when the signal is sent and not when it is decided on, and count one as the answer only if its file was made after that.
+**A second cause.** On a busy machine the tester's case still lost the last save of 1 and 3 jobs of 8. Their periodic save had begun before the signal, and ended after it.
+Saves are now numbered as the signal is sent. `Drafts` also notes the files in the job's two folders at that moment, and a save that comes of one of them, or of any older file, is no answer.
+File times alone did not do, as they move in ticks of up to 10 ms. See `faults/test_worker_answers.py` and `CheckpointFileTest.aSaveThatWasUnderWay…`.
+
+**Cost.** A job that answers by renaming a file which it had ready, and does not exit, uses all its save time. A save that a job begins after the signal is its answer, as the manual says, also if another
+of its processes made it.

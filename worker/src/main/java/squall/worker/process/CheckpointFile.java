@@ -43,18 +43,33 @@ final class CheckpointFile {
   private enum Save {
     WHOLE,
     WHOLE_UNLESS_KILLED,
-    /** The same, but nothing speaks against its writer's death having closed it. */
+    /** The same, but its mode was set after its close, as a dead writer's wrapper might do too. */
+    COPIED,
+    /** Renamed, and nothing speaks against its writer's death having closed it. */
     LEFT_OPEN,
     IN_PLACE
   }
 
-  /** Takes the saves that count. */
-  interface Listener {
-    void onSave(ByteString data, boolean madeSinceAsked);
+  /** How a save stands to the last request for one. */
+  enum Timing {
+    UNASKED,
+    /** It was begun before the request and ended after it, so the real answer may yet come. */
+    UNDER_WAY,
+    SINCE_ASKED
   }
 
-  /** A save that has been read, and waits to see whether its job lives on. */
-  private record Held(Save kind, ByteString data, long number) {}
+  /** Takes the saves that count. */
+  interface Listener {
+    void onSave(ByteString data, Timing timing);
+  }
+
+  /**
+   * A save that has been read, and waits to see whether its job lives on.
+   *
+   * @param outputBefore the size of the job's output when the save before it was read
+   */
+  private record Held(
+      Save kind, ByteString data, long number, @Nullable FileVersion version, long outputBefore) {}
 
   /** How far a new file has come through the steps of a copy. */
   private enum Copy {
@@ -65,6 +80,7 @@ final class CheckpointFile {
     CLOSED
   }
 
+  private final JobFolder folder;
   private final Path path;
   private final Supervisor supervisor;
   private final FolderEvents events;
@@ -79,7 +95,7 @@ final class CheckpointFile {
   private @Nullable Held held;
 
   /** What the renamed file held while it was still open, if nothing has been written since. */
-  private @Nullable ByteString peeked;
+  private @Nullable Held peeked;
 
   /** The file as it was last read. */
   private @Nullable FileVersion known;
@@ -89,6 +105,12 @@ final class CheckpointFile {
   private long overwrites;
   private long saves;
   private long savesWhenAsked = Long.MAX_VALUE;
+  private @Nullable Drafts draftsWhenAsked;
+  private long outputAtLastRead;
+
+  /** A save may be read twice, so this follows the above only when the next is written. */
+  private long outputBeforeSave;
+
   private boolean busy;
   private boolean dying;
   private boolean killed;
@@ -109,8 +131,10 @@ final class CheckpointFile {
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
-  CheckpointFile(Path path, Machine machine, Output output, Listener listener) throws IOException {
-    this.path = path;
+  CheckpointFile(JobFolder folder, Machine machine, Output output, Listener listener)
+      throws IOException {
+    this.folder = folder;
+    path = folder.checkpoint();
     supervisor = machine.supervisor();
     events = machine.events();
     health = machine.health();
@@ -132,6 +156,7 @@ final class CheckpointFile {
 
   /** The job is about to be asked to save. */
   void onAsking() {
+    draftsWhenAsked = new Drafts(folder, isOpenForWriting());
     events.catchUp();
     savesWhenAsked = saves;
   }
@@ -203,7 +228,7 @@ final class CheckpointFile {
       }
       case ATTRIBUTES_SET -> {
         if (copy == Copy.CLOSED) {
-          onSaved(Save.WHOLE_UNLESS_KILLED);
+          onSaved(Save.COPIED);
         } else {
           copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
         }
@@ -217,16 +242,18 @@ final class CheckpointFile {
   /** This also shows that the job outlived its close of the last file. */
   private void onRenamed() {
     if (peeked != null && (unread == Save.WHOLE_UNLESS_KILLED || unread == Save.LEFT_OPEN)) {
-      held = new Held(Save.WHOLE_UNLESS_KILLED, peeked, saves);
+      held = peeked;
       settle();
     }
     peeked = null;
+    outputBeforeSave = outputAtLastRead;
     renamedAtMs = supervisor.loop.nowMs();
     onSaved(Save.WHOLE);
   }
 
   private void onOverwritten(Copy stage) {
     peeked = null;
+    outputBeforeSave = outputAtLastRead;
     copy = stage;
     overwrites++;
     unread = null;
@@ -256,14 +283,14 @@ final class CheckpointFile {
   private void onEventsLost() {
     onOverwritten(Copy.NONE);
     FileVersion file = FileVersion.of(path);
-    FileVersion folder = FileVersion.of(path.resolveSibling(""));
-    if (file == null || folder == null) {
+    FileVersion parent = FileVersion.of(folder.root());
+    if (file == null || parent == null) {
       return;
     }
     boolean isNew = known == null || !known.identity().equals(file.identity());
     if (!file.changed().equals(file.written())) {
       onSaved(Save.WHOLE);
-    } else if (isNew && folder.written().compareTo(file.changed()) >= 0) {
+    } else if (isNew && parent.written().compareTo(file.changed()) >= 0) {
       onSaved(Save.LEFT_OPEN);
     } else if (!isNew || file.isOpenToOthers()) {
       onSaved(Save.IN_PLACE);
@@ -312,7 +339,7 @@ final class CheckpointFile {
   private boolean counts(Save save) {
     return switch (save) {
       case WHOLE -> true;
-      case WHOLE_UNLESS_KILLED, LEFT_OPEN -> !killed;
+      case WHOLE_UNLESS_KILLED, COPIED, LEFT_OPEN -> !killed;
       case IN_PLACE -> !dying;
     };
   }
@@ -339,15 +366,42 @@ final class CheckpointFile {
   private void settle() {
     Held save = held;
     held = null;
-    if (save != null && counts(save.kind())) {
-      listener.onSave(save.data(), save.number() > savesWhenAsked);
+    if (save == null || !counts(save.kind())) {
+      return;
     }
+    if (save.kind() != Save.WHOLE && isCutShort(save)) {
+      output.note(
+          "a checkpoint was dropped, as the output says that it may be incomplete. Write a new"
+              + " file, close it, then rename it.");
+    } else {
+      listener.onSave(save.data(), timing(save));
+    }
+  }
+
+  private boolean isCutShort(Held save) {
+    String said = output.since(save.outputBefore());
+    return CutSaves.writeFailed(save.data().size(), said)
+        || (save.kind() == Save.COPIED && dying && CutSaves.writerDied(said));
+  }
+
+  private Timing timing(Held save) {
+    if (save.number() <= savesWhenAsked) {
+      return Timing.UNASKED;
+    }
+    FileVersion version = save.version();
+    return version != null && requireNonNull(draftsWhenAsked).cameTo(version)
+        ? Timing.UNDER_WAY
+        : Timing.SINCE_ASKED;
   }
 
   private void peek() throws IOException {
     long changesBefore = changes;
+    FileVersion version = FileVersion.of(path);
     ByteString data = JobFile.peek(path, Limits.CHECKPOINT_BYTES, supervisor.chunk);
-    peeked = changes() == changesBefore ? data : null;
+    peeked =
+        changes() == changesBefore
+            ? new Held(Save.WHOLE_UNLESS_KILLED, data, saves, version, output.size())
+            : null;
   }
 
   /** Leaves the event unread if the file is open for writing or cannot be opened just now. */
@@ -372,7 +426,8 @@ final class CheckpointFile {
       if (saves == savesBefore) {
         unread = null;
       }
-      return new Held(kind, data, savesBefore);
+      outputAtLastRead = output.size();
+      return new Held(kind, data, savesBefore, version, outputBeforeSave);
     } catch (Descriptor.Unavailable _) {
       return null;
     } catch (IOException e) {

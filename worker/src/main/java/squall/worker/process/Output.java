@@ -83,6 +83,16 @@ final class Output {
     return new OutputEnd(tail(), totalBytes - length + tailStart(recent, length));
   }
 
+  synchronized long size() {
+    return totalBytes;
+  }
+
+  /** What has been added since it had this size, as far as the tail reaches. */
+  synchronized String since(long size) {
+    int start = (int) Math.max(tailStart(recent, length), length - (totalBytes - size));
+    return new String(recent, start, length - start, UTF_8);
+  }
+
   /** What the end would be after a note. */
   synchronized OutputEnd endWithNote(String sentence) {
     Output copy = withoutSecrets();

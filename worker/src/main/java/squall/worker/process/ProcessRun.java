@@ -233,7 +233,6 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         spawned.thenAcceptAsync(
             running -> {
               if (!decided) {
-                requireNonNull(checkpoint).onAsking();
                 action.accept(running, signal.get());
               }
             },
@@ -354,7 +353,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         baits =
             new Baits(
                 folder.work(), folder.root(), Baits.hasMetACleaner(lease), machine.supervisor());
-        checkpoint = new CheckpointFile(folder.checkpoint(), machine, output, this::onSave);
+        checkpoint = new CheckpointFile(folder, machine, output, this::onSave);
         spawning = true;
         starting =
             machine
@@ -415,16 +414,19 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       return command;
     }
 
-    private void onSave(ByteString save, boolean madeSinceAsked) {
+    private void onSave(ByteString save, CheckpointFile.Timing timing) {
       if (save.size() <= Limits.CHECKPOINT_BYTES) {
         long ranMs = tree == null ? 0 : tree.ranMs();
         ifFilesAreWhole(
             () -> {
               ranMsAtSave = OptionalLong.of(ranMs);
-              if (madeSinceAsked) {
+              if (timing == CheckpointFile.Timing.SINCE_ASKED) {
                 events.saved(save);
               } else {
                 events.savedUnasked(save);
+              }
+              if (timing == CheckpointFile.Timing.UNDER_WAY) {
+                stopAfterSaveTime();
               }
             });
       } else if (!checkpointTooLarge) {
@@ -433,6 +435,23 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         if (tree != null) {
           tree.stop();
         }
+      }
+    }
+
+    /** A save that was under way may have been the job's only answer. */
+    private void stopAfterSaveTime() {
+      SaveRequest request = saveRequest;
+      if (request != null) {
+        long leftMs = Math.max(0, request.untilMs() - machine.loop().nowMs());
+        machine
+            .loop()
+            .schedule(
+                leftMs,
+                () -> {
+                  if (interruption == Outcome.OUTCOME_UNSPECIFIED) {
+                    handBack();
+                  }
+                });
       }
     }
 
@@ -464,6 +483,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     private void dropSave() {
       droppedASave = true;
+      handBack();
+    }
+
+    private void handBack() {
       if (!decided) {
         stopNow(Outcome.OUTCOME_RELEASED);
       }
@@ -474,6 +497,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       if (checkpoint != null) {
         checkpoint.onDying();
       }
+    }
+
+    @Override
+    public void onAsking() {
+      requireNonNull(checkpoint).onAsking();
     }
 
     @Override

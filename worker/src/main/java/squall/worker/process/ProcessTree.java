@@ -85,6 +85,9 @@ final class ProcessTree {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
+    /** The signal to save is about to be sent. */
+    default void onAsking() {}
+
     /** Something else has sent TERM to all of its processes. */
     default void onSwept() {}
 
@@ -181,6 +184,7 @@ final class ProcessTree {
         ready -> {
           savers = ready;
           saveByMs = loop.nowMs() + saveMs;
+          listener.onAsking();
           ready.forEach(signal::sendTo);
           then.accept(!ready.isEmpty());
         };

@@ -124,6 +124,10 @@ abstract class Bench {
   /** One attempt. */
   final class Job implements Runner.Events {
     final List<String> saves = new CopyOnWriteArrayList<>();
+
+    /** Those that would have the job stopped. */
+    final List<String> answers = new CopyOnWriteArrayList<>();
+
     final Runner.Run run;
     volatile @Nullable Ending decided;
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
@@ -134,6 +138,12 @@ abstract class Bench {
 
     @Override
     public void saved(ByteString checkpoint) {
+      savedUnasked(checkpoint);
+      answers.add(checkpoint.toStringUtf8());
+    }
+
+    @Override
+    public void savedUnasked(ByteString checkpoint) {
       saves.add(checkpoint.toStringUtf8());
     }
 

@@ -1,12 +1,15 @@
 package squall.worker.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -204,13 +207,15 @@ class CheckpointFileTest extends Bench {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bash $DIR/wrapper", "bash -c \"$(cat $DIR/wrapper)\""})
+  @ValueSource(strings = {" $DIR/wrapper", " -c \"$(cat $DIR/wrapper)\""})
   void aWrapperThatOnlyTidiesUpAtItsExitIsSparedTheSignal(String how) throws Exception {
-    Job job =
-        behindWrapper(
-            how, "echo state > scratch; trap 'rm -f scratch' EXIT", "save $(cat scratch)");
-    assertThat(job.end().output()).endsWith("finished\n");
-    assertThat(job.saves).containsExactly("state");
+    for (String bash : List.of("bash", closedBash())) {
+      Job job =
+          behindWrapper(
+              bash + how, "echo state > scratch; trap 'rm -f scratch' EXIT", "save $(cat scratch)");
+      assertThat(job.end().output()).as(bash).endsWith("finished\n");
+      assertThat(job.saves).containsExactly("state");
+    }
   }
 
   @ParameterizedTest
@@ -224,7 +229,9 @@ class CheckpointFileTest extends Bench {
   void soIsOneWithWordsThatOnlyLookLikeOtherTraps(String preamble) throws Exception {
     Job job =
         behindWrapper(
-            "bash $DIR/wrapper", "echo state > scratch\n" + preamble, "save $(cat scratch)");
+            closedBash() + " $DIR/wrapper",
+            "echo state > scratch\n" + preamble,
+            "save $(cat scratch)");
     assertThat(job.end().output()).endsWith("finished\n");
     assertThat(job.saves).containsExactly("state");
   }
@@ -236,6 +243,8 @@ class CheckpointFileTest extends Bench {
         "USR1 @ bash @ trap : EXIT; main | cat",
         "USR1 @ bash @ trap : EXIT; out=$(main); echo $out",
         "USR1 @ bash @ (trap : EXIT; main)",
+        "USR1 @ closed @ (trap : EXIT; main)",
+        "USR1 @ closed @ trap : EXIT; main | cat",
         "INT @ sh @ main",
         "INT @ bash @ main"
       })
@@ -246,7 +255,7 @@ class CheckpointFileTest extends Bench {
         "set -e\nmain() { sh -c 'touch $DIR/ready; sleep 2'; echo passed; }\n" + body + "\n:\n");
     Job job =
         start(
-            script("exec " + shell + " $DIR/wrapper")
+            script("exec " + shell.replace("closed", closedBash()) + " $DIR/wrapper")
                 .setSpec(JobSpec.newBuilder().setCheckpointSignal(signal)));
     eventually(() -> Files.exists(dir.resolve("ready")));
     job.run.askToSaveOrRunOn(0);
@@ -286,7 +295,9 @@ class CheckpointFileTest extends Bench {
   @ParameterizedTest
   @ValueSource(strings = {"save late", "printf late > $SQUALL_CHECKPOINT; sleep 60"})
   void aProgramHasItsSaveTimeThoughTheSignalEndsItsWrapper(String saving) throws Exception {
-    Job job = behindWrapper("bash $DIR/wrapper", "source /dev/null; trap 'echo tidy' EXIT", saving);
+    Job job =
+        behindWrapper(
+            closedBash() + " $DIR/wrapper", "source /dev/null; trap 'echo tidy' EXIT", saving);
     eventually(() -> job.saves.contains("late"));
     assertThat(job.run.tail()).contains("tidy").doesNotContain("finished");
   }
@@ -307,8 +318,10 @@ class CheckpointFileTest extends Bench {
       })
   void aWrapperThatAlsoTrapsTheSignalGetsIt(String trap) throws Exception {
     Files.writeString(dir.resolve("library"), "trap 'echo own' USR1");
-    Job job = behindWrapper("bash $DIR/wrapper", "trap : EXIT\n" + trap, "save asked");
-    assertThat(job.end().output()).contains("own");
+    for (String bash : List.of("bash", closedBash())) {
+      Job job = behindWrapper(bash + " $DIR/wrapper", "trap : EXIT\n" + trap, "save asked");
+      assertThat(job.end().output()).as(bash).contains("own");
+    }
   }
 
   @ParameterizedTest
@@ -326,17 +339,39 @@ class CheckpointFileTest extends Bench {
     assertThat(outputWithLibrary(preamble, "trap 'echo own' USR1")).contains("own");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {". $DIR/library", "eval \"$(cat $DIR/library)\""})
+  void aBashIsJudgedByTheTrapsThatItReallyHas(String line) throws Exception {
+    assertThat(outputWithLibrary("bash", line, "BOARD=USR1")).endsWith("finished\n");
+    assertThat(outputWithLibrary("bash", line, "trap 'echo own' USR1")).contains("own");
+  }
+
   @Test
   @Tag("known-issue")
-  void aWrapperThatSourcesAPathFromAVariableIsKilledByTheSignal() throws Exception {
+  void oneWhoseTrapsCannotBeReadIsKilledIfItSourcesAPathFromAVariable() throws Exception {
     String output = outputWithLibrary(". $DIR/library", "BOARD=a");
     assertThatThrownBy(() -> assertThat(output).as("the wrapper's output").contains("finished"))
         .hasMessageContaining("the wrapper's output");
   }
 
+  /** A bash that does not export its table of traps, so that its script must be read. */
+  private String closedBash() throws IOException {
+    Path bash = dir.resolve("bash");
+    if (!Files.exists(bash)) {
+      String program = Files.readString(Path.of("/bin/bash"), ISO_8859_1);
+      Files.writeString(bash, program.replace("trap_list\0", "trap_lost\0"), ISO_8859_1);
+      assertThat(bash.toFile().setExecutable(true)).isTrue();
+    }
+    return bash.toString();
+  }
+
   private String outputWithLibrary(String preamble, String library) throws Exception {
+    return outputWithLibrary(closedBash(), preamble, library);
+  }
+
+  private String outputWithLibrary(String bash, String preamble, String library) throws Exception {
     Files.writeString(dir.resolve("library"), library);
-    return behindWrapper("bash $DIR/wrapper", "trap : EXIT\n" + preamble, "save asked")
+    return behindWrapper(bash + " $DIR/wrapper", "trap : EXIT\n" + preamble, "save asked")
         .end()
         .output();
   }
@@ -387,6 +422,32 @@ class CheckpointFileTest extends Bench {
     assertThat(unsaved.decided).isNull();
     assertThat(late.decided).isNull();
     assertThat(late.saves).containsExactly("late");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      value = {
+        "printf early > begun; @ mv begun $SQUALL_CHECKPOINT",
+        "printf early > $DIR/begun; sleep 0.1; @ mv $DIR/begun $SQUALL_CHECKPOINT",
+        "exec 3> $SQUALL_CHECKPOINT; @ printf early >&3; exec 3>&-"
+      })
+  void aSaveThatWasUnderWayIsNoAnswerButTheNextIs(String begin, String end) throws Exception {
+    String last = "until [ -e $DIR/last ]; do sleep 0.02; done; printf last > $SQUALL_CHECKPOINT";
+    Job job = askedToSaveOrRunOn(begin + "trap '" + end + "; " + last + "' USR1;", 60_000);
+    eventually(() -> !job.saves.isEmpty());
+    Files.createFile(dir.resolve("last"));
+    eventually(() -> !job.answers.isEmpty());
+    assertThat(job.saves).containsExactly("early", "last");
+    assertThat(job.answers).containsExactly("last");
+  }
+
+  @Test
+  void aJobWhoseOnlyAnswerWasUnderWayMakesWayAfterItsSaveTime() throws Exception {
+    Job job = askedToSaveOrRunOn("printf ready > n; trap 'mv n $SQUALL_CHECKPOINT' USR1;", 500);
+    job.end();
+    assertThat(job.saves).containsExactly("ready");
+    assertThat(job.decided).isNull();
   }
 
   private Job askedToSaveOrRunOn(String trap, long waitMs) {

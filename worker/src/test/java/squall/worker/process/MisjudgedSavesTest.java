@@ -13,36 +13,71 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saves that the kernel's events do not tell apart from others of the opposite worth. */
-@Tag("known-issue")
 class MisjudgedSavesTest extends Bench {
   private static final String AWAIT = "await() { until [ -e $DIR/$1 ]; do sleep 0.02; done; }; ";
 
-  /** See journal/bugs/save-cut-short-by-full-disk.md. A limit on size stands in for a quota. */
-  @Test
-  void aWriteInPlaceThatFailsOnADiskWithRoomReplacesTheGoodCheckpoint() throws Exception {
-    Job job =
-        afterAGoodSave(
-            "(trap '' XFSZ; ulimit -f 1; head -c 9000 /dev/zero > $SQUALL_CHECKPOINT) 2> /dev/null"
-                + " || echo write failed; await end");
-    job.saying("write failed");
-    eventually(() -> job.saves.size() > 1);
-    Files.createFile(dir.resolve("end"));
-    job.end();
+  /** A limit on size stands in for a quota. */
+  private static final String FAILED_WRITE =
+      "(trap '' XFSZ; ulimit -f 1; head -c 9000 /dev/zero > $SQUALL_CHECKPOINT)";
 
+  private static final String KILLED_WRITER =
+      "sh -c 'exec > $SQUALL_CHECKPOINT; printf half; kill -9 $$'; chmod a+r $SQUALL_CHECKPOINT;"
+          + " exit 1";
+
+  @Test
+  void aWriteInPlaceThatFailsOnADiskWithRoomIsDropped() throws Exception {
+    Job job =
+        afterAGoodSave(FAILED_WRITE + "; await next; printf next > $SQUALL_CHECKPOINT; await end");
+    eventually(() -> job.saves.size() > 1 || job.run.tail().contains("a checkpoint was dropped"));
+    Files.createFile(dir.resolve("next"));
+    eventually(() -> job.saves.size() > 1);
+    assertThat(job.saves).containsExactly("whole", "next");
+  }
+
+  @Test
+  void oldNewsOfAFullDiskDropsNoSaveOfWholeBlocks() throws Exception {
+    Job job =
+        start(
+                script(
+                    AWAIT
+                        + "echo No space left on device; await go; printf one > $SQUALL_CHECKPOINT;"
+                        + " await next; head -c 512 /dev/zero > $SQUALL_CHECKPOINT; await end"))
+            .saying("No space");
+    Files.createFile(dir.resolve("go"));
+    eventually(() -> !job.saves.isEmpty());
+    Files.createFile(dir.resolve("next"));
+    eventually(() -> job.saves.size() > 1);
+    assertThat(job.saves).map(String::length).containsExactly(3, 512);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dash", "bash"})
+  void aWrappersChmodDoesNotMakeAKilledWritersHalfFileCount(String shell) throws Exception {
+    Files.writeString(dir.resolve("wrapper"), KILLED_WRITER);
+    Job job = afterAGoodSave("exec " + shell + " $DIR/wrapper");
+    assertThat(job.end().exitCode()).isOne();
+    assertThat(job.saves).containsOnly("whole");
+  }
+
+  /** See journal/bugs/save-cut-short-by-full-disk.md. */
+  @Test
+  @Tag("known-issue")
+  void aFailedWriteThatTheJobKeepsQuietAboutReplacesTheGoodCheckpoint() throws Exception {
+    Job job = afterAGoodSave(FAILED_WRITE + " 2> /dev/null; await end");
+    eventually(() -> job.saves.size() > 1);
     assertThat(job.saves.getLast().length()).isLessThan(9000);
     assertKnownToDiffer(job.saves, "whole");
   }
 
   /** See journal/bugs/whole-save-dropped-at-shutdown.md. */
   @Test
-  void aWrappersChmodMakesAKilledWritersHalfFileCount() throws Exception {
-    Job job =
-        afterAGoodSave(
-            "sh -c 'exec > $SQUALL_CHECKPOINT; printf half; kill -9 $$'; chmod a+r"
-                + " $SQUALL_CHECKPOINT; exit 1");
-
+  @Tag("known-issue")
+  void aSilentWrappersChmodMakesAKilledWritersHalfFileCount() throws Exception {
+    Job job = afterAGoodSave("exec 2> /dev/null; " + KILLED_WRITER);
     assertThat(job.end().exitCode()).isOne();
     assertThat(job.saves).startsWith("whole");
     assertKnownToDiffer(job.saves, "whole");
@@ -50,15 +85,30 @@ class MisjudgedSavesTest extends Bench {
 
   /** See journal/bugs/whole-save-dropped-at-shutdown.md. */
   @Test
+  @Tag("known-issue")
   void aFirstSaveThatIsRenamedBeforeItsCloseIsDroppedAtATermToAll() throws Throwable {
+    assertKnownToDiffer(
+        savesAtATermToAll("exec 3> new; printf whole >&3; mv new $SQUALL_CHECKPOINT"), "whole");
+  }
+
+  /** The worker sees the same of this job as of the one above. */
+  @Test
+  void halfOfSuchASaveIsDroppedToo() throws Throwable {
+    assertThat(
+            savesAtATermToAll(
+                "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; kill $$; printf rest"
+                    + " >&3"))
+        .isEmpty();
+  }
+
+  /** The runner is held up, so it hears of the save and of the TERM at once. */
+  private List<String> savesAtATermToAll(String writer) throws Throwable {
     var heard = new CompletableFuture<Boolean>();
     runner.onJobsSignalled(() -> heard.complete(true));
-    String save = "exec 3> new; printf whole >&3; mv new $SQUALL_CHECKPOINT; exec 3>&-; ";
+    String save = "sh -c '" + writer + "' 2> /dev/null; ";
     Job job =
         start(script(AWAIT + "echo ready; await go; " + save + "touch $DIR/saved; await end"))
             .saying("ready");
-
-    // The runner is held up, so it hears of the save and of the TERM at once.
     withRunnerHeld(
         () -> {
           signalWatchdogUntilItReports();
@@ -67,9 +117,8 @@ class MisjudgedSavesTest extends Bench {
         });
     heard.get(30, TimeUnit.SECONDS);
     Files.createFile(dir.resolve("end"));
-
     assertThat(job.end().succeeded()).isTrue();
-    assertKnownToDiffer(job.saves, "whole");
+    return job.saves;
   }
 
   private Job afterAGoodSave(String then) throws IOException {

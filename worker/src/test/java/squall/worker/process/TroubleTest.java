@@ -1,6 +1,7 @@
 package squall.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
@@ -119,6 +120,27 @@ class TroubleTest extends Bench {
     outside("find work -type f -delete; touch go");
     assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
     assertThat(job.saves).isEmpty();
+  }
+
+  /** Left to run on, it would lose every save until its machine went. */
+  @Test
+  void aJobThatSavesAfterRemovingAFileOfASharedSetupIsHandedBackUntilItHasItsOwn()
+      throws Exception {
+    Lease.Builder lease =
+        script(
+            "rm $SQUALL_SETUP_DIR/log; echo 1 > n; mv n $SQUALL_CHECKPOINT; until [ -e $DIR/go ];"
+                + " do sleep 0.02; done");
+    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch log");
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      Job job = start(lease);
+      Trouble trouble = requireNonNull(job.end().trouble());
+      assertThat(job.saves).isEmpty();
+      lease.addAttemptsBuilder().setDetail(trouble.what());
+    }
+    Job alone = start(lease);
+    eventually(() -> !alone.saves.isEmpty());
+    outside("touch go");
+    assertThat(alone.end().succeeded()).isTrue();
   }
 
   @Test
