@@ -131,6 +131,18 @@ class FollowTest {
   }
 
   @Test
+  void aCallFromNowThatGetsNoTurnIsGivenNoCursorThatMeansWheneverItIsUsed() {
+    desk.cluster.partition(3).setDown(true);
+    for (int call = 0; call < 120; call++) {
+      var _ = desk.start(JobsService::follow, FollowRequest.newBuilder().setWaitMs(60_000).build());
+    }
+    desk.cluster.advance(100);
+    FollowRequest fromNow = FollowRequest.newBuilder().setFromNow(true).build();
+
+    assertRefused(429, () -> desk.call(JobsService::follow, fromNow));
+  }
+
+  @Test
   void followingADeletedSweepIsRefused() {
     String id = desk.submit(array("1-2000"));
     desk.act(VERB_CANCEL, id(id));

@@ -19,6 +19,7 @@ import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.platform.Loop;
 import squall.server.call.Calls;
+import squall.server.call.Refusal;
 import squall.server.jobs.find.ReadLimit;
 import squall.server.jobs.find.ReplyPage;
 import squall.server.jobs.find.Target;
@@ -267,7 +268,11 @@ final class FollowCall {
     return Math.max(0, waitUntilMs + SEARCH_MS - loop.nowMs());
   }
 
+  /** A place that no partition has fixed yet would mean "from whenever this cursor is used". */
   private FollowReply answer(List<Job> jobs, boolean behind) {
+    if (places.stream().anyMatch(place -> place.position == Long.MAX_VALUE)) {
+      throw Refusal.overloaded("This server has too many followers waiting.", 1_000, loop.random());
+    }
     return FollowReply.newBuilder()
         .addAllJobs(jobs)
         .setCursor(source.cursor(Place.encode(cursor)))
