@@ -7,4 +7,9 @@ package squall.replication;
  * @param peerAddress HOST:PORT, where other servers reach it
  * @param zone empty if unknown
  */
-public record Server(String name, String url, String peerAddress, String zone) {}
+public record Server(String name, String url, String peerAddress, String zone) {
+  /** The refusal to add a server twice. The command knows it by these words, in every release. */
+  public static String nameIsTaken(String name) {
+    return "The cluster already has a server named " + name + ".";
+  }
+}

@@ -179,7 +179,7 @@ final class ClusterAddCommand extends ClientCommand {
                  + "%s")
                 .formatted(folder.root().resolve(server.name()), server.name(), e.getMessage()));
       }
-      if (e.code() != Status.Code.FAILED_PRECONDITION) {
+      if (!String.valueOf(e.getMessage()).contains(Server.nameIsTaken(server.name()))) {
         throw e;
       }
     }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import squall.replication.Keyspace;
 import squall.replication.Machine;
 import squall.replication.Receipt;
+import squall.replication.Server;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
@@ -148,9 +149,7 @@ public final class DirectoryMachine implements Machine {
 
   private static void add(Directory.Builder next, Listing server) throws Refusal {
     for (Listing other : next.getServersList()) {
-      require(
-          !other.getName().equals(server.getName()),
-          "The cluster already has a server named " + server.getName() + ".");
+      require(!other.getName().equals(server.getName()), Server.nameIsTaken(server.getName()));
       require(
           !other.getPeerAddress().equals(server.getPeerAddress()),
           "Server "
