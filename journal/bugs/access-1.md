@@ -20,5 +20,5 @@ More ways were found, and closed:
 
 **Test.** `BadCallersTest`.
 
-**Cost.** A client with a token that leaves thousands of refusals unread is closed sooner on a small heap. A body of over 10 KiB sent to a path that is no call may get 413, not 404.
+**Cost.** A client with a token that leaves thousands of refusals unread is closed sooner on a small heap. A connection that has shown no valid token waits for each look-up, so a thousand calls on it with unknown tokens take about 15 s to be refused. A body of over 10 KiB sent to a path that is no call may get 413, not 404.
 A connection that has shown a token is not charged such buffers: for a path that is no call, only the limits of 10 KiB of body and a minute bound them.

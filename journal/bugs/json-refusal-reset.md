@@ -12,6 +12,6 @@ Found by a tester, a model, who sent 5 MB with a bad token by curl.
 
 **Cost.** As in access-12.
 
-**Left as it is.** A body of over 10 KiB for a path or method that is no call gets 413 and a reset at once, and curl reported the reset in 5 of 20 tries. That limit
-(overload.md) is what keeps Armeria from gathering a stranger's body, and Armeria enforces it below any route. Such a request can never succeed, and saves nothing.
-`BadCallersTest.norIsThatOfALargeRequestToAWrongPath` is expected to fail. The server sends the reset each time, just after its answer; which of them a client reports is a race.
+**A wrong path or method.** A body of over 10 KiB still got 413 and a reset at once, and curl reported the reset in 5 of 20 tries: Armeria enforces that limit below its own fallback.
+Such requests now have a route, `NoCall`, which answers at once and reads the body away, keeping none of it. One that declares no length gets 404 or 405.
+The dashboard, `/healthz` and `/metrics` keep the limit. See `BadCallersTest.norIsThatOfALargeRequestToAWrongPath`.

@@ -122,6 +122,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addHealth(builder, healthy);
     routes.addMetrics(builder, metrics::scrape, options.openMetrics());
     Dashboard.addTo(builder);
+    routes.addRest(builder);
     Server built = builder.build();
     Acceptor acceptor =
         new Acceptor(

@@ -26,7 +26,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
    * The rest of a refused request is read away for this long. A reset that follows the status at
    * once makes some clients report CANCELLED instead.
    */
-  private static final int DRAIN_MS = 2_000;
+  static final int DRAIN_MS = 2_000;
 
   final ServiceRequestContext context;
   final EventLoop loop;

@@ -18,6 +18,8 @@ import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -34,6 +36,7 @@ final class HttpRoutes {
 
   private final CallGuard guard;
   private final JsonExchange.SideThreads side;
+  private final List<Route> jsonPaths = new ArrayList<>();
 
   /** Callers that come while it is being made share it. */
   private CompletableFuture<HttpData> scrape = CompletableFuture.completedFuture(HttpData.empty());
@@ -73,6 +76,7 @@ final class HttpRoutes {
               .getMethodDescriptor()
               .getOptions()
               .getExtension(AnnotationsProto.http);
+      jsonPaths.add(Route.builder().path(rule.hasGet() ? rule.getGet() : rule.getPost()).build());
       add(
           builder,
           rule.hasGet()
@@ -85,6 +89,15 @@ final class HttpRoutes {
   /** A call bounds its own body, and its own time. */
   private static void add(ServerBuilder builder, Route route, HttpService call) {
     builder.route().addRoute(route).maxRequestLength(0).requestTimeoutMillis(0).build(call);
+  }
+
+  /** For all that no other route takes. It comes after the calls. */
+  void addRest(ServerBuilder builder) {
+    builder
+        .route()
+        .addRoute(Route.ofCatchAll())
+        .maxRequestLength(0)
+        .build(new NoCall(List.copyOf(jsonPaths)));
   }
 
   void addHealth(ServerBuilder builder, BooleanSupplier healthy) {

@@ -90,6 +90,10 @@ final class JsonReplies implements ServerErrorHandler {
       HttpStatus status,
       @Nullable String description,
       @Nullable Throwable cause) {
+    return status(status, description);
+  }
+
+  static AggregatedHttpResponse status(HttpStatus status, @Nullable String description) {
     String message =
         switch (status.code()) {
           case 404 -> "There is no call at this path. Jobs are submitted with POST /v1/jobs.";

@@ -3,7 +3,6 @@ package squall.server.host.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static squall.api.Frames.CLIENT_PROTOCOL;
@@ -38,7 +37,6 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -311,10 +309,9 @@ class BadCallersTest {
     assertThat(kinds).doesNotContain(Http2Frames.RESET);
   }
 
-  /** See journal/bugs/json-refusal-reset.md. */
-  @Test
-  @Tag("known-issue")
-  void norIsThatOfALargeRequestToAWrongPath() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/jbos", "/v1/cluster"})
+  void norIsThatOfALargeRequestToAWrongPath(String path) throws IOException {
     Socket caller = connect();
     var in = new DataInputStream(caller.getInputStream());
     caller
@@ -322,13 +319,14 @@ class BadCallersTest {
         .write(
             Bytes.concat(
                 Http2Frames.preface(65_535),
-                Http2Frames.post(1, "/v1/jbos", "authorization", "Bearer " + USER),
+                Http2Frames.post(1, path, "authorization", "Bearer " + USER),
                 Http2Frames.frame(Http2Frames.DATA, 0, 1, new byte[16_000])));
     List<Integer> kinds = new ArrayList<>();
     while (!kinds.contains(Http2Frames.HEADERS) && !kinds.contains(Http2Frames.RESET)) {
       kinds.add(Http2Frames.read(in));
     }
 
+    caller.getOutputStream().write(Http2Frames.frame(Http2Frames.DATA, 1, 1, new byte[16_000]));
     for (int round = 0; round < 20; round++) {
       caller.getOutputStream().write(Http2Frames.ping());
       do {
@@ -336,8 +334,7 @@ class BadCallersTest {
       } while (kinds.getLast() != Http2Frames.PING);
     }
 
-    assertThatThrownBy(() -> assertThat(kinds).as("the frames").doesNotContain(Http2Frames.RESET))
-        .hasMessageContaining("the frames");
+    assertThat(kinds).doesNotContain(Http2Frames.RESET);
   }
 
   /** Opens calls and sends no request for them, until a new connection's first is refused. */
