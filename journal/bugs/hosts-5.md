@@ -12,9 +12,9 @@ policy's notice, and a new batch notes how far its home has got. So the order of
 It costs the entry format 4, and a few bytes for each batch. Clocks still decide if both the action and the batch are of an
 earlier release, and still order the actions of different partitions within the list.
 
-A home keeps one figure for all queues. So an action is left out for a sweep that came between its failed call and its repeat, if
-another action had passed meanwhile; and so are the first few after partition 0 has gone back.
-Both are still open, with tests that are expected to fail: `ListedActionsTest.alsoIfAnotherActionPassedMeanwhile` and
-`LostNoticesTest.anActionCountsAsLaterThanASweepThoughPartitionZeroHadLostOthers`.
+A home keeps one figure for all queues. So at first an action was left out for a sweep that came between its failed call and its repeat, if
+another action had passed meanwhile; and so were the first few after partition 0 had gone back. In both, an action arrives with a place that the figure has already passed.
+A partition now notes each such action with its last batch at that moment, and it is listed for all batches up to that one. A figure for each queue would have mended neither
+when both actions are on one queue. See `ListedActionsTest`. It costs the entry format 5, a key of 17 bytes for each such action, and one more query for a list.
 
 The first case exports a sweep that has not ended, so since [gates-1](gates-1.md) it needs `--allow-unfinished`. With that it holds.

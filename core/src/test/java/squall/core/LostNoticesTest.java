@@ -1,7 +1,6 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
 import com.google.protobuf.ByteString;
@@ -10,13 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
-import squall.api.Action;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -470,30 +467,6 @@ class LostNoticesTest {
 
     assertThat(second.lease(9)).hasSize(started);
     assertThat(passes(sweep, rerun)).isEqualTo(2);
-  }
-
-  /** See journal/bugs/hosts-5.md. */
-  @Test
-  @Tag("known-issue")
-  void anActionCountsAsLaterThanASweepThoughPartitionZeroHadLostOthers() {
-    Order.Builder hold = Order.newBuilder().setAudit(Action.newBuilder().setWhat("hold"));
-    hold.getSetPolicyBuilder().setHeld(true).getSettingsBuilder().setName("default");
-    Runnable back = first.copy();
-    first.order(hold);
-    settle();
-    goBack(first, back);
-    long sweep = spread(second);
-
-    first.order(hold);
-
-    long place = first.query(Query.newBuilder().setActions(0)).getActionsCount() - 1L;
-    assertThat(place).isZero();
-    PartsQuery.Builder part = PartsQuery.newBuilder().addBatches(sweep).setHeader(true);
-    long before =
-        second.query(Query.newBuilder().setParts(part)).getParts(0).getHeader().getActionsBefore();
-    assertThatThrownBy(
-            () -> assertThat(before).as("the actions before the sweep").isLessThanOrEqualTo(place))
-        .hasMessageContaining("the actions before the sweep");
   }
 
   /** As a server submits it, with a bitmap of its indexes. */

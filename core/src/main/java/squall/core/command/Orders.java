@@ -105,15 +105,14 @@ public final class Orders {
       case ACT_ON_BATCH -> reply = actions.onBatch(order.getActOnBatch());
       case ACT_ON_QUEUE -> {
         reply = actions.onQueue(order.getActOnQueue());
-        state.noteActionsReached(
-            reply.getNextBatch() == 0 && !order.getProvisional() ? order.getActions() : 0);
+        state.noteAction(order.getActions(), reply.getNextBatch() == 0 && !order.getProvisional());
       }
       case SET_POLICY -> {
         if (state.policies.mustWait(order.getSetPolicy())) {
           return reply.setRuling(Ruling.RULING_SETTINGS_BEHIND);
         }
         long recorded = order.hasAudit() ? state.actionsWithNext() : 0;
-        state.noteActionsReached(recorded);
+        state.noteAction(recorded, true);
         reply
             .setNotice(state.policies.set(order.getSetPolicy(), recorded))
             .setChanged(order.getSetPolicy().getChanged());
@@ -149,7 +148,7 @@ public final class Orders {
         return actions.onPart(notice.getSweep(), notice.getAct());
       }
       case POLICY -> {
-        state.noteActionsReached(notice.getActions());
+        state.noteAction(notice.getActions(), true);
         return state.policies.adopt(notice.getPolicy());
       }
       case INSTALL -> {

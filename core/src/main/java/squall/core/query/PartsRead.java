@@ -71,6 +71,11 @@ final class PartsRead extends Read {
     if (query.getHeader() && state.now().isHomeOf(batch.id)) {
       part.setHeader(batch.header());
     }
+    if (query.getLateActions() > 0) {
+      state.scanLateActions(
+          id,
+          position -> part.addLateActions(position).getLateActionsCount() < query.getLateActions());
+    }
     part.addAllReruns(batch.reruns());
     UsageHistograms usage = query.getDetail() ? batch.usage() : null;
     if (usage != null) {

@@ -13,6 +13,7 @@ final class Keys {
   static final byte[] DEPENDANTS = {'D'};
   static final byte[] WATCHES = {'W'};
   static final byte[] ACTIONS = {'A'};
+  static final byte[] LATE_ACTIONS = {'a'};
   static final byte[] JOURNAL = {'J'};
   static final byte[] UNCLAIMED_ROWS = {'T'};
 
@@ -174,6 +175,11 @@ final class Keys {
 
   static byte[] action(long position) {
     return numbered('A', position);
+  }
+
+  /** An action of partition 0's record that came out of turn, after the batches below an ID. */
+  static byte[] lateAction(long nextBatch, long position) {
+    return table('a', 16).putLong(nextBatch).putLong(position).array();
   }
 
   static byte[] orderKey(ByteString hash) {

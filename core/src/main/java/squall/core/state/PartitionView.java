@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +189,16 @@ public final class PartitionView {
 
   public void scanActions(long from, BiPredicate<byte[], byte[]> visitor) {
     state.store.scan(Keys.action(from), Keys.after(Keys.ACTIONS), visitor);
+  }
+
+  /**
+   * Visits the positions of the actions that came out of turn after a batch, while that is true.
+   */
+  public void scanLateActions(long batch, LongPredicate visitor) {
+    state.store.scan(
+        Keys.lateAction(batch + 1, 0),
+        Keys.after(Keys.LATE_ACTIONS),
+        (key, _) -> visitor.test(Keys.lastNumber(key)));
   }
 
   /** Brings a slice's batches into the cache, with one scan of the store. */

@@ -145,8 +145,19 @@ public final class State {
     return now.format < 4 ? 0 : actions + 1;
   }
 
-  public void noteActionsReached(long count) {
-    actionsReached = Math.max(actionsReached, count);
+  /**
+   * An action on a queue has got here, and with {@code whole} is done here. One that is overtaken,
+   * or whose number is used again after a loss, is noted apart, since batches count it as earlier.
+   *
+   * @param count the length of partition 0's record with it, or 0 if it is in none
+   */
+  public void noteAction(long count, boolean whole) {
+    if (count > actionsReached) {
+      actionsReached = whole ? count : actionsReached;
+    } else if (count > 0 && now.format >= 5) {
+      long nextBatch = BatchIds.of(lastBatch + 1, 0, false, false);
+      store.put(Keys.lateAction(nextBatch, count - 1), new byte[0]);
+    }
   }
 
   public long actionsReached() {

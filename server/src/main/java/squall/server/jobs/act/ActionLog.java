@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import squall.api.ListActionsRequest;
 import squall.api.Selector;
 import squall.core.model.BatchIds;
 import squall.core.proto.BatchHeader;
+import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
@@ -27,6 +29,9 @@ import squall.server.jobs.input.Cursor;
 /** Reads the partitions' records of who did what, merged by time. */
 public record ActionLog(Finder finder) {
   private static final int PAGE_BYTES = Limits.REPLY_BYTES / 4;
+
+  /** A batch that so many have reached out of turn gets all the actions on its queue. */
+  private static final int MOST_LATE = 100_000;
 
   /** What one partition gave and is not yet merged. {@code more} says that it has others. */
   private record Source(int partition, ArrayDeque<Action> actions, boolean more, long oldActions) {}
@@ -100,12 +105,23 @@ public record ActionLog(Finder finder) {
     Predicate<Placed> byId = placed -> names(placed.action.getSelector().getId(), target);
     return finder
         .header(target)
-        .thenApply(header -> byId.or(placed -> isOnQueueOf(placed, header)))
+        .thenCombine(
+            cameLate(target.batch()),
+            (header, late) -> byId.or(placed -> isOnQueueOf(placed, header, late)))
         .exceptionallyCompose(
             failure ->
                 Refusal.Kind.NOT_FOUND.explains(failure)
                     ? completedFuture(byId)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Predicate<Long>> cameLate(long batch) {
+    PartsQuery.Builder parts = PartsQuery.newBuilder().addBatches(batch).setLateActions(MOST_LATE);
+    return finder
+        .partitions()
+        .query(BatchIds.home(batch), Query.newBuilder().setParts(parts).build())
+        .thenApply(reply -> reply.getParts(0).getLateActionsList())
+        .thenApply(late -> late.size() < MOST_LATE ? Set.copyOf(late)::contains : _ -> true);
   }
 
   /** Whether an ID is the target's own, its sweep's, or that of one of its jobs. */
@@ -116,11 +132,11 @@ public record ActionLog(Finder finder) {
   }
 
   /** Only for what earlier releases recorded do the servers' clocks say which came first. */
-  private static boolean isOnQueueOf(Placed placed, BatchHeader batch) {
+  private static boolean isOnQueueOf(Placed placed, BatchHeader batch, Predicate<Long> late) {
     boolean isLater =
         placed.old
             ? !batch.hasActionsBefore() && placed.action.getAtMs() >= batch.getSubmittedMs()
-            : placed.position >= batch.getActionsBefore();
+            : placed.position >= batch.getActionsBefore() || late.test(placed.position);
     return isLater && placed.action.getSelector().getQueue().equals(batch.getSpec().getQueue());
   }
 }
