@@ -5,6 +5,7 @@ import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
 import squall.api.Counts;
+import squall.api.Ids;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.api.JobSpec;
@@ -61,6 +62,16 @@ public record OneJob(Job job, RoaringBitmap all, List<String> columns) implement
   @Override
   public RoaringBitmap lost(RoaringBitmap among) {
     return itIf(job.getCancelReason().equals(Fold.LOST), among);
+  }
+
+  @Override
+  public String sweep() {
+    return Ids.sweepOf(job.getId());
+  }
+
+  @Override
+  public RoaringBitmap failedAfter(String newer, RoaringBitmap among) {
+    return itIf(job.getResult().getFailedAfterList().contains(newer), among);
   }
 
   /** Each state has a count of the same name. */

@@ -22,6 +22,19 @@ class OneJobTest {
   }
 
   @Test
+  void anExportedFailureStandsOverAPassThatCameBeforeIt() {
+    Job.Builder slow = Job.newBuilder().setId("s2:0").setState(JobState.JOB_STATE_FAILED);
+    slow.getResultBuilder().addFailedAfter("s3");
+    OneJob failed = new OneJob(slow.build());
+    OneJob passed =
+        new OneJob(Job.newBuilder().setId("s3:0").setState(JobState.JOB_STATE_SUCCEEDED).build());
+
+    assertThat(Fold.of(List.of(failed, passed), failed.all()))
+        .map(Fold.Standing::member)
+        .containsExactly(failed);
+  }
+
+  @Test
   void anExportedRunWhoseRecordWasLostStandsOverAnEarlierPass() {
     OneJob passed = new OneJob(Job.newBuilder().setState(JobState.JOB_STATE_SUCCEEDED).build());
     Job.Builder rerun = Job.newBuilder().setState(JobState.JOB_STATE_CANCELLED);

@@ -13,6 +13,8 @@ import org.roaringbitmap.RoaringBitmap;
  * test, and one of them stands for it: the newest that has not ended, or else the newest that
  * passed or failed, or else the newest that was skipped, or else the newest. A job with other
  * parameters is another test. A job whose record was lost may have failed, so it ranks with those.
+ * The newest is the last to be submitted, but a failure also stands over results that came before
+ * it.
  */
 public final class Fold {
   /** Why such a job is cancelled. Stored data and exports have these very words. */
@@ -32,9 +34,16 @@ public final class Fold {
     List<Runs<S>> standing = new ArrayList<>();
     for (S member : members) {
       Runs<S> newer = new Runs<>(member, RoaringBitmap.and(indexes, member.all()));
-      for (Runs<S> older : standing) {
-        RoaringBitmap both = RoaringBitmap.and(older.jobs, newer.jobs);
-        newer.replace(older, withSameParameters(older.member, member, both));
+      // One run stands for each test, and there may be thousands of members to pass over.
+      RoaringBitmap unmatched = newer.jobs.clone();
+      for (int place = 0; place < standing.size() && !unmatched.isEmpty(); place++) {
+        Runs<S> older = standing.get(place);
+        if (RoaringBitmap.intersects(older.jobs, unmatched)) {
+          RoaringBitmap both = RoaringBitmap.and(older.jobs, unmatched);
+          RoaringBitmap tests = withSameParameters(older.member, member, both);
+          unmatched.andNot(tests);
+          newer.replace(older, tests);
+        }
       }
       standing.add(newer);
       standing.removeIf(runs -> runs.jobs.isEmpty());
@@ -63,6 +72,9 @@ public final class Fold {
 
   /** Those of some indexes at which two members have the same parameters. */
   public static RoaringBitmap withSameParameters(JobSet one, JobSet other, RoaringBitmap among) {
+    if (among.isEmpty()) {
+      return new RoaringBitmap();
+    }
     var overrides = Maps.difference(one.overrides(), other.overrides());
     if (!overrides.entriesDiffering().isEmpty()) {
       return new RoaringBitmap();
@@ -112,6 +124,7 @@ public final class Fold {
       RoaringBitmap kept = RoaringBitmap.andNot(RoaringBitmap.and(tests, ended), older.ended);
       kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, cancelled), older.cancelled));
       kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, untested), older.untested));
+      kept.or(older.member.failedAfter(member.sweep(), tests));
       RoaringBitmap replaced = RoaringBitmap.andNot(tests, kept);
       jobs.andNot(kept);
       older.jobs.andNot(replaced);

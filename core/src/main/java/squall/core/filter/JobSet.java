@@ -29,6 +29,12 @@ public interface JobSet {
   /** Those that were cancelled as {@link Fold#LOST}. */
   RoaringBitmap lost(RoaringBitmap among);
 
+  /** The ID of their sweep, if they have one. */
+  String sweep();
+
+  /** Those that failed when a newer sweep of their family already had a result at their index. */
+  RoaringBitmap failedAfter(String newer, RoaringBitmap among);
+
   /** The state is one of {@link Scopes#STATES}. Any other gives none. */
   RoaringBitmap inState(String state, RoaringBitmap among);
 }

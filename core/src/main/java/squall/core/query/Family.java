@@ -101,6 +101,9 @@ public record Family(List<Batch> members) {
     for (Share share : chosenFrom.pick(anyFailed, selection)) {
       RoaringBitmap chosen = RoaringBitmap.and(share.jobs, share.batch.failed());
       for (Batch member : members) {
+        if (!RoaringBitmap.intersects(chosen, member.failed())) {
+          continue;
+        }
         RoaringBitmap failed = RoaringBitmap.and(chosen, member.failed());
         runs.computeIfAbsent(member.id, _ -> new RoaringBitmap())
             .or(

@@ -217,6 +217,14 @@ public final class JobViews {
           .setResult(
               result(Objects.requireNonNull(record, "A result is missing"))
                   .setSkipped(batch.skipped().contains(index)));
+      batch
+          .failedAfter()
+          .forEach(
+              (newer, jobs) -> {
+                if (jobs.contains(index)) {
+                  job.getResultBuilder().addFailedAfter(newer);
+                }
+              });
       Waiver waiver = state.waiver(batch, index);
       if (waiver != null) {
         job.setWaiver(waiver);

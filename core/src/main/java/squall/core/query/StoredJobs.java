@@ -6,6 +6,7 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
 import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
+import squall.core.model.BatchIds;
 import squall.core.model.Parameters;
 import squall.core.proto.SweepDefinition;
 import squall.core.state.Batch;
@@ -70,6 +71,17 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
     return partition.now().isApplyingFormatBelow(5)
         ? new RoaringBitmap()
         : RoaringBitmap.and(among, batch.cancelledFor(Fold.LOST));
+  }
+
+  @Override
+  public String sweep() {
+    return BatchIds.sweepText(batch.id);
+  }
+
+  @Override
+  public RoaringBitmap failedAfter(String newer, RoaringBitmap among) {
+    RoaringBitmap jobs = batch.failedAfter().get(newer);
+    return jobs == null ? new RoaringBitmap() : RoaringBitmap.and(among, jobs);
   }
 
   @Override

@@ -77,6 +77,7 @@ public final class Batch {
   private RoaringBitmap skipped;
   @Nullable Waivers waivers;
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
+  private Map<String, RoaringBitmap> failedAfter = Map.of();
 
   final List<Long> reruns;
   final @Nullable Usage usage;
@@ -157,6 +158,9 @@ public final class Batch {
     unlisted = progress.getUnlisted().isEmpty() ? null : Codecs.bitmap(progress.getUnlisted());
     unlistedSince = progress.getUnlistedSince();
     progress.getAwaitedMap().forEach((to, events) -> addAwaited(to, Codecs.bitmap(events)));
+    progress
+        .getFailedAfterMap()
+        .forEach((newer, jobs) -> addFailedAfter(newer, Codecs.bitmap(jobs)));
     succeeded = indexes(progress.getSucceeded());
     failed = indexes(progress.getFailed());
     flaky = indexes(progress.getFlaky());
@@ -191,6 +195,7 @@ public final class Batch {
       progress.setUnlisted(Codecs.encode(unlisted)).setUnlistedSince(unlistedSince);
     }
     awaited.forEach((to, events) -> progress.putAwaited(to, Codecs.encode(events)));
+    failedAfter.forEach((newer, jobs) -> progress.putFailedAfter(newer, Codecs.encode(jobs)));
     if (holdsHeader) {
       progress.setHeader(header());
     }
@@ -396,6 +401,16 @@ public final class Batch {
 
   void addFailed(int index) {
     failed = with(failed, index);
+  }
+
+  void addFailedAfter(String newer, RoaringBitmap jobs) {
+    failedAfter = failedAfter.isEmpty() ? new TreeMap<>() : failedAfter;
+    failedAfter.computeIfAbsent(newer, _ -> new RoaringBitmap()).or(jobs);
+  }
+
+  /** By the ID of a newer sweep of its family: the jobs that failed after that one's result. */
+  public Map<String, RoaringBitmap> failedAfter() {
+    return failedAfter;
   }
 
   Waivers changeWaivers() {

@@ -4,15 +4,22 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.BatchIds;
 import squall.core.model.Store;
 
 /** Which sweeps are reruns of which. Every partition that holds a part of them knows it. */
 public final class Families {
   private final Batches batches;
+
+  /** By sweep: the jobs that this entry has failed, if it has reruns or is one. */
+  private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
 
   Families(Batches batches) {
     this.batches = batches;
@@ -49,6 +56,45 @@ public final class Families {
     if (original != null && original.reruns.remove(deleted.id)) {
       batches.changed(original);
     }
+  }
+
+  void failed(Batch batch, int index) {
+    if (batch.isRerun() || !batch.reruns.isEmpty()) {
+      failed.computeIfAbsent(batch.id, _ -> new RoaringBitmap()).add(index);
+    }
+  }
+
+  /** Notes which results of newer sweeps this entry's failures came after. */
+  void placeFailures() {
+    Map<Long, List<Batch>> byEldest = new HashMap<>();
+    failed.forEach(
+        (id, jobs) -> {
+          Batch sweep = batches.find(id);
+          if (sweep != null) {
+            batches.changed(sweep);
+            Batch eldest = eldest(sweep);
+            byEldest.computeIfAbsent(eldest.id, _ -> members(eldest)).stream()
+                .filter(member -> member.id > id)
+                .forEach(newer -> placeAfter(newer, sweep, jobs));
+          }
+        });
+    failed.clear();
+  }
+
+  private static void placeAfter(Batch newer, Batch sweep, RoaringBitmap jobs) {
+    for (RoaringBitmap results : List.of(newer.succeeded, newer.failed)) {
+      if (RoaringBitmap.intersects(jobs, results)) {
+        sweep.addFailedAfter(BatchIds.sweepText(newer.id), RoaringBitmap.and(jobs, results));
+      }
+    }
+  }
+
+  private Batch eldest(Batch sweep) {
+    Batch eldest = sweep;
+    for (Batch older = sweep; older != null; older = original(older)) {
+      eldest = older;
+    }
+    return eldest;
   }
 
   /** In formats before 4, only a spread sweep's home listed its reruns. */

@@ -47,6 +47,7 @@ public final class Prerequisites {
 
   /** Takes a partition's question about some events, and answers for those that have happened. */
   public void await(long id, RoaringBitmap events, int partition, Gate gate) {
+    families.placeFailures();
     Batch batch = batches.find(id);
     if (batch == null) {
       byte[] record = store.get(Keys.deleted(id));
@@ -66,6 +67,9 @@ public final class Prerequisites {
   }
 
   void ended(Batch batch, int index) {
+    if (now.format >= 5 && batch.failed.contains(index)) {
+      families.failed(batch, index);
+    }
     if (mayBeAwaited(batch)) {
       ended.computeIfAbsent(batch.id, _ -> RoaringBitmap.bitmapOf(ALL)).add(index);
     }
@@ -104,6 +108,7 @@ public final class Prerequisites {
 
   /** Posts what has happened in this entry. A rerun's jobs concern all that it descends from. */
   public void announce(Gate gate) {
+    families.placeFailures();
     ended.forEach(
         (id, events) -> {
           for (Batch batch = batches.find(id); batch != null; batch = families.original(batch)) {

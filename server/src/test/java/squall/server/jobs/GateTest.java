@@ -15,6 +15,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Counts;
@@ -53,6 +54,45 @@ class GateTest {
 
   private Counts counts(Selector.Builder selector) {
     return desk.call(JobsService::count, selector.build());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "1100, false", "1100, true"})
+  void aFailureCountsIfItComesAfterTheResultOfALaterRerun(int jobs, boolean waived) {
+    String sweep = desk.submit(array("1-" + jobs));
+    run(index -> index == jobs);
+    rerun(id(sweep));
+    List<Lease> slow = desk.lease(1);
+    String deploy = desk.submit(job("deploy").setAfter(sweep));
+    rerun(id(sweep));
+    run(_ -> waived);
+    if (waived) {
+      desk.waive(id(sweep), "Known bug");
+    }
+
+    desk.end(slow, _ -> "a new error");
+
+    desk.cluster.advance(2_000);
+    assertThat(counts(folded(sweep)).getFailed()).isEqualTo(1);
+    assertThat(counts(folded(sweep)).getWaived()).isZero();
+    assertThat(desk.get(deploy).getCancelReason()).contains("did not succeed");
+    rerun(id(sweep));
+    run(_ -> false);
+    assertThat(counts(folded(sweep)).getSucceeded()).isEqualTo(jobs);
+  }
+
+  @Test
+  void aPassCountsIfItComesAfterTheFailureOfARerunThatItOverlapped() {
+    String sweep = desk.submit(array("1"));
+    run(_ -> true);
+    rerun(id(sweep));
+    List<Lease> first = desk.lease(1);
+    rerun(id(sweep));
+
+    desk.end(first, _ -> "broken");
+    run(_ -> false);
+
+    assertThat(counts(folded(sweep)).getSucceeded()).isEqualTo(1);
   }
 
   private List<String> ids(Selector.Builder selector) {
@@ -138,7 +178,7 @@ class GateTest {
 
     assertThat(counts(folded(sweep)).getRunning()).isEqualTo(1);
     desk.end(slow, _ -> "broken");
-    assertThat(counts(folded(sweep)).getFlaky()).isEqualTo(1);
+    assertThat(counts(folded(sweep)).getFailed()).isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -1,0 +1,13 @@
+# A failure was hidden by the result of a rerun that had ended before it
+
+Found by a tester, a model, who reran one test twice at once. The second rerun passed, or failed and was waived. The first then failed, and `wait --with-reruns` exited with 0.
+
+**Cause.** `Fold` ordered results by when their sweeps were submitted. It waited for the slow run, and then ignored it.
+
+**Fix.** When a job fails, its partition notes which newer sweeps of its family already have a result at its index, and the failure stands over those. The log gives that order,
+and no clock does. Exports have it as the result's `failedAfter`. A rule that no waived run stands for an unwaived failure was rejected: it would have failed the gate of anybody who waives just the last rerun.
+
+**Tests.** `GateTest.aFailureCountsIfItComesAfterTheResultOfALaterRerun` and `OneJobTest`. `aRunThatHasNotEndedIsWaitedForThoughALaterOnePassed` had asserted the old rule.
+
+**Cost.** The entry format 5; failures from before it keep their old order. A job that hangs, is rerun with success and then times out now fails the gate: cancel it, or rerun it again.
+An entry with a failure in a family reads that family's sweeps. A pass that comes late still does not clear the failure of a newer rerun.
