@@ -10,12 +10,19 @@ That run was not traced. Reading `Judge` gave the last three causes below, and e
 | A count of the fleet that timed out, or lacked a server, read as "no other machine", which excused the sweep too | It asks again for up to 30 s |
 | A gap of a second between failures ended the run of them | With two held, it waits for jobs of their sweep that have run for under 5 s |
 
+Another tester, a model, showed two more on real processes.
+
+| Cause | Fix |
+|---|---|
+| Suites saved their failed tests, and the second opinion resumed from that and agreed: 96 of 120 failed | Saves stay on the worker for a command's first second, or for 5 s while it suspects itself, and are dropped with a doubt. A failure elsewhere of a job that has a checkpoint clears no machine |
+| Under a cap of 3, held failures kept their places, so a fourth never came: 53 of 120 failed | `Streak` counts a sweep's failures that were reported too. Fewer than four at a time are doubted if their neighbours pass, or from the 24th |
+
 A reviewer, a model, also saw that a failure in doubt was forgotten if its lease was lost before the hand-back, so that a pass on that machine was not flaky.
 The worker now hands it back under the job's next lease, without running it.
 
-**Tests.** `BadMachineTest.aBrokenMachine…`, and `aPassIsFlakyThoughTheLease…`. `workersThatShareAName…` guards against two workers that each wait for the other.
+**Tests.** `BadMachineTest.aBrokenMachine…`, `aSecondOpinion…` and `aPassIsFlakyThoughTheLease…`. `workersThatShareAName…` guards against two workers that each wait for the other.
 
-**Cost.** True failures wait for as long as every other machine is full ([leases-5](leases-5.md)), and run again every five minutes. A fleet's only machine may pause for 30 s
+**Cost.** A save in a job's first second reaches the servers up to 1.3 s later. True failures wait for as long as every other machine is full ([leases-5](leases-5.md)), and run again every five minutes. A fleet's only machine may pause for 30 s
 over quick failures while a server is down. Servers of an earlier release refuse `Fit`, so with them the first two causes remain.
 
-**Limits.** Two broken machines that alone have room confirm each other after five pauses. The others are in [workers.md](../../docs/workers.md#trouble-that-it-cannot-see).
+**Limits.** Two broken machines that alone have room confirm each other after five pauses. Jobs that save after a second and then fail, before any other has, keep that save. Under a cap up to 23 jobs fail before the machine is caught. The others are in [workers.md](../../docs/workers.md#trouble-that-it-cannot-see).

@@ -106,6 +106,9 @@ final class Claim {
   /** The newest save that the servers have not accepted. */
   @Nullable CheckpointRequest checkpoint;
 
+  /** A newer one, which is dropped if this attempt is handed back in doubt. */
+  @Nullable ByteString withheldSave;
+
   /** When it made the oldest save that has not been sent, if there is one. */
   long unsentSinceMs = Long.MAX_VALUE;
 

@@ -19,6 +19,8 @@ final class Claims {
 
   private static final int KILLED_BY_TERM = 128 + 15;
 
+  private static final long REVIEW_SAVE_MS = 250;
+
   final Room room;
   final Outbox outbox;
   final HandBacks handBacks;
@@ -348,6 +350,7 @@ final class Claims {
 
   private void finish(Claim claim, Report last) {
     if (claim.last == null) {
+      passOnSave(claim);
       if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
         claim.checkpoint = null;
       }
@@ -355,6 +358,13 @@ final class Claims {
       neverStart(claim);
       outbox.post(claim);
     }
+  }
+
+  private static void passOnSave(Claim claim) {
+    if (claim.withheldSave != null && !claim.closed) {
+      claim.save(claim.withheldSave);
+    }
+    claim.withheldSave = null;
   }
 
   private static Report withDelay(Report last, long withheldMs) {
@@ -467,8 +477,23 @@ final class Claims {
     @Override
     public void savedUnasked(ByteString checkpoint) {
       if (!claim.closed && claim.last == null) {
-        claim.save(checkpoint);
+        boolean awaited = claim.withheldSave != null;
+        claim.withheldSave = checkpoint;
         slices.onSave(claim);
+        if (!awaited || !judge.withholdsSaves(claim)) {
+          reviewSave();
+        }
+      }
+    }
+
+    private void reviewSave() {
+      if (claim.withheldSave == null || claim.closed) {
+        return;
+      }
+      if (judge.withholdsSaves(claim)) {
+        scheduler.schedule(REVIEW_SAVE_MS, this::reviewSave);
+      } else {
+        passOnSave(claim);
         outbox.post(claim);
       }
     }

@@ -1,5 +1,6 @@
 package squall.worker;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -29,7 +30,10 @@ record Evidence(
     Tally neighbours) {
   private static final int REACH = 4;
 
-  /** Some jobs, counted by state. Those that were cancelled or skipped themselves are mute. */
+  /**
+   * Some jobs, counted by state. Those are mute that were cancelled, skipped themselves, or failed
+   * after they resumed from a save, which may be this machine's.
+   */
   record Tally(long queued, long running, long passed, long failed, long mute) {
     /** So many jobs must agree before they are believed. */
     private static final int QUORUM = 3;
@@ -38,8 +42,19 @@ record Evidence(
     static Tally of(List<Job> all, List<Failure> ours) {
       Set<Integer> skipOn =
           ours.stream().flatMap(it -> it.claim().skipOn.stream()).collect(Collectors.toSet());
+      Set<String> resumed =
+          ours.stream()
+              .map(Failure::claim)
+              .filter(Claim::hasSaved)
+              .map(Claim::jobId)
+              .collect(Collectors.toSet());
       List<Job> jobs =
-          all.stream().filter(job -> !skipOn.contains(job.getResult().getExitCode())).toList();
+          all.stream()
+              .filter(job -> !skipOn.contains(job.getResult().getExitCode()))
+              .filter(
+                  job ->
+                      job.getState() != JobState.JOB_STATE_FAILED || !resumed.contains(job.getId()))
+              .toList();
       return new Tally(
           count(jobs, JobState.JOB_STATE_QUEUED),
           count(jobs, JobState.JOB_STATE_RUNNING),
@@ -70,10 +85,11 @@ record Evidence(
   static void gather(
       Witness witness,
       List<Failure> failures,
+      List<String> failedBefore,
       @Nullable JobSpec needs,
       int ourSlots,
       Consumer<Evidence> then) {
-    List<String> ids = neighboursOf(failures);
+    List<String> ids = neighboursOf(failures, failedBefore);
     Consumer<OptionalInt> withFitting =
         fitting ->
             witness.fleet(
@@ -105,14 +121,15 @@ record Evidence(
   }
 
   /** Whether jobs like ours get on well elsewhere. */
-  boolean othersDoBetter() {
-    return othersBusy || (neighbours.mostlyPassed() && neighbours.failed() == 0);
+  boolean neighboursPass() {
+    return neighbours.mostlyPassed() && neighbours.failed() == 0;
   }
 
-  private static List<String> neighboursOf(List<Failure> failures) {
+  private static List<String> neighboursOf(List<Failure> failures, List<String> failedBefore) {
     Set<String> ids = new LinkedHashSet<>();
-    for (Failure failure : failures) {
-      String id = failure.claim().jobId();
+    List<String> ours = new ArrayList<>(failedBefore);
+    failures.forEach(failure -> ours.add(failure.claim().jobId()));
+    for (String id : ours) {
       int colon = id.indexOf(':');
       if (colon >= 0) {
         long index = Long.parseLong(id.substring(colon + 1));
@@ -121,7 +138,7 @@ record Evidence(
         }
       }
     }
-    failures.forEach(failure -> ids.remove(failure.claim().jobId()));
+    ours.forEach(ids::remove);
     return ids.stream().limit(Limits.ITEMS_IN_CALL).toList();
   }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.api.Limits;
@@ -72,6 +73,7 @@ final class Judge {
   private final Alarm alarm;
   private final List<Failure> held = new ArrayList<>();
   private final List<Failure> victims = new ArrayList<>();
+  private final Streak streak = new Streak(MANY);
   private final Set<String> excused = new HashSet<>();
   private State state = State.WORKING;
   private String quarantine = "";
@@ -147,8 +149,25 @@ final class Judge {
     onGettingOn(claim, job);
     doubts.onSuccess();
     provenUntilMs = scheduler.nowMs() + PROVEN_MS;
-    pausesInARow = 0;
     reportHeld();
+    startAfresh();
+  }
+
+  private void startAfresh() {
+    pausesInARow = 0;
+    streak.clear();
+  }
+
+  /**
+   * Whether a job's saves should stay on this machine for now. A second opinion that resumed from
+   * them would only repeat what a broken machine had found.
+   */
+  boolean withholdsSaves(Claim claim) {
+    boolean wary = state != State.WORKING || pausesInARow > 0 || !held.isEmpty();
+    long ranMs = claim.ranMs(Math.min(scheduler.nowMs(), claim.endedAtMs));
+    return claim.verdict == null
+        ? claim.isInterruptible() && !claim.askedToSave && ranMs < (wary ? QUICK_MS : 2 * HOLD_MS)
+        : !claim.verdict.succeeded() && ranMs < QUICK_MS;
   }
 
   void onFailure(Failure failure) {
@@ -220,7 +239,7 @@ final class Judge {
   private void onAlarm() {
     switch (state) {
       case WORKING -> onFailuresStopped();
-      case PAUSED -> witness.jobs(victimIds(), jobs -> onVictims(Evidence.Tally.of(jobs, victims)));
+      case PAUSED -> askAboutVictims();
       case QUARANTINED -> enter(State.WORKING);
       case ASKING -> gatherEvidence();
     }
@@ -230,7 +249,10 @@ final class Judge {
     boolean busy = busySlots.getAsInt() > 0;
     if (busy && (scheduler.nowMs() < holdUntilMs || isAwaitingFailures() || hasYoungSibling())) {
       alarm.setIn(HOLD_MS);
-    } else if (busy || held.size() < FEW || isProven()) {
+    } else if (busy) {
+      reportHeld();
+      streak.clear();
+    } else if (inARow() < (isProven() ? MANY : FEW)) {
       reportHeld();
     } else {
       askFleet();
@@ -258,6 +280,10 @@ final class Judge {
                     && it.family.equals(held.getLast().claim().family));
   }
 
+  private int inARow() {
+    return held.size() + streak.before(held).size();
+  }
+
   private boolean isProven() {
     return scheduler.nowMs() < provenUntilMs;
   }
@@ -277,7 +303,13 @@ final class Judge {
             .max(Comparator.comparingInt(Failure.Background::doubts))
             .map(Failure.Background::needs)
             .orElse(null);
-    Evidence.gather(witness, held, needs, busySlots.getAsInt(), it -> onEvidence(it, needs));
+    Evidence.gather(
+        witness,
+        held,
+        streak.before(held),
+        needs,
+        busySlots.getAsInt(),
+        it -> onEvidence(it, needs));
   }
 
   /** {@code needs} are those of the job that has come back most often with no second opinion. */
@@ -292,9 +324,11 @@ final class Judge {
       return;
     }
     boolean firstOpinion = held.stream().allMatch(each -> each.background().doubts() == 0);
-    boolean many = held.size() >= MANY;
+    boolean many = inARow() >= MANY;
     boolean untried = evidence.anotherFits() && held.stream().allMatch(doubts::areAllOurs);
-    boolean doubt = evidence.othersDoBetter() || (many && (firstOpinion || untried));
+    boolean othersDoBetter =
+        evidence.neighboursPass() || (evidence.othersBusy() && held.size() >= FEW);
+    boolean doubt = othersDoBetter || (many && (firstOpinion || untried));
     if (doubt && evidence.others() && !held.isEmpty()) {
       pause();
       return;
@@ -332,7 +366,10 @@ final class Judge {
       observer.onNote(
           "They get no verdict until another machine has room for them, or a job passes here.");
     }
-    victims.clear();
+    // Jobs that come one or two at a time are too few to agree on anything.
+    boolean tooFew = pausesInARow > 0 && held.size() < FEW && victims.size() < MANY;
+    Set<String> again = held.stream().map(it -> it.claim().jobId()).collect(Collectors.toSet());
+    victims.removeIf(it -> !tooFew || again.contains(it.claim().jobId()));
     victims.addAll(held);
     held.forEach(this::handBack);
     held.clear();
@@ -350,7 +387,7 @@ final class Judge {
       quarantine(fate.passed());
     } else if (fate.severalFailed()) {
       excuse(victims);
-      pausesInARow = 0;
+      startAfresh();
       enter(State.WORKING);
     } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
@@ -392,6 +429,7 @@ final class Judge {
 
   private void reportHeld() {
     held.forEach(this::reportPlainly);
+    held.forEach(streak::add);
     held.clear();
   }
 
@@ -403,13 +441,13 @@ final class Judge {
     Ending ending = failure.ending();
     Claim claim = failure.claim();
     doubts.add(claim.ref, ending);
+    claim.withheldSave = null;
     report.accept(claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, ending.output(), ending));
   }
 
-  private List<String> victimIds() {
-    return victims.stream()
-        .map(victim -> victim.claim().jobId())
-        .limit(Limits.ITEMS_IN_CALL)
-        .toList();
+  private void askAboutVictims() {
+    List<String> ids =
+        victims.stream().map(it -> it.claim().jobId()).limit(Limits.ITEMS_IN_CALL).toList();
+    witness.jobs(ids, jobs -> onVictims(Evidence.Tally.of(jobs, victims)));
   }
 }

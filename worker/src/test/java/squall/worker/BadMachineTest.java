@@ -169,6 +169,63 @@ class BadMachineTest {
         .allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
   }
 
+  /** Saves that come after a second are passed on until the first failure. */
+  @ParameterizedTest
+  @CsvSource({"10, 0", "2000, 4"})
+  void aSecondOpinionDoesNotResumeFromWhatABrokenMachineSaved(long failMs, int mostFailed) {
+    FakeMachine bad = start(2).getFirst();
+    bad.broken = true;
+    bad.savesFailures = true;
+    bad.failMs = () -> failMs;
+    List<FakeJob> jobs = cluster.sweep(200, 2_000);
+    time.advance(200_000);
+
+    assertThat(jobs)
+        .filteredOn(job -> job.state != JOB_STATE_SUCCEEDED)
+        .hasSizeLessThanOrEqualTo(mostFailed);
+    assertThat(isQuarantined(bad)).isTrue();
+  }
+
+  @Test
+  void aSaveThatWasWithheldGoesAheadOfAFailureThatStands() {
+    FakeMachine only = start(1).getFirst();
+    only.broken = true;
+    only.savesFailures = true;
+    FakeJob job = cluster.submit(100);
+    time.advance(2_000);
+
+    assertThat(job.state).isEqualTo(JOB_STATE_FAILED);
+    assertThat(job.checkpoint.getSequence()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 24", "2, 24", "3, 6"})
+  void aBrokenMachineIsCaughtThoughACapSendsItFewJobsAtATime(int cap, int mostFailed) {
+    cluster.maxRunning = cap;
+    FakeMachine bad = start(2).getFirst();
+    bad.broken = true;
+    List<FakeJob> jobs = cluster.sweep(200, 500);
+    time.advance(300_000);
+
+    assertThat(jobs)
+        .filteredOn(job -> job.state != JOB_STATE_SUCCEEDED)
+        .hasSizeLessThanOrEqualTo(mostFailed);
+    assertThat(isQuarantined(bad)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFailingSweepUnderACapBansNoMachineAndSeldomRunsAJobTwice(int cap) {
+    cluster.maxRunning = cap;
+    List<FakeMachine> machines = start(2);
+    List<FakeJob> jobs = failing(200);
+    time.advance(200_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+    assertThat(jobs.stream().mapToInt(job -> job.executions).sum()).isLessThan(220);
+    assertThat(machines).noneMatch(BadMachineTest::isQuarantined);
+  }
+
   @Test
   void aMachineThatBreaksAfterHoursOfGoodWorkTurnsNoJobRed() {
     List<FakeMachine> machines = start(3);

@@ -25,7 +25,7 @@ class CreditTest {
   @BeforeEach
   void start() {
     jobs.getFirst().spec.setQueue("flood");
-    time.advance(100);
+    time.advance(1_100);
   }
 
   @Test

@@ -55,6 +55,7 @@ final class FakeCluster implements Witness {
   int reportsToBounce;
   int renewalsInLease = 6;
   boolean countsLosses;
+  int maxRunning = Integer.MAX_VALUE;
 
   /** Until then questions about the fleet get no answer. */
   long censusFromMs;
@@ -141,6 +142,7 @@ final class FakeCluster implements Witness {
             .map(
                 id ->
                     Job.newBuilder()
+                        .setId(id)
                         .setState(job(id).state)
                         .setResult(Result.newBuilder().setExitCode(job(id).lastExitCode))
                         .build())
@@ -168,16 +170,23 @@ final class FakeCluster implements Witness {
   /** Deals the oldest jobs out, one to each machine in turn. */
   private void dispatch() {
     List<Session> takers = new ArrayList<>(sessions.stream().filter(Session::wantsWork).toList());
+    long permits =
+        maxRunning - (takers.isEmpty() || maxRunning == Integer.MAX_VALUE ? 0 : running());
     for (FakeJob job : jobs.values()) {
       takers.removeIf(session -> !session.wantsWork());
-      if (takers.isEmpty()) {
+      if (takers.isEmpty() || permits == 0) {
         return;
       }
       if (job.state == JobState.JOB_STATE_QUEUED && takers.getFirst().accepts(job)) {
         takers.getFirst().grant(job);
         takers.add(takers.removeFirst());
+        permits--;
       }
     }
+  }
+
+  private long running() {
+    return jobs.values().stream().filter(job -> job.state == JobState.JOB_STATE_RUNNING).count();
   }
 
   /** One stream, as its server sees it. */

@@ -42,6 +42,11 @@ final class FakeJob {
     this.runMs = runMs;
   }
 
+  @Override
+  public String toString() {
+    return id + attempts.stream().map(it -> it.getWorker() + " " + it.getOutcome()).toList();
+  }
+
   List<Outcome> outcomes() {
     return attempts.stream().map(Attempt::getOutcome).toList();
   }

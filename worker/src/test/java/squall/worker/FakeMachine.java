@@ -12,6 +12,8 @@ import squall.api.WorkerMessage;
 
 /** The real worker on a fake cluster, with jobs that only pretend to run. */
 final class FakeMachine implements Runner {
+  private static final String ALL_FAILED = "all tests failed";
+
   final FakeTime.Cpu process;
   final Worker worker;
   final List<FakeCluster.Session> sessions = new ArrayList<>();
@@ -21,6 +23,9 @@ final class FakeMachine implements Runner {
 
   /** How long each next job takes to fail while it is broken. */
   LongSupplier failMs = () -> 10;
+
+  /** While it is broken its jobs save that their tests have failed. */
+  boolean savesFailures;
 
   /** Its jobs stand for processes, which a shutdown can reach. */
   boolean realProcesses;
@@ -95,6 +100,12 @@ final class FakeMachine implements Runner {
       copy.endIn(10, Ending.exited(1, "data miscompare"));
     } else if (broken && !lease.getSetupKey().isEmpty()) {
       copy.endIn(10, Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
+    } else if (lease.getCheckpoint().getData().toStringUtf8().equals(ALL_FAILED)) {
+      copy.endIn(10, Ending.exited(1, ALL_FAILED));
+    } else if (broken && savesFailures) {
+      long ms = failMs.getAsLong();
+      process.schedule(ms - 1, () -> copy.save(ALL_FAILED));
+      copy.endIn(ms, Ending.exited(1, ALL_FAILED));
     } else if (broken) {
       copy.endIn(failMs.getAsLong(), Ending.exited(1, "disk is read-only\n"));
     } else {

@@ -62,6 +62,7 @@ class ReportingTest {
   void sendsOnlyTheNewestOfTheSavesThatWaited() {
     FakeJob job = cluster.submit(HOUR);
     cluster.reportDelayMs = 1_000;
+    time.advance(1_000);
     for (int step = 1; step <= 5; step++) {
       time.advance(100);
       machine.copies.getFirst().save("step " + step);
@@ -78,7 +79,7 @@ class ReportingTest {
   void aRenewalFindsAtMostOneLargeCheckpointAheadOfIt() {
     List<FakeJob> jobs = cluster.sweep(4, HOUR);
     cluster.reportDelayMs = 1_000;
-    time.advance(100);
+    time.advance(1_100);
     machine.copies.forEach(copy -> copy.save("x".repeat(1 << 20)));
 
     time.advance(900);
@@ -91,7 +92,7 @@ class ReportingTest {
   void aResultAndASmallSavePassALargeOneThatIsUnanswered() {
     cluster.sweep(3, HOUR);
     cluster.reportDelayMs = 1_000;
-    time.advance(100);
+    time.advance(1_100);
     machine.copies.get(0).save("x".repeat(1 << 20));
     time.advance(10);
     machine.copies.get(1).save("small");
