@@ -11,5 +11,8 @@ Without one, permits stay with the jobs that are ahead. See `PermitCalls`. A cal
 **Test.** `UnusedPermitsTest.urgentJobsKeepThePermitsWhileAllWaitForMachines`. `norDoTheyLoseThemBecause…` has that job, and two more there show each cause of a call.
 
 **Cost.** One entry every 5 s for a queue with a call, in the format 4. Permits leave jobs that fit no machine up to half a second later.
-Jobs that one machine passes over may still get out of order among themselves while they wait for another, as may all of a queue with over 64 shapes.
-That is still open: `UnusedPermitsTest.norBecauseAMachinePassesThemOverForOtherJobs` and `norBecauseTheirQueueHasOver64Shapes` are expected to fail.
+
+**What that missed.** Jobs that one machine passed over still got out of order among themselves while they waited for another, as did all of a queue with over 64 shapes.
+Now a lane whose claim has been cut keeps less urgent lanes of its shape from claiming permits, and from being granted: any machine for those would suit it too. See `Line.isOutranked`.
+`norBecauseAMachinePassesThemOver…`, `norBecauseTheirQueueHasOver64Shapes` and `lessUrgentJobsFollow…` test it. The less urgent jobs wait while the urgent ones rest, though a machine has come.
+Jobs of different shapes still overtake urgent ones that leave permits unused. That is the fix of partition-4, since no server can know that the urgent ones' machine will come.

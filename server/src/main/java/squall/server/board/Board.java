@@ -73,6 +73,16 @@ public final class Board implements HintListener {
     workListener = listener;
   }
 
+  /**
+   * A lane that loses permits for want of machines keeps less urgent lanes of its shape from having
+   * them, since those would get its machines first. This takes note of which lanes those now are.
+   */
+  public void reviewWaitingPriorities(QueueView queue) {
+    if (queue.noteWaitingPriorities()) {
+      queue.contenders.forEach(contender -> contender.announce(PartitionView.ALL, workListener));
+    }
+  }
+
   /** Is told when {@link #preempting} grows. It must not call the board. */
   public void onPreempting(Runnable listener) {
     preemptingListener = listener;

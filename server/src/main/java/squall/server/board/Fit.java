@@ -9,6 +9,7 @@ public record Fit(long memoryMib, Set<String> failedSetups) {
 
   public boolean allows(Line line) {
     return line.memoryMib <= memoryMib
+        && (!line.isOutranked() || equals(ANY))
         && (failedSetups.isEmpty() || !bars(failedSetups, line.key.getShape().getSetupKey()));
   }
 

@@ -192,6 +192,11 @@ public final class Line extends Ranking.Member<Line> {
     return served > 0;
   }
 
+  /** Whether it must leave its permits to more urgent jobs that wait for the same machines. */
+  boolean isOutranked() {
+    return queue().outranks(this) || (contender.pool != null && contender.pool.outranks(this));
+  }
+
   int shapeHash() {
     shapeHash = shapeHash == 0 ? PassedOver.hash(key.getShape()) : shapeHash;
     return shapeHash;

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the lanes in one partition make of a queue's or a pool's permits, and so their claims. */
@@ -34,6 +35,10 @@ final class PermitUse {
   long limit(LaneView lane) {
     Claim claim = claims.get(lane);
     return claim == null ? Long.MAX_VALUE : claim.limit();
+  }
+
+  Stream<LaneView> cut() {
+    return claims.keySet().stream().filter(lane -> limit(lane) < Long.MAX_VALUE);
   }
 
   boolean isResting(LaneView lane, long nowMs) {

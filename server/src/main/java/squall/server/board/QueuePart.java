@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.core.proto.QueueHint;
 
@@ -71,6 +72,16 @@ public final class QueuePart {
     }
   }
 
+  /** Visits the lanes that could start jobs, but have left permits unused. */
+  void forEachCutClaim(Consumer<LaneView> visitor) {
+    if (use != null && partition.grants()) {
+      use.cut()
+          .filter(lane -> lane.startable > 0 && !lane.part.hint.getPolicy().getHeld())
+          .filter(lane -> !owner.isPool() || lane.queue().room() > 0)
+          .forEach(visitor);
+    }
+  }
+
   public boolean hasHadSpareSince(long sinceMs) {
     return use != null && use.hasHadSpareSince(sinceMs);
   }
@@ -122,6 +133,9 @@ public final class QueuePart {
    * permits in one partition. So the pool's go first, and the queue's follow them.
    */
   public long claim(LaneView lane) {
+    if (lane.line.isOutranked()) {
+      return 0;
+    }
     long wanted = use == null ? lane.startable : Math.min(lane.startable, use.limit(lane));
     if (lane.poolPart == null) {
       return wanted;

@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -27,6 +29,9 @@ public final class QueueView {
   private long running;
   private long runningSlots;
   private final PassedOver passedOver = new PassedOver();
+
+  /** By the hash of a shape: the highest priority of its lanes whose claims have been cut. */
+  private Map<Integer, Integer> waitingPriorities = Map.of();
 
   /** The partitions in which a hold or a lack of permits stops its jobs. */
   private long closedPartitions;
@@ -157,6 +162,23 @@ public final class QueueView {
 
   public long running() {
     return running;
+  }
+
+  boolean outranks(Line line) {
+    return !waitingPriorities.isEmpty()
+        && waitingPriorities.getOrDefault(line.shapeHash(), Integer.MIN_VALUE)
+            > line.key.getPriority();
+  }
+
+  /** Returns whether that has changed. */
+  boolean noteWaitingPriorities() {
+    Map<Integer, Integer> now = new HashMap<>(0);
+    for (QueuePart part : parts.values()) {
+      part.forEachCutClaim(lane -> now.merge(lane.line.shapeHash(), lane.priority(), Math::max));
+    }
+    boolean changed = !now.equals(waitingPriorities);
+    waitingPriorities = changed ? Map.copyOf(now) : waitingPriorities;
+    return changed;
   }
 
   public PassedOver passedOver() {

@@ -99,10 +99,12 @@ public final class PermitBroker {
     int shapes = 0;
     for (int i = 0; i < turns && shapes < SHAPES_IN_TURN; i++) {
       QueueView queue = queues.removeFirst();
+      parts.board().reviewWaitingPriorities(queue);
       if (review(queue) && calls.isCalled(queue)) {
         queue
             .parts()
             .forEach(part -> part.judgeClaims(parts.loop().nowMs(), PermitBroker::isMoreDeserving));
+        parts.board().reviewWaitingPriorities(queue);
         review(queue);
       }
       shapes += calls.consider(queue);
@@ -114,6 +116,7 @@ public final class PermitBroker {
     boolean isCalled = calls.isCalled(queue);
     if (!isCalled) {
       queue.parts().forEach(QueuePart::forgetClaims);
+      parts.board().reviewWaitingPriorities(queue);
     }
     List<LaneView> lacking = new ArrayList<>();
     for (QueuePart part : queue.parts()) {

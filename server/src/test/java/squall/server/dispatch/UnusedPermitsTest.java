@@ -2,14 +2,12 @@ package squall.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.ToyFleet.job;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,20 +142,16 @@ class UnusedPermitsTest {
     assertThat(fleet.running()).hasSize(16).allMatch(lease -> lease.getSpec().getPriority() == 9);
   }
 
-  /** See journal/bugs/t-core-1.md. */
   @Test
-  @Tag("known-issue")
   void norBecauseAMachinePassesThemOverForOtherJobs() {
     limit(0, 16);
     fleet.add(1, 1);
     fleet.submit(spec(600_000).setPriority(-1), 2);
 
-    assertLowJobsStartBeforeUrgentOnes();
+    assertUrgentJobsStartFirst();
   }
 
-  /** See journal/bugs/t-core-1.md. */
   @Test
-  @Tag("known-issue")
   void norBecauseTheirQueueHasOver64Shapes() {
     limit(0, 16);
     fleet.add(1, 1);
@@ -165,10 +159,10 @@ class UnusedPermitsTest {
       fleet.submit(spec(100).putRequire("board", "mistyped" + shape).setPriority(-1), 1);
     }
 
-    assertLowJobsStartBeforeUrgentOnes();
+    assertUrgentJobsStartFirst();
   }
 
-  private void assertLowJobsStartBeforeUrgentOnes() {
+  private void assertUrgentJobsStartFirst() {
     fleet.submit(spec(600_000).putRequire("board", "late").setPriority(9), 40);
     submitEach(40, spec(600_000).putRequire("board", "late"));
 
@@ -176,11 +170,29 @@ class UnusedPermitsTest {
       cluster.advance(5_000);
       fleet.add(ToyMachine.hello("rig" + rig, 4).putLabels("board", "late"));
     }
-    cluster.advance(1_000);
+    cluster.advance(60_000);
 
     List<Integer> started = fleet.running().map(lease -> lease.getSpec().getPriority()).toList();
-    assertThatThrownBy(() -> assertThat(started).as("the priorities that run").doesNotContain(0))
-        .hasMessageContaining("the priorities that run");
+    assertThat(started).doesNotContain(0).filteredOn(it -> it == 9).hasSizeGreaterThanOrEqualTo(14);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16,0", "0,16", "16,16"})
+  void lessUrgentJobsFollowOnceTheUrgentOnesHaveStartedOrAreHeld(int cap, int poolSize) {
+    limit(cap, poolSize);
+    fleet.add(1, 1);
+    fleet.submit(spec(600_000).setPriority(-1), 2);
+    List<String> urgent = submitEach(6, spec(600_000).putRequire("board", "late").setPriority(9));
+    List<String> low = submitEach(40, spec(100).putRequire("board", "late"));
+    cluster.advance(20_000);
+    var hold = ActRequest.newBuilder().setVerb(Verb.VERB_HOLD);
+    hold.getSelectorBuilder().setId(urgent.getFirst());
+    cluster.call(cluster.front(0).jobs()::act, hold.build());
+
+    fleet.add(ToyMachine.hello("rig", 16).putLabels("board", "late"));
+    cluster.advance(40_000);
+
+    assertThat(low).allMatch(id -> fleet.job(id).hasResult());
   }
 
   @Test
