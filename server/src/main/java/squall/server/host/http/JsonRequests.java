@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import squall.api.CompleteRequest;
+import squall.api.Outcome;
 import squall.server.call.Refusal;
 
 /** Builds a request from a call's body or query, and its path. The Content-Type is ignored. */
@@ -46,10 +47,26 @@ final class JsonRequests {
     }
     byte[] bytes = isGet ? fromQuery(prototype, call) : body;
     if (bytes.length > 0) {
-      merge(text(prototype, bytes), request);
+      String json = text(prototype, bytes);
+      merge(json, request);
+      if (request instanceof CompleteRequest.Builder result) {
+        requireEnding(result, json);
+      }
     }
     call.pathParams().forEach((name, value) -> setFromPath(request, name, value));
     return request.build();
+  }
+
+  /** Protobuf's printers leave out a 0. A null is how a harness says that there was no exit. */
+  private static void requireEnding(CompleteRequest.Builder result, String json) {
+    FieldDescriptor exitCode =
+        result.getDescriptorForType().findFieldByNumber(CompleteRequest.EXIT_CODE_FIELD_NUMBER);
+    if (result.getOutcome() == Outcome.OUTCOME_UNSPECIFIED && JsonText.isNull(json, exitCode)) {
+      throw invalid(
+          "`exitCode` is not valid",
+          "null does not say whether the job passed, so nothing was recorded. Give its exit code,"
+              + " or an `outcome` such as OUTCOME_TIMEOUT.");
+    }
   }
 
   private static void setFromPath(Message.Builder request, String name, String value) {

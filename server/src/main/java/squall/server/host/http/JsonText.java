@@ -11,8 +11,12 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Utf8;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
 import squall.api.ResultData;
 import squall.server.call.Refusal;
 import squall.server.host.transport.Parts;
@@ -52,6 +56,25 @@ final class JsonText {
         throw INVALID.because("The body goes on after the end of its JSON object.");
       }
       return hasWideIntegers ? quoteWideIntegers(body) : new String(body, UTF_8);
+    }
+  }
+
+  /** Whether an object's text gives null for a field, which protobuf's parser reads as absent. */
+  static boolean isNull(String object, FieldDescriptor field) {
+    if (!object.contains("null")) {
+      return false;
+    }
+    Set<String> names = Set.copyOf(List.of(field.getName(), field.getJsonName()));
+    try (JsonParser parser = STRICT.createParser(object.getBytes(UTF_8))) {
+      parser.nextToken();
+      for (String name; (name = parser.nextFieldName()) != null; parser.skipChildren()) {
+        if (parser.nextToken() == JsonToken.VALUE_NULL && names.contains(name)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -99,6 +99,33 @@ class JsonApiTest {
         .containsEntry("steps", Values.of(7));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"exitCode\": null}",
+        "{\"data\": {\"a\": [1]}, \"exit_code\": null, \"outcome\": null}",
+        "{\"exitCode\": \"\"}",
+        "{\"exitCode\": false}",
+        "{\"exitCode\": 0.5}",
+        "{\"exitCode\": 4294967296}"
+      })
+  void anExitCodeThatIsNoNumberIsNoPass(String body) {
+    assertReply(server.post(WORKER, "/v1/jobs/j1/complete", body), 400, "is not valid");
+    assertThat(server.results).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"epoch\": 1}",
+        "{\"exitCode\": 0, \"output\": null, \"outcome\": null}",
+        "{\"data\": {\"exitCode\": null}}",
+        "{\"exitCode\": null, \"outcome\": \"OUTCOME_TIMEOUT\"}"
+      })
+  void aResultThatSaysHowItEndedMayHaveNulls(String body) {
+    assertReply(server.post(WORKER, "/v1/jobs/j1/complete", body), 200, "{}");
+  }
+
   @Test
   void theLimitOnABodyIsExact() {
     String largest = "{}" + " ".repeat(Limits.REQUEST_BYTES - 2);
