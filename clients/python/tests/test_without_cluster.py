@@ -2,6 +2,7 @@
 
 import os
 import unittest
+from typing import Any
 from unittest import mock
 
 import squall
@@ -29,6 +30,23 @@ class WithoutClusterTest(unittest.TestCase):
             JobSpec(["true"], skip_on="77")  # type: ignore[arg-type]
         with self.assertRaisesRegex(TypeError, "retry_on"):
             JobSpec(["true"], retry_on="75")  # type: ignore[arg-type]
+
+    def test_a_value_with_two_spellings_never_reaches_a_filter_or_a_rerun(self) -> None:
+        values: list[Any] = [True, False, None]
+        for value in values:
+            with self.assertRaisesRegex(TypeError, f"'{value}'"):
+                self.client.cancel(Selection("s1", where_not={"a": [value]}))
+            with self.assertRaisesRegex(TypeError, f"'{value}'"):
+                self.client.cancel(Selection("s1", where={"a": value}))
+            with self.assertRaisesRegex(TypeError, f"'{value}'"):
+                self.client.rerun("s1", params={"a": value})
+
+    def test_a_selection_spares_the_same_values_at_each_use(self) -> None:
+        once: Any = iter(["x", 7, 1e-05])
+        selection = Selection("s1", where_not={"a": once})
+        for _ in range(2):
+            spared = [condition["value"] for condition in selection.to_json()["whereNot"]]
+            self.assertEqual(spared, ["x", "7", "1e-05"])
 
     def test_an_empty_token_never_becomes_another(self) -> None:
         with (

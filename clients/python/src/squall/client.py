@@ -17,7 +17,7 @@ from ._calls import Cluster
 from ._json import Json, encode, encode_with, present
 from ._server import Request
 from .replies import Counts, Job, Page
-from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text
+from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
 
 Target = str | Selection
 """The ID of a job or a sweep, or a selection."""
@@ -130,7 +130,8 @@ class Client:
         A job that `params` changes is another test, and clears no failure of the original.
         `timeout_s` and `memory_mib` replace the original's, and 0 means none.
         """
-        request = _submission(key, ()) | {"selector": _selector(sweep), "set": dict(params or {})}
+        request = _submission(key, ()) | {"selector": _selector(sweep)}
+        request["set"] = values_text(params or {})
         if timeout_s is not None:
             request["timeoutMs"] = math.ceil(timeout_s * 1000)
         if memory_mib is not None:

@@ -227,6 +227,14 @@ class Selection:
             raise ValueError("An ID or a queue's name cannot be empty.")
         if self.indexes is not None:
             object.__setattr__(self, "indexes", indexes_text(self.indexes))
+        if self.where is not None:
+            object.__setattr__(self, "where", values_text(self.where))
+        if self.where_not is not None:
+            spared = {
+                key: [_text(key, one) for one in ([values] if isinstance(values, str) else values)]
+                for key, values in self.where_not.items()
+            }
+            object.__setattr__(self, "where_not", spared)
 
     def to_json(self) -> Json:
         return present(
@@ -237,10 +245,26 @@ class Selection:
             whereNot=[
                 {"key": key, "value": value}
                 for key, values in (self.where_not or {}).items()
-                for value in ([values] if isinstance(values, str) else values)
+                for value in values
             ],
             withReruns=self.with_reruns,
         )
+
+
+def values_text(values: Mapping[str, object]) -> dict[str, str]:
+    return {key: _text(key, value) for key, value in values.items()}
+
+
+def _text(key: str, value: object) -> str:
+    """Servers compare text. `sweep` stores True as "True", and rows from JSON have "true"."""
+    if isinstance(value, str):
+        return value
+    if isinstance(value, int | float) and not isinstance(value, bool):
+        return str(value)
+    raise TypeError(
+        f"Give the value of {key!r} as text, spelled as the jobs have it."
+        f" In a sweep from Python, {value!r} is {str(value)!r}."
+    )
 
 
 def indexes_text(indexes: Indexes) -> str:
