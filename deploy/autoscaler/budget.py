@@ -81,4 +81,14 @@ class Budget:
         if self.file:
             fresh = self.file.with_name(self.file.name + ".new")
             fresh.write_text(f"{self.hours:.6f} {max(self._machines, self._ordered)}\n")
+            _sync(fresh)
             fresh.replace(self.file)
+            _sync(self.file.parent)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -275,6 +275,23 @@ class SimulatedTest(unittest.TestCase):
             budget.count(HOUR, None)
             self.assertEqual(Budget(10, Path(folder, "hours")).hours, 6)
 
+    def test_the_hours_file_outlasts_a_power_cut(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "hours")
+            budget = Budget(10, file)
+            budget.count(0, 6)
+            synced = []
+
+            def sync(descriptor: int) -> None:
+                is_folder = os.path.samestat(os.fstat(descriptor), os.stat(folder))
+                what = "names" if is_folder else Path(folder, "hours.new").read_text()
+                synced.append((what, file.read_text()))
+
+            with mock.patch("os.fsync", sync):
+                budget.count(HOUR, 6)
+            old, new = "0.000000 6\n", "6.000000 6\n"
+            self.assertEqual(synced, [(new, old), ("names", new)])
+
     def test_machines_that_ran_on_while_the_autoscaler_was_stopped_count(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "hours")
