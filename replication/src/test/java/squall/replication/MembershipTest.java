@@ -2,8 +2,11 @@ package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.sim.SimDisk;
 import squall.replication.ClusterView.PartitionView;
 import squall.replication.SimCluster.Box;
@@ -59,6 +62,27 @@ class MembershipTest {
     cluster.world.runFor(3000);
 
     assertThat(cluster.settle().partitions()).allMatch(p -> zones(cluster, p) == 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'x y z x x', ''", "'x y z', 'x x'", "'x x x x x', 'y z'", "'x y z x', 'y'"})
+  void theDirectoryOutlastsAZoneThatHasMostOfTheServers(String founders, String added) {
+    Splitter words = Splitter.on(' ').omitEmptyStrings();
+    var cluster = new SimCluster(1, words.splitToList(founders), 4, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    for (String zone : words.split(added)) {
+      join(cluster, zone);
+      cluster.world.runFor(3000);
+      cluster.settle();
+    }
+
+    cluster.boxes().stream().filter(box -> box.server.zone().equals("x")).forEach(Box::losePower);
+    cluster.world.runFor(3000);
+
+    Node left = cluster.running().getFirst().node();
+    assertThat(cluster.<Answer>await(done -> left.refreshSettings(2000, cluster.clients, done)))
+        .isInstanceOf(Answer.Value.class);
   }
 
   @Test

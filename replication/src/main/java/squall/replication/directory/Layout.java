@@ -82,6 +82,12 @@ final class Layout {
     return best.isPresent();
   }
 
+  /** The last of a group's replicas in the zone that has most of them. */
+  String leastNeeded(int group) {
+    return Collections.max(
+        servers(group).reversed(), Comparator.comparingLong(server -> zoneMates(group, server)));
+  }
+
   /** Makes the one move among some servers that helps most, and returns its group, or -1. */
   int moveReplica(List<String> among, IntPredicate movable) {
     record Move(int group, String from, String to, long zoneGain, int loadGain) {}

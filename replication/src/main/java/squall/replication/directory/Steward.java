@@ -138,7 +138,7 @@ public final class Steward {
     }
     fill(layout, group, steady);
     if (layout.servers(group).size() > wanted) {
-      layout.remove(group, layout.servers(group).getLast());
+      layout.remove(group, layout.leastNeeded(group));
     }
   }
 

@@ -1,5 +1,7 @@
 package squall.replication.peers;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import squall.replication.wire.Directory;
 
 /** How many replicas groups should have. */
@@ -13,6 +15,21 @@ public final class Replicas {
     int odd = servers > 2 && servers % 2 == 0 ? servers - 1 : servers;
     return group < directory.getPartitions()
         ? Math.min(directory.getReplicas(), servers)
-        : Math.min(OF_THE_DIRECTORY, odd);
+        : Math.min(fiveWouldCrowdAZone(directory) ? 3 : OF_THE_DIRECTORY, odd);
+  }
+
+  /**
+   * Whether one zone would have most of five voters, where each partition has a copy in each of
+   * three zones. The directory must outlast the loss of a zone if the partitions do.
+   */
+  private static boolean fiveWouldCrowdAZone(Directory directory) {
+    Multiset<String> zones = HashMultiset.create();
+    directory.getServersList().stream()
+        .filter(server -> !server.getLeaving())
+        .forEach(s -> zones.add(s.getZone().isEmpty() ? "@" + s.getName() : s.getZone()));
+    int places = zones.entrySet().stream().mapToInt(zone -> Math.min(2, zone.getCount())).sum();
+    return directory.getReplicas() <= 3
+        && zones.elementSet().size() >= 3
+        && places < OF_THE_DIRECTORY;
   }
 }
