@@ -1,5 +1,7 @@
 package squall.cli;
 
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.JobState.JOB_STATE_CANCELLED;
 import static squall.api.JobState.JOB_STATE_FAILED;
@@ -218,6 +220,18 @@ class ResultsTest {
     assertThat(desk.run(follow).out()).isEmpty();
     Files.writeString(cursor, "2");
     assertThat(desk.run(follow).out()).hasLineCount(1).contains("s1:3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "junit"})
+  void followingThatBeginsInAnOutageWaitsForItsEnd(String format) {
+    cluster.failNextCalls(Integer.MAX_VALUE);
+    delayedExecutor(4, SECONDS).execute(() -> cluster.failNextCalls(0));
+
+    Desk.Run run = desk.run("results", "s1", "--follow", "--format", format);
+
+    assertThat(run.exitCode()).as(run.err()).isEqualTo(ExitCode.OK);
+    assertThat(run.out()).contains("s1:3");
   }
 
   @Test

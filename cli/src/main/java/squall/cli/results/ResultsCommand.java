@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,8 +59,11 @@ final class ResultsCommand extends ReadingCommand {
 
   @Mixin private JsonOption json = new JsonOption();
 
+  private final Outages outages;
+
   ResultsCommand(Terminal terminal) {
     super(terminal);
+    outages = new Outages(terminal);
   }
 
   @Override
@@ -68,9 +73,10 @@ final class ResultsCommand extends ReadingCommand {
       var _ = jobs.count(selector); // Refuses servers that cannot fold.
     }
     StateFilter filter = new StateFilter(selector);
-    try (JobWriter writer = new JobWriter(layout(jobs, selector, filter), terminal.out())) {
+    Layout layout = patiently(() -> layout(jobs, selector, filter));
+    try (JobWriter writer = new JobWriter(layout, terminal.out())) {
       if (follow && jobs instanceof JobSource.Live(var client)) {
-        new Following(client, selector, new Outages(terminal), cursorFile).writeTo(writer);
+        new Following(client, selector, outages, cursorFile).writeTo(writer);
       } else {
         writeAll(
             format == Format.JUNIT ? filter.list(jobs) : jobs.list(selector), selector, writer);
@@ -105,6 +111,16 @@ final class ResultsCommand extends ReadingCommand {
     }
   }
 
+  /** A follower never gives up on a cluster. */
+  private <T> T patiently(Supplier<T> reading) {
+    try {
+      return follow ? outages.read(reading) : reading.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    }
+  }
+
   private Layout layout(JobSource jobs, Selector selector, StateFilter filter) {
     return switch (format) {
       case JSONL -> new JsonLayout();
@@ -123,7 +139,7 @@ final class ResultsCommand extends ReadingCommand {
   }
 
   /** A CI server takes a report with no failure for a pass, whatever it leaves out. */
-  private static JunitLayout junit(JobSource jobs, Selector selector, StateFilter filter) {
+  private JunitLayout junit(JobSource jobs, Selector selector, StateFilter filter) {
     Selector anyState = Selectors.inAnyState(selector);
     Counts all = jobs.countSome(anyState);
     boolean byState = !anyState.equals(selector);
@@ -134,7 +150,9 @@ final class ResultsCommand extends ReadingCommand {
     }
     boolean settled = !selector.getId().isEmpty() && JobStates.allEnded(all);
     TestNames names =
-        new TestNames(sweep -> String.join(" ", jobs.sweep(sweep).getJob().getCommandList()));
+        new TestNames(
+            sweep ->
+                String.join(" ", patiently(() -> jobs.sweep(sweep)).getJob().getCommandList()));
     return new JunitLayout(
         Selectors.arguments(selector),
         settled ? Optional.of(shown) : Optional.empty(),
