@@ -1,6 +1,7 @@
 package squall.server;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import squall.api.ListJobsReply;
 import squall.api.Token;
 import squall.core.model.Codecs;
 import squall.platform.sim.World;
@@ -158,8 +158,8 @@ public final class TestCluster {
   /** A service may leave part of its reply as bytes. */
   @SuppressWarnings("unchecked") // A message's own parser gives its own type.
   private static <R> R asReceived(R reply) {
-    return reply instanceof ListJobsReply page
-        ? (R) Codecs.parse(ListJobsReply.parser(), page.toByteString())
+    return reply instanceof Message sent && !sent.getUnknownFields().asMap().isEmpty()
+        ? (R) Codecs.parse(sent.getParserForType(), sent.toByteString())
         : reply;
   }
 

@@ -13,6 +13,7 @@ import squall.api.Job;
 import squall.api.JobState;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.core.model.Codecs;
 import squall.core.model.Entry;
 import squall.core.proto.Commands;
 import squall.simulation.check.Check;
@@ -185,15 +186,18 @@ public final class Simulation {
       GetJobsRequest request = fullCall(ids.subList(next, ids.size()));
       List<Job> cancelled = cancelledAmong(request);
       Reply<GetJobsReply> reply = ask((front, caller) -> front.jobs().getJobs(request, caller));
+      // The server leaves the jobs as bytes.
+      List<Job> jobs =
+          Codecs.parse(GetJobsReply.parser(), reply.value().toByteString()).getJobsList();
       List<Job> overtaken = cancelled.stream().filter(this::hasGainedItsLastWords).toList();
       if (!overtaken.isEmpty()) {
-        reply.value().getJobsList().stream()
+        jobs.stream()
             .filter(job -> !overtaken.contains(job))
             .forEach(job -> withTimeSent.accept(job, reply.sentMs()));
         continue;
       }
-      reply.value().getJobsList().forEach(job -> withTimeSent.accept(job, reply.sentMs()));
-      read += reply.value().getJobsCount();
+      jobs.forEach(job -> withTimeSent.accept(job, reply.sentMs()));
+      read += jobs.size();
       next += request.getIdsCount();
     }
     return read;

@@ -25,7 +25,9 @@ final class JobWriter implements Closeable {
   private static final int THREADS = 3;
   private static final int CHUNKS_IN_HAND = 2 * THREADS;
   private static final int CHUNK_JOBS = 256;
-  private static final int CHUNK_OUTPUT_CHARS = 1 << 20;
+
+  /** As sent. A structured result can take thirty times that once parsed. */
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final Layout layout;
   private final OutputStream out;
@@ -35,7 +37,7 @@ final class JobWriter implements Closeable {
   private final Deque<CompletableFuture<Void>> written = new ArrayDeque<>();
 
   private List<Job> chunk = new ArrayList<>();
-  private int outputChars;
+  private int chunkBytes;
 
   JobWriter(Layout layout, OutputStream out) throws IOException {
     this.layout = layout;
@@ -46,8 +48,8 @@ final class JobWriter implements Closeable {
 
   void write(Job job) {
     chunk.add(job);
-    outputChars += job.getResult().getOutput().length();
-    if (chunk.size() == CHUNK_JOBS || outputChars >= CHUNK_OUTPUT_CHARS) {
+    chunkBytes += job.getSerializedSize();
+    if (chunk.size() == CHUNK_JOBS || chunkBytes >= CHUNK_BYTES) {
       handOver();
     }
   }
@@ -76,7 +78,7 @@ final class JobWriter implements Closeable {
   private void handOver() {
     Layout.Chunk jobs = layout.chunk(chunk);
     chunk = new ArrayList<>(CHUNK_JOBS);
-    outputChars = 0;
+    chunkBytes = 0;
     written.add(
         CompletableFuture.supplyAsync(() -> layOut(jobs), threads)
             .thenAcceptBoth(written.getLast(), (bytes, _) -> emit(bytes)));

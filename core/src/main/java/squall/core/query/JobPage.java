@@ -1,6 +1,7 @@
 package squall.core.query;
 
 import squall.api.Job;
+import squall.api.JobState;
 import squall.api.Limits;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.QueryReply;
@@ -56,6 +57,12 @@ final class JobPage {
             .setIndex(index)
             .setBatch(tests.firstRun())
             .setJob(job.toByteString()));
+    count(job);
+  }
+
+  void addEncoded(Job job) {
+    boolean missing = job.getState() == JobState.JOB_STATE_UNSPECIFIED;
+    reply.addEncodedJobs(EncodedJob.newBuilder().setJob(job.toByteString()).setMissing(missing));
     count(job);
   }
 

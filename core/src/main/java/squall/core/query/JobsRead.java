@@ -1,5 +1,6 @@
 package squall.core.query;
 
+import org.jspecify.annotations.Nullable;
 import squall.api.Job;
 import squall.core.model.JobId;
 import squall.core.proto.JobRef;
@@ -12,13 +13,15 @@ import squall.core.state.Started;
 final class JobsRead extends Read {
   private final PartitionView state;
   private final JobsQuery query;
+  private final JobViews views;
   private final JobPage page;
   private int next;
 
   JobsRead(PartitionView state, JobsQuery query) {
     this.state = state;
     this.query = query;
-    page = new JobPage(reply, new JobViews(state), 0, 0, query.getBrief());
+    views = new JobViews(state);
+    page = new JobPage(reply, views, 0, 0, query.getBrief());
   }
 
   @Override
@@ -33,12 +36,18 @@ final class JobsRead extends Read {
       if (batch != null && started != null && (started.held() || state.isHeld(batch.queue()))) {
         page.add(batch, job.getIndex());
       }
-    } else if (batch == null) {
-      page.add(Job.newBuilder().setId(JobId.of(job).toString()).build());
+    } else if (query.getEncoded()) {
+      page.addEncoded(describe(job, batch));
     } else {
-      page.add(batch, job.getIndex());
+      page.add(describe(job, batch));
     }
     return next < query.getJobsCount() && !page.isFull();
+  }
+
+  private Job describe(JobRef job, @Nullable Batch batch) {
+    return batch == null
+        ? Job.newBuilder().setId(JobId.of(job).toString()).build()
+        : views.job(batch, job.getIndex(), query.getBrief());
   }
 
   @Override

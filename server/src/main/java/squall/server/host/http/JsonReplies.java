@@ -3,8 +3,10 @@ package squall.server.host.http;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
@@ -26,11 +28,14 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.api.Counts;
+import squall.api.GetJobsReply;
+import squall.api.Job;
 import squall.server.call.Refusal;
 
 /** Replies and errors as JSON, Armeria's own errors included. */
@@ -42,7 +47,7 @@ final class JsonReplies implements ServerErrorHandler {
 
   static HttpResponse of(Message reply) {
     try {
-      return respond(ResponseHeaders.builder(HttpStatus.OK), print(whole(reply))).toHttpResponse();
+      return respond(ResponseHeaders.builder(HttpStatus.OK), print(reply)).toHttpResponse();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A reply has no form in JSON.", e);
     }
@@ -50,8 +55,21 @@ final class JsonReplies implements ServerErrorHandler {
 
   /** Counts stay far below 2^53, so they are plain numbers, like a sweep's. */
   private static String print(Message reply) throws InvalidProtocolBufferException {
-    String json = PRINTER.print(reply);
+    if (reply instanceof GetJobsReply jobs && jobs.getJobsCount() == 0) {
+      return printInTurn(jobs.getUnknownFields().getField(GetJobsReply.JOBS_FIELD_NUMBER));
+    }
+    String json = PRINTER.print(whole(reply));
     return reply instanceof Counts ? QUOTED_NUMBER.matcher(json).replaceAll("$1") : json;
+  }
+
+  /** Parsed all together, the jobs of the largest reply could take a GiB. */
+  private static String printInTurn(UnknownFieldSet.Field jobs)
+      throws InvalidProtocolBufferException {
+    StringJoiner json = new StringJoiner(",", "{\"jobs\":[", "]}");
+    for (ByteString job : jobs.getLengthDelimitedList()) {
+      json.add(PRINTER.print(Job.parseFrom(job)));
+    }
+    return json.toString();
   }
 
   static HttpResponse refusal(StatusRuntimeException refusal) {

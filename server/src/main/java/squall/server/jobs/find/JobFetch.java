@@ -12,18 +12,23 @@ import java.util.concurrent.CompletableFuture;
 import squall.api.Job;
 import squall.api.Limits;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
 import squall.core.model.JobId;
+import squall.core.proto.EncodedJob;
 import squall.core.proto.JobsQuery;
 import squall.core.proto.Query;
 import squall.server.call.Calls;
 
-/** One read of many jobs by ID. It is made on any thread, and run once on the front's loop. */
+/**
+ * One read of many jobs by ID. It is made on any thread, and run once on the front's loop. The jobs
+ * stay encoded, since a structured result can take thirty times its size once parsed.
+ */
 public final class JobFetch {
   private static final int JOBS_IN_QUERY = 2_000;
 
   private final Finder finder;
   private final Detail detail;
-  private final Job[] jobs;
+  private final EncodedJob[] jobs;
   private final List<Wanted> wanted = new ArrayList<>();
   private long bytes;
 
@@ -39,11 +44,13 @@ public final class JobFetch {
   public JobFetch(Finder finder, List<String> ids, Detail detail) {
     this.finder = finder;
     this.detail = detail;
-    jobs = new Job[ids.size()];
+    jobs = new EncodedJob[ids.size()];
     for (int place = 0; place < jobs.length; place++) {
       JobId id = JobId.parse(ids.get(place), finder.partitionCount());
       if (id == null) {
-        jobs[place] = Job.newBuilder().setId(ids.get(place)).build();
+        Job unknown = Job.newBuilder().setId(ids.get(place)).build();
+        jobs[place] =
+            EncodedJob.newBuilder().setJob(unknown.toByteString()).setMissing(true).build();
       } else {
         wanted.add(new Wanted(place, id));
       }
@@ -51,7 +58,7 @@ public final class JobFetch {
   }
 
   /** The jobs in the order asked for. One that certainly does not exist has only its ID. */
-  public CompletableFuture<List<Job>> run() {
+  public CompletableFuture<List<EncodedJob>> run() {
     return fetch(wanted).thenCompose(_ -> fetchLate()).thenApply(_ -> Arrays.asList(jobs));
   }
 
@@ -59,7 +66,7 @@ public final class JobFetch {
   private CompletableFuture<?> fetchLate() {
     List<Wanted> doubtful =
         wanted.stream()
-            .filter(job -> BatchIds.isSpread(job.id.batch()) && !Finder.exists(jobs[job.place]))
+            .filter(job -> BatchIds.isSpread(job.id.batch()) && jobs[job.place].getMissing())
             .toList();
     if (doubtful.isEmpty()) {
       return completedFuture(true);
@@ -84,7 +91,9 @@ public final class JobFetch {
       return completedFuture(true);
     }
     JobsQuery.Builder query =
-        JobsQuery.newBuilder().setBrief(detail == Detail.STATE || detail == Detail.BRIEF);
+        JobsQuery.newBuilder()
+            .setEncoded(true)
+            .setBrief(detail == Detail.STATE || detail == Detail.BRIEF);
     all.subList(from, Math.min(all.size(), from + JOBS_IN_QUERY))
         .forEach(job -> query.addJobs(job.id.toRef()));
     return finder
@@ -92,24 +101,25 @@ public final class JobFetch {
         .query(partition, Query.newBuilder().setJobs(query).build())
         .thenCompose(
             reply -> {
-              for (int i = 0; i < reply.getJobsCount(); i++) {
-                keep(all.get(from + i).place, reply.getJobs(i));
+              for (int i = 0; i < reply.getEncodedJobsCount(); i++) {
+                keep(all.get(from + i).place, reply.getEncodedJobs(i));
               }
-              return fetch(partition, all, from + reply.getJobsCount());
+              return fetch(partition, all, from + reply.getEncodedJobsCount());
             });
   }
 
-  private void keep(int place, Job job) {
-    jobs[place] =
-        switch (detail) {
-          case STATE -> job.toBuilder().clearResult().clearSpec().build();
-          case BRIEF, FULL -> job;
-        };
-    bytes += jobs[place].getSerializedSize() + ReplyPage.FRAMING_BYTES;
+  private void keep(int place, EncodedJob job) {
+    jobs[place] = detail == Detail.STATE ? stateOf(job) : job;
+    bytes += jobs[place].getJob().size() + ReplyPage.FRAMING_BYTES;
     if (bytes > Limits.REPLY_BYTES) {
       throw TOO_LARGE.because(
           "These jobs take more than the %d MiB that a reply may hold. Ask for fewer at a time."
               .formatted(Limits.REPLY_BYTES >> 20));
     }
+  }
+
+  private static EncodedJob stateOf(EncodedJob whole) {
+    Job.Builder job = Codecs.parse(Job.parser(), whole.getJob()).toBuilder();
+    return whole.toBuilder().setJob(job.clearResult().clearSpec().build().toByteString()).build();
   }
 }

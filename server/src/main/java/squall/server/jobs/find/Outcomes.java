@@ -8,6 +8,8 @@ import squall.api.Counts;
 import squall.api.Job;
 import squall.api.JobCounts;
 import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.proto.EncodedJob;
 
 /** How many jobs and sweeps stand, whichever each ID names, in a few queries. */
 public final class Outcomes {
@@ -25,9 +27,12 @@ public final class Outcomes {
         .thenCombine(Standings.COUNTS.read(finder, sweeps), Outcomes::byId);
   }
 
-  private static Map<String, Counts> byId(List<Job> jobs, List<Standing> sweeps) {
+  private static Map<String, Counts> byId(List<EncodedJob> jobs, List<Standing> sweeps) {
     Map<String, Counts> counts = new HashMap<>();
-    jobs.stream().filter(Finder::exists).forEach(job -> counts.put(job.getId(), JobCounts.of(job)));
+    jobs.stream()
+        .map(job -> Codecs.parse(Job.parser(), job.getJob()))
+        .filter(Finder::exists)
+        .forEach(job -> counts.put(job.getId(), JobCounts.of(job)));
     sweeps.stream()
         .filter(Standing::exists)
         .forEach(sweep -> counts.put(BatchIds.sweepText(sweep.batch()), sweep.counts()));

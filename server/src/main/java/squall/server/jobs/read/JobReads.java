@@ -37,7 +37,11 @@ public record JobReads(Finder finder, Machines machines) {
     Checks.atMost("IDs in one call", request.getIdsCount(), Limits.ITEMS_IN_CALL);
     JobFetch.Detail detail = request.getBrief() ? JobFetch.Detail.BRIEF : JobFetch.Detail.FULL;
     JobFetch fetch = new JobFetch(finder, request.getIdsList(), detail);
-    return () -> fetch.run().thenApply(jobs -> GetJobsReply.newBuilder().addAllJobs(jobs).build());
+    return () ->
+        fetch
+            .run()
+            .thenApply(jobs -> Encoded.asField(GetJobsReply.JOBS_FIELD_NUMBER, jobs))
+            .thenApply(jobs -> GetJobsReply.newBuilder().setUnknownFields(jobs).build());
   }
 
   public Supplier<CompletableFuture<Checkpoint>> checkpoint(String text) {
