@@ -16,6 +16,9 @@ of any renewal. Each lease ended that much sooner, but kept half its length.
 **Why it was undone.** Seed 71004861 broke `LEASE_LASTS`. A grant of the old term was committed only by the new leader, which then charged it for the election, so a lease of 5 s lasted 2.8 s.
 That took only stalled disks and a restart, where this bug takes two starved servers.
 
-**What is left to try.** Charge only leases whose last grant or renewal was known to be committed before the election. Even so, a requeue needs a leader and then half a lease, so it is late once elections take about 40 s.
+**Why no fix is possible.** While there is no leader, a live worker's renewals are refused just as a dead one's are missing, so a new leader cannot tell them apart. A lease must last its whole length outside an outage,
+or a healthy worker loses it. So an orphan comes back no sooner than the rest of its lease plus the time without a leader, and with a lease of 30 s that passes 60 s once the latter passes 30 s.
+To charge only leases whose last renewal was committed before the election would avoid that seed, but would still take the election off a healthy worker's lease, just when its servers are slowest to renew it.
+What is left is a shorter lease, or servers that get their processors.
 
 **Test.** `SlowMajorityTest`, marked as a known issue.
