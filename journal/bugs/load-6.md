@@ -13,5 +13,10 @@ fill half its room. The transport says when that has drained, and closes a worke
 
 **Cost.** Large leases take more rounds of grants. Many slow workers can delay grants to the others on their loop.
 
-**Open.** Grants that are already on their way are still sent, so when many workers ask at once on a small heap they can pass the room, and a worker is closed. `SlowLinkTest` shows the bytes, marked as a known issue.
-A lease's size is unknown until it is granted, and to count 4 MiB for every grant in flight would slow all ordinary ones.
+**What that missed.** Grants that were already on their way were still sent, so many workers that asked at once on a small heap could pass the room. A lease's size is unknown until it is granted,
+and to count 4 MiB for every grant in flight would slow all ordinary ones.
+
+**Second fix.** A server expects a line's leases to be as large as its last ones, and keeps the expected bytes in flight under an eighth of its buffer. A grant is cut short at four times its expected size, or 64 KiB.
+One that is larger even so, and finds its stream backed up, is handed back. `SlowLinkTest.manyWorkers…` shows the bytes on simulated links; no real closing was run.
+
+**Its cost.** A line's first grants are of at most 64 KiB. When its leases suddenly grow, some jobs show an attempt that was handed back.

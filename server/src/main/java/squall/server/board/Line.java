@@ -67,6 +67,8 @@ public final class Line extends Ranking.Member<Line> {
     }
   }
 
+  private long leaseBytes;
+
   /** 0 until it is first needed. */
   private int shapeHash;
 
@@ -186,6 +188,16 @@ public final class Line extends Ranking.Member<Line> {
   /** Since when, on this server's monotonic clock, it has had jobs. */
   public long seenMs() {
     return seenMs;
+  }
+
+  /** About how large its leases have lately been, or 0 before the first. */
+  public long leaseBytes() {
+    return leaseBytes;
+  }
+
+  /** It rises at once and falls slowly, as resumed jobs may come among fresh ones. */
+  public void noteLeaseBytes(long bytes) {
+    leaseBytes = Math.max(bytes, leaseBytes * 7 / 8);
   }
 
   public boolean wasServed() {

@@ -42,6 +42,9 @@ public final class Dispatcher {
 
   private static final int MAX_JOBS_IN_GRANT = 10_000;
 
+  /** A grant is cut short at this many times the bytes that it is expected to have. */
+  private static final int SURPRISE = 4;
+
   private final Loop loop;
   private final Board board;
   private final Partitions partitions;
@@ -52,11 +55,18 @@ public final class Dispatcher {
   private final SequencedSet<Pull> fresh = new LinkedHashSet<>();
   private final SequencedSet<Line> newWork = new LinkedHashSet<>();
   private final int maxJobsInFlight;
+
+  /** It must fit in the half of one event loop's room for replies that stopped grants leave. */
+  private final long maxBytesInFlight;
+
   private Runnable beforeGrants = () -> {};
   private Gate gate = (_, leases, pass) -> pass.accept(leases);
   private boolean roundQueued;
   private boolean held;
   private long jobsInFlight;
+
+  /** As expected, by the last leases of each line. */
+  private long bytesInFlight;
 
   /** Stands between a grant and its machine. */
   public interface Gate {
@@ -70,6 +80,7 @@ public final class Dispatcher {
     board = parts.board();
     partitions = parts.partitions();
     maxJobsInFlight = parts.config().thresholds().jobsInFlight();
+    maxBytesInFlight = Math.max(Pull.STANDING_BYTES, parts.config().bufferBytes() / 8);
     chooser = new Chooser(board, loop, machines, () -> parts.cluster().members().size());
     picker = new LanePicker(parts.cluster(), loop);
     board.onNewWork(
@@ -152,7 +163,7 @@ public final class Dispatcher {
   }
 
   private boolean hasRoom() {
-    return jobsInFlight < maxJobsInFlight;
+    return jobsInFlight < maxJobsInFlight && bytesInFlight < maxBytesInFlight;
   }
 
   /** Wakes only as many parked pulls as the work needs, and returns how many. */
@@ -161,10 +172,10 @@ public final class Dispatcher {
     Shape shape = line.key().getShape();
     List<Pull> pulls = parking.find(shape, pull -> couldTake(pull, shape), wanted);
     int woken = 0;
-    while (woken < pulls.size() && line.hasAvailable()) {
+    while (woken < pulls.size() && line.hasAvailable() && bytesInFlight < maxBytesInFlight) {
       serve(pulls.get(woken++));
     }
-    if (woken > 0 && (pulls.size() == wanted || !line.hasAvailable())) {
+    if (woken > 0 && (pulls.size() == wanted || woken < pulls.size() || !line.hasAvailable())) {
       // When a hold or a cap lets many lines go, the board names only the first few.
       Line next = line.hasAvailable() ? line : line.nextSibling(pulls.getFirst().fitIfEmpty());
       if (next != null) {
@@ -233,35 +244,57 @@ public final class Dispatcher {
     pull.grantsInFlight++;
     jobsInFlight += jobs;
     board.asked(lane, jobs);
+    int enoughBytes = pull.bytesFor((long) jobs * shape.getSlots(), roomAtFirst);
+    long expectedBytes =
+        Math.min(jobs * line.leaseBytes(), Math.max(enoughBytes, line.leaseBytes()));
+    bytesInFlight += expectedBytes;
     Grant grant =
         Grant.newBuilder()
             .setLane(lane.id())
             .setCount(jobs)
-            .setEnoughBytes(pull.bytesFor((long) jobs * shape.getSlots(), roomAtFirst))
+            .setEnoughBytes(
+                pull.oneOff ? enoughBytes : (int) Math.min(enoughBytes, mostBytes(expectedBytes)))
             .setMinLength(LanePicker.longest(line, lane))
             .setWorker(pull.machine.getWorker())
             .build();
     partitions.send(
-        lane.partition(), new Command.GrantJobs(grant, new Asked(pull, lane, shape, jobs)));
+        lane.partition(),
+        new Command.GrantJobs(grant, new Asked(pull, line, lane, jobs, expectedBytes)));
+  }
+
+  private static long mostBytes(long expectedBytes) {
+    return Math.max(Pull.LEAST_STANDING_BYTES, SURPRISE * expectedBytes);
   }
 
   /** A grant on its way. */
   private final class Asked implements Reply<Granted> {
     private final Pull pull;
     private final LaneView lane;
-    private final Shape shape;
+    private final Line line;
     private final int jobs;
+    private final long expectedBytes;
 
-    Asked(Pull pull, LaneView lane, Shape shape, int jobs) {
+    Asked(Pull pull, Line line, LaneView lane, int jobs, long expectedBytes) {
       this.pull = pull;
       this.lane = lane;
-      this.shape = shape;
+      this.line = line;
       this.jobs = jobs;
+      this.expectedBytes = expectedBytes;
     }
 
     @Override
     public void answered(Granted reply) {
-      gate.vet(pull.machine, reply.getLeasesList(), this::settle);
+      List<ByteString> leases = reply.getLeasesList();
+      long bytes = leases.stream().mapToLong(ByteString::size).sum();
+      if (!leases.isEmpty()) {
+        line.noteLeaseBytes(bytes / leases.size());
+      }
+      // No room was kept for these, and to send them could get some worker closed as slow.
+      if (bytes > mostBytes(expectedBytes) && pull.taker.handBackIfBackedUp(leases)) {
+        settle(List.of());
+      } else {
+        gate.vet(pull.machine, leases, this::settle);
+      }
     }
 
     /** May be called from within {@link #ask}, so it leaves the rest to a later task. */
@@ -284,8 +317,9 @@ public final class Dispatcher {
       board.settled(lane, jobs);
       pull.grantsInFlight--;
       jobsInFlight -= jobs;
+      bytesInFlight -= expectedBytes;
       queueRound();
-      pull.occupy(shape, leases.size() - (long) jobs);
+      pull.occupy(line.key().getShape(), leases.size() - (long) jobs);
       if (!leases.isEmpty()) {
         handOver(leases);
       }

@@ -23,9 +23,9 @@ public final class Pull {
   public static final int ONE_OFF_BYTES = Limits.PAGE_BYTES / 3;
 
   /** A stream asks for about this many at a time, so that its link sets the pace of grants. */
-  private static final int STANDING_BYTES = 4 << 20;
+  static final int STANDING_BYTES = 4 << 20;
 
-  private static final int LEAST_STANDING_BYTES = 64 << 10;
+  static final int LEAST_STANDING_BYTES = 64 << 10;
 
   /** Who gets the leases. */
   public interface Taker {
@@ -40,6 +40,11 @@ public final class Pull {
 
     /** Whether it has leases that it cannot pass on yet. It opens its pull again once it can. */
     default boolean isBackedUp() {
+      return false;
+    }
+
+    /** Returns whether it has. */
+    default boolean handBackIfBackedUp(List<ByteString> leases) {
       return false;
     }
   }

@@ -210,6 +210,15 @@ public final class Session implements Pull.Taker, Credits.Asker {
   }
 
   @Override
+  public boolean handBackIfBackedUp(List<ByteString> leases) {
+    boolean backedUp = isBackedUp();
+    if (backedUp) {
+      sessions.handBack(leases);
+    }
+    return backedUp;
+  }
+
+  @Override
   public void settled() {
     if (owesQuiet && !pull.awaitsGrants()) {
       owesQuiet = false;

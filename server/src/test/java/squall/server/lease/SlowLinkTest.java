@@ -1,7 +1,6 @@
 package squall.server.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -9,15 +8,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Offer;
+import squall.api.Renewal;
 import squall.api.ServerMessage;
 import squall.api.SubmitSweepRequest;
 import squall.api.WorkerMessage;
 import squall.core.model.EncodedLeases;
+import squall.server.FrontConfig;
 import squall.server.TestCluster;
 import squall.server.ToyMachine;
 
@@ -27,7 +29,7 @@ class SlowLinkTest {
   @Test
   void aWorkerIsGrantedLargeLeasesNoFasterThanItTakesThem() {
     TestCluster cluster = new TestCluster();
-    submitLargeJobs(cluster, JOBS);
+    submitLargeJobs(cluster, JOBS, 50_000);
     Link link = new Link();
 
     var stream = join(cluster, link, JOBS);
@@ -36,10 +38,7 @@ class SlowLinkTest {
       cluster.advance(150);
       assertThat(link.unsentBytes).isLessThan(12 << 20);
       if (step % 5 == 0) {
-        stream.onNext(
-            WorkerMessage.newBuilder()
-                .setRenewal(WorkerMessage.getDefaultInstance().getRenewal())
-                .build());
+        renew(stream);
         cluster.advance(50);
       }
       link.unsentBytes = 0;
@@ -48,29 +47,40 @@ class SlowLinkTest {
     assertThat(link.leases).isEqualTo(JOBS);
   }
 
-  /** See journal/bugs/load-6.md. A transport stops grants at half its room, as these links do. */
-  @Test
-  @Tag("known-issue")
-  void manyWorkersThatAskAtOnceAreGrantedNoMoreThanThereIsRoomToSend() {
-    TestCluster cluster = new TestCluster();
+  /** A transport stops grants at half its room, as these links do. */
+  @ParameterizedTest
+  @CsvSource({"20, 100, 50000", "200, 10, 50000", "300, 1, 200000"})
+  void manyWorkersThatAskAtOnceAreGrantedNoMoreThanThereIsRoomToSend(
+      int workers, int slots, int jobBytes) {
     long roomBytes = 32 << 20;
+    TestCluster cluster = new TestCluster(1, 3, 4, new FrontConfig(30_000, 0, roomBytes / 2));
     List<Link> links = new ArrayList<>();
     LongSupplier unsent = () -> links.stream().mapToLong(link -> link.unsentBytes).sum();
-    for (int i = 0; i < 20; i++) {
+    List<StreamObserver<WorkerMessage>> streams = new ArrayList<>();
+    for (int i = 0; i < workers; i++) {
       links.add(new Link());
       links.getLast().loopHasRoom = () -> unsent.getAsLong() < roomBytes / 2;
-      var _ = join(cluster, links.getLast(), 100);
+      streams.add(join(cluster, links.getLast(), slots));
     }
 
-    submitLargeJobs(cluster, 2 * JOBS);
-    cluster.advance(1_000);
+    submitLargeJobs(cluster, workers * slots, jobBytes);
 
-    assertThatThrownBy(() -> assertThat(unsent.getAsLong()).as("unsent").isLessThan(roomBytes))
-        .hasMessageContaining("unsent");
+    for (int step = 0; step < 20; step++) {
+      cluster.advance(1_000);
+      assertThat(unsent.getAsLong()).isLessThan(roomBytes);
+      links.forEach(link -> link.unsentBytes = 0);
+      links.forEach(link -> link.onReady.run());
+      streams.forEach(SlowLinkTest::renew);
+    }
+    assertThat(links).allMatch(link -> link.leases == slots);
   }
 
-  private static void submitLargeJobs(TestCluster cluster, int count) {
-    JobSpec.Builder job = JobSpec.newBuilder().addCommand("x".repeat(50_000));
+  private static void renew(StreamObserver<WorkerMessage> stream) {
+    stream.onNext(WorkerMessage.newBuilder().setRenewal(Renewal.getDefaultInstance()).build());
+  }
+
+  private static void submitLargeJobs(TestCluster cluster, int count, int bytes) {
+    JobSpec.Builder job = JobSpec.newBuilder().addCommand("x".repeat(bytes));
     var sweep = SubmitSweepRequest.newBuilder().setJob(job).setIndexes("1-" + count);
     var _ = cluster.call(cluster.front(0).jobs()::submitSweep, sweep.build());
   }
