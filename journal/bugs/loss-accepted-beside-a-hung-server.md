@@ -1,14 +1,16 @@
-# A loss is accepted beside a hung server that has the entries
+# A loss was accepted beside a hung server that had the entries
 
-Found by a tester, a model, who put two disks of three back from old copies while the third server's replicas hung. Open: it is a gap in the fix of [t-core-5](t-core-5.md).
+Found by a tester, a model, who put two disks of three back from old copies while the third server's replicas hung. It was a gap in the fix of [t-core-5](t-core-5.md).
 
-**How it shows.** The hung server still sends pulses, so `cluster trust --accept-loss` succeeds for the other two. Nothing serves until the hung one is stopped. Then they serve their old history,
-and it exits with 70 at every start: "leader b lacks committed entry 13 of group 0".
+**How it showed.** The hung server still sent pulses, so `cluster trust --accept-loss` succeeded for the other two. Nothing served until the hung one was stopped. Then they served their old history,
+and it exited with 70 at every start: "leader b lacks committed entry 13 of group 0".
 
-**Cause.** `Trust` asks only whether every server is reachable, and only once. `Replica.trustDisk` gives the entries up though its poll still waits for that server, and `RestartPoll` passes over it once it is out of reach.
+**Cause.** `Trust` asked only whether every server was reachable. The replica then gave up all that it had lost, whoever had it, and from then on passed over any server out of reach.
+So the same could follow if the third had answered, and died before it had given the entries back.
 
-**What is left to try.** Accept a loss only once every member that is not declared lost has answered that poll.
+**Fix.** A replica gives up only what lies beyond the best log, and only while its poll waits for that reason and every listed server that is not lost has answered.
+It goes on missing the rest, so its disk counts as old until it has caught up, and it excuses nobody. The command is refused while such a poll is unanswered.
 
-**To avoid it.** Restart a server that hangs before you accept a loss. It then gives the entries back.
+**Tests.** `OldDisksTest.noLossIsAcceptedWhile…` (two) and `entriesThatAServerHasShown…`. [The model](../restart-rule.md#marks-that-prove-a-loss) breaks the old rule and not the new.
 
-**Test.** `OldDisksTest.noLossIsAcceptedWhile…` is expected to fail. It goes as far as an old copy that leads; the exit was seen only on real processes.
+**Cost.** A server that hangs must be restarted, or stopped and declared lost, before a loss is accepted. No format changes.

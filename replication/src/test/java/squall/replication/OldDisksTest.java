@@ -1,10 +1,8 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,9 +67,7 @@ class OldDisksTest {
     cluster.write(a, 3);
   }
 
-  /** See journal/bugs/loss-accepted-beside-a-hung-server.md. */
   @Test
-  @Tag("known-issue")
   void noLossIsAcceptedWhileTheServerThatHasTheEntriesHangs() {
     Box b = cluster.box("b");
     Box c = cluster.box("c");
@@ -83,15 +79,65 @@ class OldDisksTest {
     setBack(a, oldOfA);
     setBack(b, oldOfB);
     assertWaits();
-    List.of(a, b).forEach(box -> cluster.trust(box, box, Waiver.LOSS));
-    assertWaits();
-    cluster.audits.forEach(Audit::forgiveLoss);
+
+    assertRefused(cluster.trust(a, a, Waiver.LOSS), "Server c may have that data");
+    assertRefused(cluster.trust(b, b, Waiver.LOSS), "Server c may have that data");
 
     c.kill();
+    assertWaits();
+    c.host.disk().setHungLoop(null);
+    c.start();
+    cluster.settle();
+  }
 
-    boolean led = cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty(), 20_000);
-    assertThatThrownBy(() -> assertThat(led).as("an old copy leads").isFalse())
-        .hasMessageContaining("an old copy leads");
+  @Test
+  void noLossIsAcceptedWhileAServerThatTheOldDisksDoNotCountAsAMemberIsSilent() {
+    cluster = SimCluster.of(2, 1, 1);
+    Box holder = cluster.leader(0);
+    Box other = cluster.others(holder).getFirst();
+    SimDisk.Backup old = holder.host.disk().backup();
+    cluster.write(holder, 3);
+    new Wires(cluster.world).block(sent -> sent.from(other) && sent.message().hasPollAnswer());
+    setBack(holder, old);
+    cluster.world.runFor(10_000);
+
+    assertRefused(cluster.trust(holder, holder, Waiver.LOSS), other + " may have that data");
+  }
+
+  /** The third has all that they lost, or only the first part of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void entriesThatAServerHasShownAreNotGivenUpThoughItThenDies(boolean hasAll) {
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup oldOfA = a.host.disk().backup();
+    SimDisk.Backup oldOfB = b.host.disk().backup();
+    cluster.write(a, 3);
+    cluster.world.runFor(1000);
+    c.kill();
+    if (!hasAll) {
+      cluster.world.runFor(3000);
+      cluster.write(a, 3);
+      cluster.audits.forEach(Audit::forgiveLoss);
+    }
+    Wires wires = new Wires(cluster.world);
+    wires.block(sent -> sent.isRaft() || sent.message().hasChunk());
+    setBack(a, oldOfA);
+    setBack(b, oldOfB);
+    c.start();
+    cluster.world.runFor(5000);
+    for (Box box : List.of(a, b)) {
+      assertThat(cluster.trust(box, box, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
+      cluster.world.runFor(2000);
+    }
+
+    c.kill();
+    wires.open();
+
+    assertWaits();
+    assertRefused(cluster.trust(a, a), "Server c may have that data");
+    c.start();
+    cluster.settle();
   }
 
   @Test

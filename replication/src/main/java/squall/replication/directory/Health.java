@@ -236,7 +236,8 @@ public final class Health {
 
   private String ifGone(String name) {
     return roster.running(name)
-        ? "Server %s is running, so check the network between the servers.".formatted(name)
+        ? "Server %s is running, so check the network between the servers, and that it does not hang."
+            .formatted(name)
         : "If %s is gone for good: %s".formatted(name, lose(name));
   }
 

@@ -183,13 +183,14 @@ public final class Replica {
     if (acceptingLoss) {
       seat.dissent.overrule();
     }
-    if (poll != null && !log.blank() && seat.shortfall.exists() && acceptingLoss) {
-      LOG.warn("On an operator's word, {} gives up what this server's disk has lost.", seat);
-      seat.shortfall.accept();
+    if (poll == null || log.blank()) {
+      return;
     }
-    if (poll != null && !log.blank() && !seat.shortfall.exists()) {
+    if (!seat.shortfall.exists()) {
       LOG.warn("On an operator's word, {} no longer waits for {}.", seat, poll.waitsFor());
       trusted = true;
+    } else if (acceptingLoss) {
+      poll.allThatIsLeft().ifPresent(seat.shortfall::giveUpBeyond);
     }
   }
 

@@ -120,9 +120,21 @@ final class RestartPoll {
     return waitsFor;
   }
 
+  /**
+   * The best log that is left, if the poll waits because most voters had more, and every server has
+   * answered. Only what lies beyond it may be given up: a server that held such entries could never
+   * follow a history that parts from its own.
+   */
+  Optional<Rank> allThatIsLeft() {
+    return forgetful.isEmpty() || !unheard(roster.names()).isEmpty()
+        ? Optional.empty()
+        : Optional.of(Collections.max(round.values(), BY_LOG).rank());
+  }
+
   /** Tells what holds it up. */
   void describe(Report.Builder report) {
-    report.addAllWaitsFor(waitsFor).setNoCopy(noCopy);
+    boolean needsAll = !forgetful.isEmpty() && seat.shortfall.exists();
+    report.addAllWaitsFor(needsAll ? unheard(roster.names()) : waitsFor).setNoCopy(noCopy);
     for (Heard one : forgetful) {
       if (one.blank()) {
         report.addEmptied(one.server());
@@ -193,7 +205,7 @@ final class RestartPoll {
                 .filter(server -> !roster.lost(server))
                 .filter(server -> stranded || !excused(server))
                 .toList();
-    waitsFor = needed.stream().filter(server -> !round.containsKey(server)).toList();
+    waitsFor = unheard(needed);
     noCopy = waitsFor.isEmpty() && best.blank();
     forgetful =
         waitsFor.isEmpty() && !stranded && !noCopy ? forgetfulMajority(best, needed) : List.of();
@@ -210,6 +222,10 @@ final class RestartPoll {
         && !listensForOthers(best)) {
       heardEveryone(best, needed, stranded);
     }
+  }
+
+  private List<String> unheard(List<String> servers) {
+    return servers.stream().filter(it -> !roster.lost(it) && !round.containsKey(it)).toList();
   }
 
   private boolean excused(String server) {

@@ -35,10 +35,7 @@ final class Shortfall {
           seat,
           seat.log.lastIndex(),
           highest.index());
-      had = highest;
-      seat.mark.setLost(had);
-      noted = true;
-      seat.site.storage.amend(identity -> identity.putShortfalls(seat.group, highest.position()));
+      note(highest);
     }
     exists = seat.mark.isAheadOf(seat.log) || !had.equals(Rank.NONE);
     // No term is used twice, or two different entries could look the same.
@@ -55,10 +52,18 @@ final class Shortfall {
     return had;
   }
 
-  /** An operator gives the lost entries up. */
-  void accept() {
+  /** An operator gives up the lost entries that no server has. The rest are still missed. */
+  void giveUpBeyond(Rank left) {
+    if (!left.below(had)) {
+      return;
+    }
+    LOG.warn("On an operator's word, {} gives up its entries after {}.", seat, left.index());
     seat.mark.follow(seat.log.syncedTerm(), seat.log.syncedRank(), seat.mark.floor());
-    end();
+    if (seat.log.syncedRank().below(left)) {
+      note(left);
+    } else {
+      end();
+    }
   }
 
   void end() {
@@ -69,5 +74,12 @@ final class Shortfall {
       noted = false;
       seat.site.storage.amend(identity -> identity.removeShortfalls(seat.group));
     }
+  }
+
+  private void note(Rank last) {
+    had = last;
+    seat.mark.setLost(had);
+    noted = true;
+    seat.site.storage.amend(identity -> identity.putShortfalls(seat.group, last.position()));
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Waiver;
@@ -81,16 +82,15 @@ public final class Trust {
     }
     List<Report> reports = groups.reports();
     String refusal = "The disk of server " + roster.self();
-    List<String> absent =
-        roster.names().stream().filter(it -> !roster.lost(it) && !roster.reachable(it)).toList();
+    List<String> absent = absent(reports);
     if (empty(reports)) {
       return refusal + " is empty, so it cannot be trusted. See `squall cluster status`.";
     } else if (old(reports) && !absent.isEmpty()) {
       // Its history would part from the new one, and could pass for the later.
       return refusal
           + (" lacks data that it had before its last start, so it cannot be trusted. Server %1$s"
-                  + " may have that data: start it. If it is gone for good: `squall cluster remove"
-                  + " %1$s --lost`.")
+                  + " may have that data: start it, or restart it if it hangs. If it is gone for"
+                  + " good: `squall cluster remove %1$s --lost`.")
               .formatted(absent.getFirst());
     } else if (old(reports) && !vouch.getAcceptLoss()) {
       return refusal
@@ -103,5 +103,16 @@ public final class Trust {
     }
     groups.trustDisk(vouch.getAcceptLoss());
     return "";
+  }
+
+  /** Those out of reach, and those that send pulses but leave a poll of an old copy unanswered. */
+  private List<String> absent(List<Report> reports) {
+    Stream<String> silent =
+        reports.stream()
+            .filter(it -> it.getDiskIsOld() && (it.getPolling() || it.getSetBackCount() > 0))
+            .flatMap(it -> it.getWaitsForList().stream());
+    return Stream.concat(roster.names().stream().filter(it -> !roster.reachable(it)), silent)
+        .filter(it -> !roster.lost(it))
+        .toList();
   }
 }
