@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.platform.KeyValueStore;
 import squall.platform.sim.SimDisk;
@@ -415,19 +416,27 @@ class DiskTest {
     }
   }
 
+  /** The ledger keeps 64 to 96 commands. At 300 bytes each, they take 7 to 16 s to send. */
   @Test
   void aSnapshotSlowerThanTheLogIsKeptStillArrivesOnce() {
     var slow = SimCluster.of(3, 1, 3, new Tuning(12_000, 1000, 8 << 10, 1 << 20, 4 << 10, 2000));
     Box leader = slow.leader(0);
     Box emptied = slow.others(leader).getFirst();
-    Load load = new Load(slow, List.of(leader), 10);
-    slow.world.runFor(3000);
+    Runnable write =
+        () -> {
+          slow.propose(leader, 0, 300, _ -> {});
+          slow.world.runFor(15);
+        };
+    IntStream.range(0, 200).forEach(_ -> write.run());
 
     emptied.restartEmpty();
+    long beganMs = slow.world.nowMs();
+    do {
+      write.run();
+    } while (!emptied.node().caughtUp() && slow.world.nowMs() - beganMs <= 30_000);
 
-    assertThat(slow.within(30_000, emptied.node()::caughtUp)).isGreaterThan(5000);
+    assertThat(slow.world.nowMs() - beganMs).isBetween(5001L, 30_000L);
     assertThat(emptied.node().counters().snapshotsInstalled()).isEqualTo(2);
-    load.stop();
     slow.settle();
   }
 }
