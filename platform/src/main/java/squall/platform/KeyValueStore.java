@@ -16,6 +16,9 @@ public interface KeyValueStore extends OrderedReads, AutoCloseable {
   /** Makes all earlier writes last. */
   void flush();
 
+  /** About how much of the disk the keys in [from, to) take. Unflushed writes may be left out. */
+  long bytesIn(byte[] from, byte[] to);
+
   /** A view that later writes do not change. */
   Snapshot snapshot();
 

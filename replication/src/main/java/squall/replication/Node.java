@@ -165,7 +165,7 @@ public final class Node implements Cluster {
                     : Optional.empty());
   }
 
-  /** With less free disk than this, it leaves leading to voters that have room. */
+  /** With less free disk than this, it takes no new replica, and leaves leading to others. */
   public void setDiskReserve(long bytes) {
     reserveBytes = bytes;
   }
@@ -394,6 +394,7 @@ public final class Node implements Cluster {
           .setLogFailing(site.logFailing())
           .setDiskFault(diskFault().orElse(""))
           .setBelowReserve(freeDiskBytes() < reserveBytes)
+          .setRoomBytes(retention.roomBytes(reserveBytes))
           .setFreeDiskBytes(freeDiskBytes());
     }
 

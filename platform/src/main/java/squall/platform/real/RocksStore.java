@@ -139,6 +139,11 @@ public final class RocksStore implements KeyValueStore {
         });
   }
 
+  @Override
+  public long bytesIn(byte[] from, byte[] to) {
+    return call("read", () -> reclaimer.bytesIn(new DeleteRange(from, to)));
+  }
+
   /** The size of the files that hold keys and values. */
   public long diskBytes() {
     return call(

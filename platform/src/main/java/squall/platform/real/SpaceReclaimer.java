@@ -106,7 +106,7 @@ final class SpaceReclaimer implements AutoCloseable {
     }
   }
 
-  private long bytesIn(DeleteRange range) {
+  long bytesIn(DeleteRange range) {
     try (Slice from = new Slice(range.from());
         Slice to = new Slice(range.to())) {
       return db.getApproximateSizes(

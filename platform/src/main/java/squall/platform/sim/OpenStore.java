@@ -62,6 +62,11 @@ final class OpenStore implements KeyValueStore {
   }
 
   @Override
+  public long bytesIn(byte[] from, byte[] to) {
+    return contents().bytesIn(from, to);
+  }
+
+  @Override
   public Snapshot snapshot() {
     return new View(contents().snapshot());
   }

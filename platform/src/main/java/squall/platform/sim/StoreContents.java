@@ -38,6 +38,12 @@ final class StoreContents {
     return bytes;
   }
 
+  long bytesIn(byte[] from, byte[] to) {
+    return version.range(from, to).entrySet().stream()
+        .mapToLong(entry -> size(entry.getKey(), entry.getValue()))
+        .sum();
+  }
+
   void write(List<Change> changes) {
     List<Put> undo = new ArrayList<>(changes.size());
     for (Change change : changes) {

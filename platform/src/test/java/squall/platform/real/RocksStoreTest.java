@@ -44,6 +44,14 @@ class RocksStoreTest {
   }
 
   @Test
+  void theSizeOfARangeCountsItsLargeValues() {
+    try (RocksStore store = filled(4_000)) {
+      assertThat(store.bytesIn(key(1_000), key(3_000)))
+          .isBetween(1_500L * VALUE_BYTES, 2_500L * VALUE_BYTES);
+    }
+  }
+
+  @Test
   void keysDeletedOneByOneGiveTheirSpaceBack() {
     try (RocksStore store = filled(4_000)) {
       store.write(

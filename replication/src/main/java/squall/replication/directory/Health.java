@@ -96,12 +96,34 @@ public final class Health {
   }
 
   private boolean balanced() {
-    Layout layout = new Layout(roster.directory());
-    List<String> up = roster.staying().stream().filter(roster::reachable).toList();
+    Layout layout = new Layout(roster);
     return (roster.tooFewStay() || roster.staying().equals(roster.names()))
         && groups().allMatch(g -> Steward.settled(roster, g) && leader(g).equals(layout.leader(g)))
         && !layout.moveLeader((_, _) -> true)
-        && layout.moveReplica(up, _ -> true) < 0;
+        && layout.moveReplica(up(), _ -> true) < 0;
+  }
+
+  private List<String> up() {
+    return roster.staying().stream().filter(roster::reachable).toList();
+  }
+
+  /** The groups that lack a replica on a server which stays, and for want of room get none. */
+  private BitSet crowdedOut() {
+    Layout layout = new Layout(roster);
+    List<String> up = up();
+    BitSet groups = new BitSet();
+    for (int group : groups().toArray()) {
+      List<String> sound =
+          layout.servers(group).stream()
+              .filter(server -> up.contains(server) && !Room.ranOut(roster, group, server))
+              .toList();
+      groups.set(
+          group,
+          roster.leaderReport(group) != null
+              && sound.size() < Math.min(up.size(), roster.wantedVoters(group))
+              && layout.takers(group, up).isEmpty());
+    }
+    return groups;
   }
 
   private ServerView server(Listing listing) {
@@ -175,6 +197,12 @@ public final class Health {
                 .formatted(
                     server.getName(), roster.staying().size(), roster.directory().getReplicas()));
       }
+    }
+    BitSet crowdedOut = crowdedOut();
+    if (!crowdedOut.isEmpty()) {
+      problems.add(
+          "No server has room above its disk reserve for a new copy of %s. Add a server, free some space, or delete finished work."
+              .formatted(describe(crowdedOut)));
     }
     BitSet gone = new BitSet();
     reports().filter(Report::getNoCopy).forEach(report -> gone.set(report.getGroup()));

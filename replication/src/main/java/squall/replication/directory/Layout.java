@@ -12,6 +12,8 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import squall.replication.peers.Roster;
 import squall.replication.wire.Directory;
 import squall.replication.wire.Listing;
 import squall.replication.wire.Placement;
@@ -26,6 +28,15 @@ final class Layout {
   private final List<List<String>> servers = new ArrayList<>();
   private final List<String> leaders = new ArrayList<>();
   private final Map<String, Integer> loads = new HashMap<>();
+
+  /** Null if disks are not looked at, as for a new cluster. */
+  private @Nullable Room room;
+
+  /** As the directory has it, for servers whose disks hold what their pulses say. */
+  Layout(Roster roster) {
+    this(roster.directory());
+    room = new Room(roster);
+  }
 
   Layout(Directory directory) {
     partitions = directory.getPartitions();
@@ -69,11 +80,18 @@ final class Layout {
     loads.merge(server, group < partitions ? -1 : 0, Integer::sum);
   }
 
+  /** Those of some servers that have no place in a group, and room for a replica of it. */
+  List<String> takers(int group, List<String> among) {
+    return among.stream()
+        .filter(server -> !servers.get(group).contains(server))
+        .filter(server -> room == null || room.fits(group, server))
+        .toList();
+  }
+
   /** Adds a replica: in a new zone, then on the least loaded, then beside unfamiliar servers. */
   boolean addBest(int group, List<String> candidates) {
     Optional<String> best =
-        candidates.stream()
-            .filter(server -> !servers.get(group).contains(server))
+        takers(group, candidates).stream()
             .min(
                 Comparator.<String>comparingLong(server -> zoneMates(group, server))
                     .thenComparingInt(this::load)
@@ -95,7 +113,7 @@ final class Layout {
     for (int group = 0; group <= partitions; group++) {
       List<String> held = movable.test(group) ? servers(group) : List.of();
       for (String from : held.stream().filter(among::contains).toList()) {
-        for (String to : among.stream().filter(server -> !held.contains(server)).toList()) {
+        for (String to : takers(group, among)) {
           long matesAfter = zoneMates(group, to) - (sameZone(from, to) ? 1 : 0);
           int loadGain = group < partitions ? load(from) - load(to) - 1 : 0;
           moves.add(new Move(group, from, to, zoneMates(group, from) - matesAfter, loadGain));
@@ -160,6 +178,9 @@ final class Layout {
   }
 
   private void add(int group, String server) {
+    if (room != null) {
+      room.promise(group, server);
+    }
     servers.get(group).add(server);
     loads.merge(server, group < partitions ? 1 : 0, Integer::sum);
   }

@@ -102,7 +102,7 @@ public final class Steward {
             .map(Listing::getName)
             .filter(this::steady)
             .toList();
-    Layout layout = new Layout(directory);
+    Layout layout = new Layout(roster);
     long moving = groups().filter(this::awaitsReplica).count();
     for (int group = 0; group <= directory.getPartitions(); group++) {
       List<String> before = layout.servers(group);
@@ -125,11 +125,14 @@ public final class Steward {
         .build();
   }
 
-  /** A server that is gone or leaving keeps its place until another can take it. */
+  /** A server that is gone, leaving or out of room keeps its place until another can take it. */
   private void repair(Layout layout, int group, List<String> staying, List<String> steady) {
     int wanted = Math.max(1, roster.wantedVoters(group));
     for (String server : layout.servers(group)) {
-      boolean unwanted = !staying.contains(server) || roster.apartMs(server) >= tuning.replaceMs();
+      boolean unwanted =
+          !staying.contains(server)
+              || roster.apartMs(server) >= tuning.replaceMs()
+              || Room.ranOut(roster, group, server);
       if (roster.lost(server)
           || (unwanted
               && (layout.servers(group).size() > wanted || layout.addBest(group, steady)))) {
@@ -155,7 +158,9 @@ public final class Steward {
         && roster.placement(group).getServersList().stream()
             .anyMatch(
                 server ->
-                    steady(server) && !leader.getMembership().getVotersList().contains(server));
+                    steady(server)
+                        && !leader.getMembership().getVotersList().contains(server)
+                        && !Room.ranOut(roster, group, server));
   }
 
   private void evenReplicas(Layout layout, List<String> steady) {

@@ -109,6 +109,7 @@ final class Feed {
     if (needsSnapshot
         && snapshot == null
         && seat.site.roster.prompt(server)
+        && !lacksRoom()
         && !seat.dissent.outvoted()) {
       snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
     }
@@ -126,7 +127,11 @@ final class Feed {
     boolean reachable = seat.site.roster.reachable(server);
     afterSnapshot &= reachable && !report.getKeepingUp();
     if (snapshot != null
-        && (!reachable || report.getPolling() || seat.dissent.outvoted() || !snapshot.tick())) {
+        && (!reachable
+            || report.getPolling()
+            || lacksRoom()
+            || seat.dissent.outvoted()
+            || !snapshot.tick())) {
       endSnapshot(limit());
     }
     boolean behind =
@@ -152,6 +157,12 @@ final class Feed {
       snapshot.close();
       snapshot = null;
     }
+  }
+
+  /** A new replica must not fill a disk that other groups count on. Its size was an estimate. */
+  private boolean lacksRoom() {
+    return !Memberships.votes(log.membership(), server)
+        && seat.site.roster.pulse(server).getBelowReserve();
   }
 
   private void acknowledged(Ack ack) {

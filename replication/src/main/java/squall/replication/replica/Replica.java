@@ -55,6 +55,7 @@ public final class Replica {
   private @Nullable Participant participant;
   private volatile @Nullable Report report;
   private volatile long pinnedSegment = Long.MAX_VALUE;
+  private volatile long storedBytes;
 
   /**
    * @param clockMs time that stands still while the loop does
@@ -201,6 +202,11 @@ public final class Replica {
   /** The oldest segment that a follower will need after its snapshot. Any thread may call. */
   long pinnedSegment() {
     return pinnedSegment;
+  }
+
+  /** It blocks, so a disk loop calls it. */
+  void measure() {
+    storedBytes = seat.site.store.bytesOf(seat.group);
   }
 
   /** Stops needing the segments up to a given one, once the store is flushed; or says not yet. */
@@ -423,6 +429,7 @@ public final class Replica {
             .setTerm(log.term())
             .setCommit(log.commit())
             .setHoldsData(!log.blank())
+            .setStoredBytes(storedBytes)
             .setDiskIsOld(seat.shortfall.exists())
             .putAllIncarnations(incarnations.toldInPulses())
             .setPolling(phase == Phase.POLLING);

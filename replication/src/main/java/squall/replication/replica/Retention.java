@@ -30,6 +30,9 @@ public final class Retention {
   /** How many times its cap the log may grow to, while a follower or a backup needs it. */
   private static final int PINNED_CAPS = 4;
 
+  /** Every replica's size is measured once in so many checks. */
+  private static final int CHECKS_IN_A_SURVEY = 16;
+
   private final Site site;
   private final Tuning tuning;
   private final Disk disk;
@@ -37,6 +40,7 @@ public final class Retention {
   private final List<Replica> replicas;
   private volatile long freeBytes;
   private boolean trimming;
+  private int turn;
 
   public Retention(Site site, Disk disk, Loop diskLoop, List<Replica> replicas) {
     this.site = site;
@@ -52,8 +56,18 @@ public final class Retention {
     return freeBytes;
   }
 
+  /** What new replicas may take above a reserve, as the log gives way. Any thread may call. */
+  public long roomBytes(long reserveBytes) {
+    long trimmable = Math.max(0, site.log.bytes() - tuning.logFloorBytes());
+    return freeBytes < reserveBytes ? 0 : freeBytes - reserveBytes + trimmable;
+  }
+
   public void tick() {
     freeBytes = disk.freeBytes();
+    turn = (turn + 1) % CHECKS_IN_A_SURVEY;
+    for (int group = turn; group < replicas.size(); group += CHECKS_IN_A_SURVEY) {
+      replicas.get(group).measure();
+    }
     // A round starts past the age and goes well below it, so that rounds are few. Near the cap
     // it takes little, since a checkpoint that is trimmed before the next comes is written twice.
     if (!trimming && lastSegmentPast(1.3, 0.85) > 0) {

@@ -79,6 +79,11 @@ public final class SharedStore implements OrderedReads {
     }
   }
 
+  /** About how much of the disk a group's keys take. It blocks. */
+  public long bytesOf(int group) {
+    return store.bytesIn(new StoreKeys(group, 0).first(), new StoreKeys(group + 1, 0).first());
+  }
+
   /** The changes are listed on the disk loop, perhaps more than once. */
   public void write(Supplier<List<Change>> changes) {
     enqueue(() -> store.write(changes.get()));
