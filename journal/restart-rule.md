@@ -72,7 +72,19 @@ a lost majority choose exactly one of them. All searches were random walks of 15
 The wait is of a leader that lost an uncommitted entry on another machine, and returns to the first before any new election, while another disk is empty. Its old mark
 makes two of three. That cannot be told from a real loss, so it waits for `--accept-loss`.
 
-The model with these clauses was not kept; the one in the history, under `journal/restart-model`, is from before them. One later change was not searched: the mark now also
-holds the entry that its disk is known to have lost. That can only make a poll wait where it would have ended, and `OldDisksTest` holds it.
+Two changes came later: the mark also holds the entry that its disk is known to have lost, and [a loss is accepted only beyond the best log](bugs/loss-accepted-beside-a-hung-server.md).
+We wrote the clauses into the model again, and this time kept it in the history, under `journal/restart-model`. Each search took 25 s. They had three voters, and up to five old or empty disks at once, on which a mark could show it.
+
+| Search | Walks | Result |
+|---|---|---|
+| With no wait for a forgetful majority | 232 | A later leader lacks a committed entry |
+| If the mark forgets the lost entry once the replica has joined | 5,783 | The same, after a second old disk |
+| The rule as it is | 361,555 | Safe |
+| The same with two reboots | 326,082 | Safe |
+| If a whole loss is accepted at any time | 4,487 | A later leader lacks a committed entry that a replica held when it was accepted |
+| If only what lies beyond every log is given up, as now | 339,427 | Safe |
+| The same with five voters | 28,045 | Safe |
+| With a spare server and changes of members, and no loss accepted | 45,613 | Safe |
+| A minority lost, with moves and reboots, if an operator may accept a loss | 46,919 | Safe, and recovers |
 
 The model still leaves out what follows the choice of a survivor, snapshots, and the sole voter's wait, which only delays a poll.

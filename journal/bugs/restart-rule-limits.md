@@ -1,11 +1,37 @@
-# Three cases that the restart rule cannot tell from others
+# Three cases in which the restart rule falls short
 
 Open. Found by comparing [the rule's limits](../../docs/replication.md#the-restart-rule) with the outcomes that the design requires. `RestartLimitsTest` shows each, marked as a known issue.
+The other limits break no promise, since they need most copies to be old.
 
-| Case | What happens | It is the same, to every server that runs, as |
+A server acts only on its disk, its boot memory, its clocks and its messages. If those are the same in two runs, no rule can serve in one and wait in the other.
+
+## A virtual machine is rolled back with its memory: no rule can mend it
+
+Servers a and b are killed, and a's machine is saved. In one run c dies, and a and b start: they must serve within 10 s. In the other, a starts, commits with c, and is rolled back.
+Then c dies, and a and b start: acknowledged work is lost unless they wait.
+
+Server b was down throughout, all of a is what was saved, and c says nothing. Clocks differ no more than if the first run had taken longer.
+Nor can a leave a trace with b before it commits, since a and c must serve while b is gone. Only the hypervisor knows, and a rollback with memory keeps the boot's ID.
+
+## A copy of a single server from before its cluster grew boots alone: no rule can mend it
+
+In one run a single server loses power and returns: it must recover by itself. In the other it is copied, grows to three, and the copy boots where no other server reaches it.
+
+The copy is older than anything that growing could write, the reboot has cleared the mark, and no message comes. Any finite wait for callers, now 3 s, only sets how long the cut must last.
+The configured number of replicas does not tell them apart, since a single server may be configured for three and never grow.
+
+## Two servers wait for the third: two fixes were tried, and each loses data
+
+Server c is away while b reboots and is trusted. Then a dies, and c returns. They wait for a, or for `cluster trust`. Two clauses stand in the way, and we took each out of [the model](../restart-rule.md).
+Random walks, 310,000 to 390,000 for each variant, broke neither. These traces, written by hand, end with a replica that resumes from a stale mark and so has forgotten what it acknowledged. The present rule refuses their last move.
+
+| Clause | Tried in its place | What breaks it |
 |---|---|---|
-| One virtual machine is rolled back with its memory, while the only current copy is away | It leads with a stale one, and acknowledged work is lost | A pause, after which it must serve. Only the hypervisor knows better |
-| A copy of a single server from before its cluster grew boots, and no other server reaches it for 3 s | It serves alone, from old data | The reboot of a single server, which must serve |
-| A server missed another's reboot. That one's process then restarts, and the third is gone | They wait for the third, or for `cluster trust`, not 10 s | A second move of that disk, which the first missed too, and a start of the copy that it left |
+| The trust voids the mark of the absent c | Spare a mark of which enough members that take part know an incarnation | C's disk moves and is trusted while a is away. B reboots, and is trusted while c is away. The copy that c left starts, and both vouch for it |
+| If b's process has restarted too, c vouches only for the incarnation of b that it knows | Vouch for any later one | All reboot, and only b's disk gets the new terms. The others reboot again, and b begins empty on another machine, under a lower incarnation. Its old disk then starts where it was |
 
-In the last, waiting keeps the data. The other limits break no promise, since they need most copies to be old.
+    play trusts=9 reboots=9 spareKnown=2 : C BACKUP, C RESTART #1, C TRUST A, B REBOOT, B TRUST C, C ROLLBACK #1, C HEAR A, C HEAR B, C RESUME
+    play reboots=9 acceptLater=true : A REBOOT, C REBOOT, B REBOOT, B SWEEP, B FINISH, B REBOOT, B SWEEP, B FINISH, B BACKUP, A REBOOT, C REBOOT, B RESTART #1, B WIPE, B SWEEP, B FINISH, C SWEEP, C FINISH, B ROLLBACK #1, B HEAR C, B RESUME
+
+This is no proof. The first trace needs an operator who gave `--moved` wrongly, and the second would fail if a mark listed the very incarnations that it succeeded.
+But that would be two more clauses, in a rule whose holes random searches miss, to end a wait that loses nothing and that the status explains.
