@@ -82,6 +82,21 @@ class RestartsTest(FaultTest):
         cluster.await_health()
         self.assertEqual(5, len(cluster.ok("/v1/cluster", via="b")["servers"]))
 
+    def test_a_cut_off_server_does_not_vouch_that_one_it_never_heard_of_has_left(self) -> None:
+        cluster = self.cluster("abc")
+        cluster.cut("a", "bc")
+        await_problem(cluster, "a", "Server b")
+        add = ("cluster", "add", "--dir", cluster.home, f"--server=d={address('d')}")
+        cluster.squall(*add, env=cluster.env(via="bc"))
+
+        def listed(status: dict[str, list[dict[str, str]]]) -> list[str]:
+            return [server["name"] for server in status["servers"]]
+
+        self.assertNotIn("d", listed(cluster.ok("/v1/cluster", via="a")))
+        self.assertEqual(503, cluster.call("a", "/v1/cluster?leaving=d").status)
+        self.assertIn("d", listed(cluster.ok("/v1/cluster?leaving=d", via="b")))
+        self.assertNotIn("e", listed(cluster.ok("/v1/cluster?leaving=e", via="b")))
+
     def test_a_new_clusters_folder_is_refused_on_top_of_an_old_ones(self) -> None:
         old = self.cluster("a")
         old.submit(JOB)

@@ -10,6 +10,8 @@ Found by a tester, a model, who killed one of four servers whose disks were 84% 
 A size is an estimate, which leaves out checkpoints that are only in the log. So a leader also stops a snapshot to a learner that has reached its reserve.
 That stop alone would have left every disk at its reserve, and all submissions refused. Twice the size as a margin would have kept a large single server from ever growing.
 
+On the tester's case the three took two replicas in all, every job ended, and submissions were accepted. One estimate was too low, and left its server 13 MiB under its reserve.
+
 **Tests.** `RoomTest`, and `RocksStoreTest.theSizeOfARange…`.
 
 **Cost.** On full disks a partition stays a copy short until room is made, and `remove --wait` waits as long. Pulses gain two fields, within peer protocol 5.

@@ -5,10 +5,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import squall.api.AdminGrpc;
 import squall.api.ClusterStatus;
+import squall.api.ClusterStatusRequest;
 import squall.api.RemoveServerRequest;
 import squall.cli.ClientCommand;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
+import squall.cli.watch.Outages;
 import squall.client.SquallClient;
 
 @Command(
@@ -19,8 +21,6 @@ import squall.client.SquallClient;
     },
     footer = {"  squall cluster remove c --wait", "  squall cluster remove c --lost"})
 final class ClusterRemoveCommand extends ClientCommand {
-  private static final long POLL_MS = 500;
-
   @Parameters(paramLabel = "NAME", description = "The server.")
   private String name = "";
 
@@ -53,18 +53,15 @@ final class ClusterRemoveCommand extends ClientCommand {
                 + name
                 + " is leaving. Keep it running while 'squall cluster status' lists it.");
     if (wait) {
-      while (mayBeListed(client)) {
-        Thread.sleep(POLL_MS);
-      }
+      ClusterStatusRequest request = ClusterStatusRequest.newBuilder().setLeaving(name).build();
+      new Outages(terminal)
+          .readUntil(() -> client.call(AdminGrpc.getGetClusterMethod(), request), this::hasLeft);
       terminal.note("Server " + name + " has left. Stop it, and delete its folder.");
     }
     return ExitCode.OK;
   }
 
-  /** A server that hears no leader may be cut off, and never have heard of this one. */
-  private boolean mayBeListed(SquallClient client) {
-    ClusterStatus status = ClusterStatusCommand.read(client);
-    return status.getServersList().stream().anyMatch(server -> server.getName().equals(name))
-        || status.getPartitionsList().stream().allMatch(it -> it.getLeader().isEmpty());
+  private boolean hasLeft(ClusterStatus status) {
+    return status.getServersList().stream().noneMatch(server -> server.getName().equals(name));
   }
 }

@@ -2,12 +2,15 @@ package squall.cli.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import squall.api.AdminGrpc;
@@ -21,36 +24,25 @@ import squall.server.host.http.LoopbackServer;
 @Timeout(60)
 class ClusterRemoveTest {
   @Test
-  void aWaitDoesNotBelieveACutOffServerThatNeverHeardOfTheLeavingOne() throws IOException {
-    ClusterStatus leaving = status("a", "a", "b", "c", "d");
-    ClusterStatus cutOff = status("", "a", "b", "c");
-    ClusterStatus left = status("a", "a", "b", "c");
-    Scripted admin = new Scripted(List.of(leaving, cutOff, leaving, left));
+  void aWaitOutlastsAnOutageAndTakesNoStaleWordThatTheServerHasLeft() throws IOException {
+    CutOff admin = new CutOff();
     try (LoopbackServer server =
         new LoopbackServer(null, ForkJoinPool.commonPool(), List.of(admin.bindService()))) {
-      Desk desk = new Desk(Map.of("SQUALL_SERVERS", server.url(), "SQUALL_TOKEN", "t"));
+      Desk desk =
+          new Desk(
+              Map.of(
+                  "SQUALL_SERVERS", server.url(), "SQUALL_TOKEN", "t", "SQUALL_RETRY_FOR", "1s"));
 
       Desk.Run remove = desk.run("cluster", "remove", "d", "--wait");
 
-      assertThat(remove.err()).contains("Server d has left");
-      assertThat(admin.reads).hasValue(4);
+      assertThat(remove.exitCode()).isZero();
+      assertThat(remove.err()).containsSubsequence("Still waiting", "Server d has left");
     }
   }
 
-  private static ClusterStatus status(String leader, String... servers) {
-    ClusterStatus.Builder status = ClusterStatus.newBuilder();
-    status.addPartitionsBuilder().setLeader(leader);
-    List.of(servers).forEach(name -> status.addServersBuilder().setName(name));
-    return status.build();
-  }
-
-  private static final class Scripted extends AdminGrpc.AdminImplBase {
-    final AtomicInteger reads = new AtomicInteger();
-    private final List<ClusterStatus> statuses;
-
-    Scripted(List<ClusterStatus> statuses) {
-      this.statuses = statuses;
-    }
+  /** It never heard of d, and for longer than a call is repeated cannot make sure. */
+  private static final class CutOff extends AdminGrpc.AdminImplBase {
+    private final Supplier<Stopwatch> asked = Suppliers.memoize(Stopwatch::createStarted);
 
     @Override
     public void removeServer(RemoveServerRequest request, StreamObserver<Done> to) {
@@ -60,7 +52,14 @@ class ClusterRemoveTest {
 
     @Override
     public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> to) {
-      to.onNext(statuses.get(reads.getAndIncrement()));
+      if (request.getLeaving().equals("d") && asked.get().elapsed().toSeconds() < 4) {
+        to.onError(Status.UNAVAILABLE.withDescription("No leader.").asRuntimeException());
+        return;
+      }
+      ClusterStatus.Builder stale = ClusterStatus.newBuilder();
+      stale.addServersBuilder().setName("a");
+      stale.addPartitionsBuilder().setLeader("a");
+      to.onNext(stale.build());
       to.onCompleted();
     }
   }

@@ -1,5 +1,7 @@
 package squall.server.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.EnumSet;
@@ -40,6 +42,7 @@ import squall.server.jobs.input.Stamp;
 /** Servers, backups and tokens. Every change is logged with the name of the token that made it. */
 final class AdminService extends AdminGrpc.AdminImplBase {
   private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
+  private static final int REFRESH_TIMEOUT_MS = 2_000;
 
   private final Node node;
   private final Tokens tokens;
@@ -63,7 +66,29 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
   @Override
   public void getCluster(ClusterStatusRequest request, StreamObserver<ClusterStatus> caller) {
-    Calls.answerOnLoop(loop, caller, statuses::read);
+    String leaving = request.getLeaving();
+    Calls.answerOnLoop(
+        loop,
+        caller,
+        () ->
+            statuses
+                .read()
+                .thenCompose(
+                    status ->
+                        mayWronglyOmit(status, leaving)
+                            ? refreshDirectory().thenCompose(_ -> statuses.read())
+                            : completedFuture(status)));
+  }
+
+  /** A server that is cut off may never have heard of another. It does know when it has left. */
+  private boolean mayWronglyOmit(ClusterStatus status, String name) {
+    return !name.isEmpty()
+        && !name.equals(node.self())
+        && status.getServersList().stream().noneMatch(server -> server.getName().equals(name));
+  }
+
+  private CompletableFuture<Answer> refreshDirectory() {
+    return changeServers(done -> node.refreshSettings(REFRESH_TIMEOUT_MS, loop, done));
   }
 
   @Override
