@@ -37,8 +37,8 @@ def attempts(history: History) -> Iterator[str]:
 
 
 def _lapses(history: History) -> list[Span]:
-    """From when a server forgot, or died while replicas moved, until a little after recovery."""
-    notes = history.record.noted("forgot") + history.record.noted("moving under fire")
+    """From when a server forgot until a little after recovery."""
+    notes = history.record.noted("forgot")
     spans = (until_recovery(history.record, note.at) for note in notes)
     return [(first, last + _SETTLED_S) for first, last in spans]
 

@@ -41,7 +41,6 @@ def move_under_fire(hand: Hand) -> None:
     """A server is added and another removed at once, and servers die while the replicas move."""
     leaver, *stayers = hand.pick()
     joiner = hand.cluster.vacancy
-    hand.note("moving under fire")
     _add(hand, joiner)
     hand.expect_serving("a new server serves", joiner)
     with ThreadPoolExecutor() as background:

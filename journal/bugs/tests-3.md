@@ -1,4 +1,4 @@
 Found by the models that searched 0.2.0 for bugs.
 
-Open. The same bug as [outages-8](outages-8.md),
+The same bug as [outages-8](outages-8.md),
 found in the simulation.

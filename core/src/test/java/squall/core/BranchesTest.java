@@ -52,6 +52,22 @@ class BranchesTest {
     assertThat(shard.lease().getEpoch()).isEqualTo(1);
   }
 
+  /** The leader of term 7 called the roll of four. That of term 9 hears two of the three left. */
+  @ParameterizedTest
+  @CsvSource({"5,7,2,false", "5,8,2,true", "5,7,9,true", "4,7,2,true"})
+  void aRemovalCountsOnlyIfItsLeaderHadCalledTheRoll(
+      byte format, int removedInTerm, long b, boolean skips) {
+    shard.format = format;
+    RollCall.Builder four = rollCall(1, 2, 3).putVoters("d", 4).setSeed(random.nextLong());
+    shard.apply(Commands.newBuilder().setRollCall(four.setTerm(7)));
+    shard.submitOne(spec());
+
+    RollCall.Builder three = rollCall(1, b, 0).setSeed(random.nextLong()).setTerm(9);
+    shard.apply(Commands.newBuilder().setRollCall(three.setMembersTerm(removedInTerm)));
+
+    assertThat(shard.lease().getEpoch() > 1).isEqualTo(skips);
+  }
+
   @Test
   void aLeaseOutlivesABranchAndItsJobSkipsOnce() {
     elect(shard, 1, 2, 3);

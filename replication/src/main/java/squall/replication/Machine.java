@@ -102,6 +102,9 @@ public interface Machine {
     /** Rises with each leader of the partition. */
     long term();
 
+    /** The term of the last change of members in its log. */
+    long membersTerm();
+
     /**
      * For how long since its election the leader has run, and heard from a majority that follows it
      * and can write, however slowly they commit. Each silence, or pause of its own, adds under a

@@ -127,6 +127,11 @@ public final class FakePartition {
     }
 
     @Override
+    public long membersTerm() {
+      return 1;
+    }
+
+    @Override
     public long majorityMs() {
       return loop.nowMs();
     }

@@ -1,11 +1,9 @@
 package squall.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.simulation.client.Script;
 import squall.simulation.cluster.Setup;
@@ -15,14 +13,8 @@ import squall.simulation.fault.Nemesis;
 
 /** No server is rebooted, restored or lost, so nothing can have been forgotten. */
 final class MovingReplicasTest {
-  /** See journal/bugs/outages-8.md. About one seed in eight shows it. */
   @Test
-  @Tag("known-issue")
   void noEpochSkipsWhenServersPauseWhileOneIsAdded() {
-    assertThatThrownBy(this::requireNoSkips).hasMessageContaining("epochs of seed");
-  }
-
-  private void requireNoSkips() {
     for (long seed = 1; seed <= 200; seed++) {
       Lab lab = new Lab(seed, Setup.standard(4));
       List<String> ids = new ArrayList<>();

@@ -32,8 +32,11 @@ public final class Branches {
 
   public static void hear(RollCall call, State state) {
     Branch before = state.now.branch;
-    if (call.hasSeed() && !hasRunUnbroken(before.getVotersMap(), call.getVotersMap())) {
+    if (call.hasSeed() && !hasRunUnbroken(before, call, state.now.format)) {
       begin(call.getSeed(), state);
+    }
+    if (call.hasSeed() && state.now.format >= 5) {
+      state.now.branch = state.now.branch.toBuilder().setCalledInTerm(call.getTerm()).build();
     }
     Map<String, Long> ids = new TreeMap<>(call.getVotersMap());
     ids.replaceAll((voter, id) -> id != 0 ? id : before.getVotersOrDefault(voter, 0));
@@ -122,14 +125,20 @@ public final class Branches {
             .build());
   }
 
-  /** Such a majority shares a replica with every one that has committed an entry since. */
-  private static boolean hasRunUnbroken(Map<String, Long> before, Map<String, Long> now) {
+  /**
+   * A majority of the last roll call's voters shares a replica with every one that has committed an
+   * entry since. So does a majority of the present voters, since they change one at a time, unless
+   * a leader changed them on an old copy of the log. That leader's own roll call would have told.
+   */
+  private static boolean hasRunUnbroken(Branch before, RollCall call, int format) {
     long unbroken =
-        now.entrySet().stream()
+        call.getVotersMap().entrySet().stream()
             .filter(voter -> voter.getValue() != 0)
-            .filter(voter -> voter.getValue().equals(before.get(voter.getKey())))
+            .filter(voter -> voter.getValue() == before.getVotersOrDefault(voter.getKey(), 0))
             .count();
-    return 2 * unbroken > before.size();
+    boolean changesVouchedFor = format >= 5 && call.getMembersTerm() <= before.getCalledInTerm();
+    return 2 * unbroken > before.getVotersCount()
+        || (changesVouchedFor && 2 * unbroken > call.getVotersCount());
   }
 
   /**

@@ -239,6 +239,11 @@ final class Leader implements Applier.Audience {
     }
 
     @Override
+    public long membersTerm() {
+      return log.membership().getTerm();
+    }
+
+    @Override
     public long majorityMs() {
       return quorum.majorityMs();
     }

@@ -46,6 +46,7 @@ final class RollCaller {
     RollCall.Builder call = commands.getRollCallBuilder().putAllVoters(ids);
     if (first) {
       call.setSeed(loop.random().nextLong());
+      call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
     }
     leadership.propose(Entry.encode(commands.build(), List.of()), answer -> answered(ids, answer));
   }
