@@ -11,4 +11,4 @@ was rejected: one that has gone back does not know which those are, and spread s
 **Tests.** `test_hundreds_of_partitions_serve_soon_after_a_reboot` in `faults/`, and `LostNoticesTest`.
 
 **Cost.** The number of greetings is unchanged, so with hundreds of partitions they keep the servers busy for minutes. Until two have met, a loss between them is not repaired,
-and a new spread sweep may skip epochs.
+and a new spread sweep may skip epochs. [That is open](slow-greetings.md).
