@@ -14,7 +14,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.CompleteRequest;
+import squall.api.FollowReply;
 import squall.api.FollowRequest;
 import squall.api.Job;
 import squall.api.JobState;
@@ -107,6 +110,31 @@ final class LargeInputTest {
     } while (!request.getPageToken().isEmpty());
 
     assertThat(listed).containsExactlyInAnyOrderElementsOf(submitted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 25})
+  void pagesOfTheLargestJobsFitAStockClient(int uses) {
+    SubmitSweepRequest.Builder sweep = Desk.product(7, 1);
+    sweep.addProductBuilder().setName("a").addValues("v".repeat(60_000));
+    sweep.getJobBuilder().addAllCommand(Collections.nCopies(uses, "{a}"));
+    String id = desk.submit(sweep);
+    desk.act(Verb.VERB_CANCEL, Desk.id(id));
+
+    for (var selector : List.of(Desk.id(id), Desk.queue("default"))) {
+      assertThat(desk.pages(selector, 100))
+          .allMatch(page -> page.getSerializedSize() < Limits.PAGE_BYTES);
+      assertThat(desk.list(selector, 100)).map(Job::getIndex).containsExactly(1, 2, 3, 4, 5, 6, 7);
+    }
+    FollowRequest.Builder follow = FollowRequest.newBuilder().setSelector(Desk.id(id));
+    List<Integer> followed = new ArrayList<>();
+    for (int call = 0; call < 7; call++) {
+      FollowReply page = desk.call(JobsService::follow, follow.build());
+      assertThat(page.getSerializedSize()).isLessThan(Limits.PAGE_BYTES);
+      page.getJobsList().forEach(job -> followed.add(job.getIndex()));
+      follow.setCursor(page.getCursor());
+    }
+    assertThat(followed).containsExactly(1, 2, 3, 4, 5, 6, 7);
   }
 
   @Test

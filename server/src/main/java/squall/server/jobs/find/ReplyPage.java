@@ -7,8 +7,11 @@ import squall.api.Limits;
 
 /** The jobs of one reply, up to a number and about a size. */
 public final class ReplyPage<T extends MessageLite> {
-  /** A large job may come on top of this. */
+  /** A page with this much is full. Its last jobs may add a quarter. */
   public static final int BYTES = Limits.PAGE_BYTES - (1 << 20);
+
+  /** A partition gives one job more than it is asked for, and that may take most of a page. */
+  private static final int MOST_ASKED_BYTES = 1 << 20;
 
   /** What a job takes in a reply beyond its own bytes. */
   static final int FRAMING_BYTES = 4;
@@ -55,6 +58,11 @@ public final class ReplyPage<T extends MessageLite> {
 
   public int roomBytes() {
     return (int) Math.max(1, maxBytes - bytes);
+  }
+
+  /** What to ask of each of so many partitions, so that an empty page can take any one's answer. */
+  public int bytesToAsk(int partitions) {
+    return Math.min(MOST_ASKED_BYTES, Math.ceilDiv(roomBytes(), partitions));
   }
 
   public long bytes() {

@@ -193,7 +193,7 @@ final class FollowCall {
             .setScope(target.scope())
             .setBrief(brief)
             .setLimit(Math.ceilDiv(page.room(), asks))
-            .setLimitBytes(Math.ceilDiv(page.roomBytes(), asks))
+            .setLimitBytes(page.bytesToAsk(asks))
             .setPosition(ask.place.position)
             .setEndedAfter(ask.place.endedAfter)
             .setBranchTag(ask.place.branchTag);

@@ -109,7 +109,7 @@ final class IndexWalk {
     long next = complete;
     fromSweep = stop.map(JobRef::getBatch).orElse(0L);
     for (EncodedJob job : jobs) {
-      if (page.isFull()) {
+      if (!page.canTake(List.of(job))) {
         next = job.getIndex();
         fromSweep = job.getBatch();
         break;

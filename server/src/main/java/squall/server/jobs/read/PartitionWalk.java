@@ -2,6 +2,7 @@ package squall.server.jobs.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import squall.core.proto.EncodedJob;
 import squall.core.proto.JobRef;
@@ -47,17 +48,25 @@ final class PartitionWalk {
       return completedFuture("");
     }
     if (page.isFull() || queriesLeft-- == 0) {
-      return completedFuture(Cursor.JOBS.encode(place, from.getBatch(), from.getIndex()));
+      return stop();
     }
     ScanQuery.Builder rest =
-        query.toBuilder().setFrom(from).setLimit(page.room()).setLimitBytes(page.roomBytes());
+        query.toBuilder().setFrom(from).setLimit(page.room()).setLimitBytes(page.bytesToAsk(1));
     return finder
         .ask(target, target.partitions().get(place), Query.newBuilder().setList(rest).build())
         .thenCompose(this::take);
   }
 
+  private CompletableFuture<String> stop() {
+    return completedFuture(Cursor.JOBS.encode(place, from.getBatch(), from.getIndex()));
+  }
+
   private CompletableFuture<String> take(QueryReply reply) {
-    Encoded.jobsOf(reply).forEach(page::add);
+    List<EncodedJob> jobs = Encoded.jobsOf(reply);
+    if (!page.canTake(jobs)) {
+      return stop();
+    }
+    jobs.forEach(page::add);
     from = reply.getNext();
     place += reply.hasNext() ? 0 : 1;
     return fill();
