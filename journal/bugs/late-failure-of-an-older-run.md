@@ -8,6 +8,7 @@ Found by a tester, a model, who reran one test twice at once. The second rerun p
 and no clock does. Exports have it as the result's `failedAfter`. A rule that no waived run stands for an unwaived failure was rejected: it would have failed the gate of anybody who waives just the last rerun.
 
 **Tests.** `GateTest.aFailureCountsIfItComesAfterTheResultOfALaterRerun` and `OneJobTest`. `aRunThatHasNotEndedIsWaitedForThoughALaterOnePassed` had asserted the old rule.
+At first exports lacked the new field, and passed what the cluster failed. A tester, a model, found that; `JsonLayoutTest` shows it.
 
 **Cost.** The entry format 5; failures from before it keep their old order. A job that hangs, is rerun with success and then times out now fails the gate: cancel it, or rerun it again.
 An entry with a failure in a family reads that family's sweeps. A pass that comes late still does not clear the failure of a newer rerun.
