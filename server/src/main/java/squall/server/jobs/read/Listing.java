@@ -91,8 +91,9 @@ public record Listing(Finder finder) {
               replies.stream()
                   .flatMap(reply -> reply.getJobsList().stream())
                   .sorted(comparingLong(job -> job.getAttemptsList().getLast().getStartedMs()))
-                  .takeWhile(_ -> !page.isFull())
-                  .forEach(job -> page.add(Encoded.of(query.getBrief() ? brief(job) : job)));
+                  .map(job -> Encoded.of(query.getBrief() ? brief(job) : job))
+                  .takeWhile(job -> page.canTake(List.of(job)))
+                  .forEach(page::add);
               return "";
             });
   }
