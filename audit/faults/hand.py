@@ -125,7 +125,7 @@ class Hand:
             self.note("back", servers=[server])
 
     def expect_answers(self, what: str) -> None:
-        counted = self.api.settle("/v1/query/count", {}, within_s=60)
+        counted = self.api.persist("/v1/query/count", {}, within_s=60)
         self.expect(what, counted.ok, str(counted))
 
     def expect_whole(self, what: str, quality: str = "healthy") -> bool:
