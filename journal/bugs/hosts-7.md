@@ -14,5 +14,6 @@ The count now starts afresh with the ticks. `PausedServerTest.anIdleSpell…` sh
 
 It costs the entry format 4.
 
-Open: a step forward and an outage or election within the same attempt still make it look longer; only the worker could tell those apart.
-`RunTimeTest` shows it, marked as a known issue.
+A step forward and an election within one attempt still made it look longer. The servers cannot tell that from an outage, as no clock of theirs runs through both.
+So a worker's result now has `ranMs`, by its monotonic clock. If the servers' figure is over 2 s more than both that and the lease clock's, the larger of those two is taken.
+It costs a few bytes in each report. An attempt that ends with no result, or at a worker that does not send it, has only the servers' figure.

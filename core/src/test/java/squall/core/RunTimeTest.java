@@ -1,10 +1,8 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,23 +56,29 @@ class RunTimeTest {
     assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(600_000L, 601_000L);
   }
 
-  /** See journal/bugs/hosts-7.md. */
-  @Test
-  @Tag("known-issue")
-  void aStepOfTheWallClockIsNotRunTimeThoughTheLeaderChangedToo() {
+  @ParameterizedTest
+  @CsvSource({
+    "0, 9000, 9000",
+    "1, 9000, 9000",
+    "0, 1, 7000",
+    "0, 3600000, 3600000",
+    "0, -1, 3600000"
+  })
+  void theWorkerTellsAStepOfTheWallClockFromAnOutage(int retries, long ranMs, long expectedMs) {
     Shard shard = new Shard();
-    JobId job = shard.submitOne(spec());
+    JobId job = shard.submitOne(spec().setRetries(retries));
     Lease lease = shard.lease();
     shard.advance(6_000);
+    shard.stepWallClock(3_600_000);
     shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
     shard.advance(1_000);
-    shard.stepWallClock(3_600_000);
-    shard.complete(lease, 0, "");
+    Verdict.Builder verdict =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setRanMs(ranMs);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
 
     Attempt attempt = shard.job(job).getAttempts(0);
-    long lengthMs = attempt.getEndedMs() - attempt.getStartedMs();
-    assertThatThrownBy(() -> assertThat(lengthMs).as("its run time").isLessThan(60_000))
-        .hasMessageContaining("its run time");
+    assertThat(attempt.getEndedMs() - attempt.getStartedMs())
+        .isBetween(expectedMs, expectedMs + 1_000);
   }
 
   private static Attempt attempt(int retries, int withheldMs) {

@@ -79,6 +79,9 @@ final class Claim {
   /** When its job's processes came to that end, if it has any. */
   long decidedAtMs = Long.MIN_VALUE;
 
+  /** When its lease arrived. */
+  long admittedAtMs;
+
   /** When its slots were freed, if its job ran. */
   long endedAtMs = Long.MAX_VALUE;
 

@@ -134,6 +134,7 @@ final class Claims {
    */
   void admit(Lease lease, boolean mayHaveExpired) {
     Claim claim = new Claim(lease);
+    claim.admittedAtMs = scheduler.nowMs();
     claim.charge = judge.doubts.chargeFor(lease);
     boolean doubtful = mayHaveExpired || losses.needsRenewal(lease);
     boolean fits = room.spare().covers(claim);
@@ -354,7 +355,7 @@ final class Claims {
       if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
         claim.checkpoint = null;
       }
-      claim.last = withDelay(last, scheduler.nowMs() - claim.endedAtMs);
+      claim.last = withTimes(last, claim);
       neverStart(claim);
       outbox.post(claim);
     }
@@ -367,13 +368,18 @@ final class Claims {
     claim.withheldSave = null;
   }
 
-  private static Report withDelay(Report last, long withheldMs) {
-    if (!last.hasComplete() || withheldMs <= 0) {
+  private Report withTimes(Report last, Claim claim) {
+    if (!last.hasComplete()) {
       return last;
     }
-    Report.Builder late = last.toBuilder();
-    late.getCompleteBuilder().setWithheldMs((int) withheldMs);
-    return late.build();
+    long nowMs = scheduler.nowMs();
+    long endedAtMs = Math.min(nowMs, claim.endedAtMs);
+    Report.Builder timed = last.toBuilder();
+    timed
+        .getCompleteBuilder()
+        .setWithheldMs((int) (nowMs - endedAtMs))
+        .setRanMs(endedAtMs - claim.admittedAtMs);
+    return timed.build();
   }
 
   private void close(Claim claim, Outcome reason) {

@@ -157,6 +157,7 @@ class VerdictsTest {
     cluster.submit(200);
     time.advance(2_000);
     assertThat(machine.reports()).map(it -> it.getComplete().getWithheldMs()).containsExactly(700);
+    assertThat(machine.reports()).map(it -> it.getComplete().getRanMs()).containsExactly(500L);
   }
 
   @Test

@@ -136,7 +136,7 @@ public final class Leases {
     } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
-      long endedMs = ledger.wallMsFor(job) - ledger.withheldMs(job, verdict);
+      long endedMs = job.startedWallMs() + ledger.tookMs(job, verdict);
       Attempt.Builder failure = attempt(job, verdict).setEndedMs(endedMs);
       if (now.format() >= 4) {
         int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();

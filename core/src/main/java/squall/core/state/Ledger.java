@@ -351,10 +351,10 @@ public final class Ledger {
     provisionalResults.drop(job);
     if (verdict != null) {
       record
-          .setVerdict(verdict)
+          .setVerdict(verdict.getRanMs() == 0 ? verdict : verdict.toBuilder().clearRanMs().build())
           .setWorker(job.worker())
           .setStartedMs(job.startedWallMs())
-          .setTookMs(wallMsFor(job) - job.startedWallMs() - withheldMs(job, verdict));
+          .setTookMs(tookMs(job, verdict));
     }
     if (keepCheckpoint && job.checkpointSequence() != 0) {
       checkpoints.keep(job);
@@ -372,8 +372,16 @@ public final class Ledger {
     return job.startedWallMs() + now.elapsedSince(job.startedWallMs(), job.startedClockMs());
   }
 
+  /** After an election the wall clock may have been stepped, which only the worker can tell. */
+  public long tookMs(Started job, Verdict verdict) {
+    long withheldMs = withheldMs(job, verdict);
+    long byServers = wallMsFor(job) - job.startedWallMs() - withheldMs;
+    long sureMs = Math.max(verdict.getRanMs(), now.clockMs - job.startedClockMs() - withheldMs);
+    return verdict.getRanMs() > 0 && byServers - Now.CLOCKS_AGREE_MS > sureMs ? sureMs : byServers;
+  }
+
   /** The time between an attempt's end and its report, which is at most the whole attempt. */
-  public long withheldMs(Started job, Verdict verdict) {
+  private long withheldMs(Started job, Verdict verdict) {
     return Math.clamp(
         wallMsFor(job) - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
   }

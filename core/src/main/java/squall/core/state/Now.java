@@ -11,7 +11,7 @@ public final class Now {
   public static final int TICK_MS = 200;
 
   /** The wall clock is believed while it is this close to the lease clock. */
-  private static final int CLOCKS_AGREE_MS = 2_000;
+  static final int CLOCKS_AGREE_MS = 2_000;
 
   public final int partition;
   public final int partitions;

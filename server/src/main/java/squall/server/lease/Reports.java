@@ -92,6 +92,7 @@ final class Reports {
             .setFinallyFailed(request.getFinallyFailed())
             .setOutcome(outcomeOf(request))
             .setWithheldMs(request.getWithheldMs())
+            .setRanMs(request.getRanMs())
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
     if (request.hasData()) {
