@@ -6,8 +6,12 @@ import static squall.core.filter.Scopes.STATE;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
@@ -37,18 +41,28 @@ public final class Conditions {
    */
   public RoaringBitmap pick(JobSet set, RoaringBitmap among, RoaringBitmap flaky) {
     RoaringBitmap picked = narrow(among);
-    for (boolean ofColumns : new boolean[] {false, true}) {
-      for (Clause clause : clauses) {
-        String column = column(set, clause.key);
-        if ((column != null) == ofColumns && !picked.isEmpty()) {
-          RoaringBitmap equal =
-              column == null
-                  ? equal(set, picked, flaky, clause)
-                  : clause.negated
-                      ? set.withValue(column, clause.value, picked)
-                      : set.perhapsWithValue(column, clause.value, picked);
-          picked = clause.negated ? RoaringBitmap.andNot(picked, equal) : equal;
-        }
+    List<Map.Entry<String, String>> wanted = new ArrayList<>();
+    Map<String, Set<String>> spared = new LinkedHashMap<>();
+    for (Clause clause : clauses) {
+      String column = column(set, clause.key);
+      if (column != null && clause.negated) {
+        spared.computeIfAbsent(column, _ -> new HashSet<>()).add(clause.value);
+      } else if (column != null) {
+        wanted.add(Map.entry(column, clause.value));
+      } else if (!picked.isEmpty()) {
+        RoaringBitmap equal = equal(set, picked, flaky, clause);
+        picked = clause.negated ? RoaringBitmap.andNot(picked, equal) : equal;
+      }
+    }
+    for (var column : wanted) {
+      if (!picked.isEmpty()) {
+        picked = set.perhapsWithValue(column.getKey(), column.getValue(), picked);
+      }
+    }
+    for (var column : spared.entrySet()) {
+      if (!picked.isEmpty()) {
+        RoaringBitmap equal = set.withAnyValue(column.getKey(), column.getValue(), picked);
+        picked = RoaringBitmap.andNot(picked, equal);
       }
     }
     return picked;

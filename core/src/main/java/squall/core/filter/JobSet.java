@@ -1,6 +1,7 @@
 package squall.core.filter;
 
 import java.util.Map;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
 
@@ -20,9 +21,14 @@ public interface JobSet {
 
   RoaringBitmap withValue(String column, String value, RoaringBitmap among);
 
+  /** Those that have any of these values. */
+  default RoaringBitmap withAnyValue(String column, Set<String> values, RoaringBitmap among) {
+    return RoaringBitmap.or(values.stream().map(one -> withValue(column, one, among)).iterator());
+  }
+
   /**
-   * The same, and the jobs that were cancelled since their rows are lost. They may have had any
-   * value, and a gate on some value must not pass without them.
+   * As {@link #withValue}, and the jobs that were cancelled since their rows are lost. They may
+   * have had any value, and a gate on some value must not pass without them.
    */
   RoaringBitmap perhapsWithValue(String column, String value, RoaringBitmap among);
 

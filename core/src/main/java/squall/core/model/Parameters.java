@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -34,34 +35,35 @@ public final class Parameters {
   }
 
   /**
-   * Those of some jobs that have a value in a column. It builds no map of values, and asks {@code
-   * rows}, with the column's place, only if the column is staged.
+   * Those of some jobs that have one of some values in a column. It builds no map of values, and
+   * asks {@code rows}, with the column's place, only if the column is staged.
    */
   public static RoaringBitmap having(
       SweepDefinition sweep,
       String column,
-      String value,
+      Set<String> values,
       RoaringBitmap among,
       BiFunction<Integer, RoaringBitmap, RoaringBitmap> rows) {
     String override = Columns.lookUp(sweep.getOverridesMap(), column);
     if (override != null) {
-      return override.equals(value) ? among : new RoaringBitmap();
+      return values.contains(override) ? among : new RoaringBitmap();
     }
     int stride = 1;
     for (Axis axis : sweep.getProductList().reversed()) {
       if (axis.getName().equalsIgnoreCase(column)) {
-        return onAxis(axis, stride, value, among);
+        return onAxis(axis, stride, values, among);
       }
       stride *= axis.getValuesCount();
     }
     return rows.apply(Iterables.indexOf(sweep.getColumnsList(), column::equalsIgnoreCase), among);
   }
 
-  private static RoaringBitmap onAxis(Axis axis, int stride, String value, RoaringBitmap among) {
+  private static RoaringBitmap onAxis(
+      Axis axis, int stride, Set<String> values, RoaringBitmap among) {
     RoaringBitmap found = new RoaringBitmap();
     for (IntIterator indexes = among.getIntIterator(); indexes.hasNext(); ) {
       int index = indexes.next();
-      if (axis.getValues((index - 1) / stride % axis.getValuesCount()).equals(value)) {
+      if (values.contains(axis.getValues((index - 1) / stride % axis.getValuesCount()))) {
         found.add(index);
       }
     }

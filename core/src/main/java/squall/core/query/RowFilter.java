@@ -6,7 +6,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,21 +18,22 @@ import squall.core.model.Footprints;
 import squall.core.model.JobId;
 
 /**
- * Finds the rows of a sweep that have a value in a column. It reads each page once, and compares
- * the stored bytes without decoding them.
+ * Finds the rows of a sweep that have one of some values in a column. It reads each page once, and
+ * compares the stored bytes without decoding them.
  */
 final class RowFilter {
   private static final int VALUE_TAG =
       Row.VALUES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int VALUE_OVERHEAD = 80;
 
   private final int column;
-  private final byte[] value;
+  private final Set<ByteBuffer> values = new TreeSet<>();
   private final RoaringBitmap pagesRead = new RoaringBitmap();
   private final RoaringBitmap matches = new RoaringBitmap();
 
-  RowFilter(int column, String value) {
+  RowFilter(int column, Set<String> values) {
     this.column = column;
-    this.value = value.getBytes(UTF_8);
+    values.forEach(value -> this.values.add(ByteBuffer.wrap(value.getBytes(UTF_8))));
   }
 
   /** Those of some indexes whose rows match. A page that is not stored has no bytes. */
@@ -65,7 +68,8 @@ final class RowFilter {
   /** About the heap that it takes. */
   long bytes() {
     long sets = pagesRead.getLongSizeInBytes() + matches.getLongSizeInBytes();
-    return 2L * (Footprints.INDEX_SET + sets + value.length);
+    long texts = values.stream().mapToLong(value -> VALUE_OVERHEAD + value.capacity()).sum();
+    return 2L * (Footprints.INDEX_SET + sets + texts);
   }
 
   private void read(int number, byte[] page) {
@@ -92,8 +96,7 @@ final class RowFilter {
     for (int place = 0; in.readTag() == VALUE_TAG; place++) {
       int length = in.readRawVarint32();
       if (place == column) {
-        int start = in.getTotalBytesRead();
-        return Arrays.equals(page, start, start + length, value, 0, value.length);
+        return values.contains(ByteBuffer.wrap(page, in.getTotalBytesRead(), length));
       }
       in.skipRawBytes(length);
     }

@@ -1,6 +1,7 @@
 package squall.core.query;
 
 import java.util.LinkedHashMap;
+import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Footprints;
 import squall.core.proto.Filter;
@@ -17,7 +18,7 @@ public final class RowFilters {
   private final LinkedHashMap<Key, RowFilter> filters = new LinkedHashMap<>();
   private long bytes;
 
-  private record Key(long sweep, int column, String value) {}
+  private record Key(long sweep, int column, Set<String> values) {}
 
   public RowFilters(PartitionView state) {
     long maxBytes = Footprints.cacheBytes(state.now().partitions);
@@ -26,15 +27,15 @@ public final class RowFilters {
   }
 
   /**
-   * Those of some of a sweep's jobs whose rows have a value in a column, and those of {@code
-   * orIfLost} that have no row.
+   * Those of some of a sweep's jobs whose rows have one of some values in a column, and those of
+   * {@code orIfLost} that have no row.
    */
   RoaringBitmap pick(
-      Batch sweep, int column, String value, RoaringBitmap among, RoaringBitmap orIfLost) {
-    Key key = new Key(sweep.id, column, value);
+      Batch sweep, int column, Set<String> values, RoaringBitmap among, RoaringBitmap orIfLost) {
+    Key key = new Key(sweep.id, column, Set.copyOf(values));
     RowFilter kept = filters.remove(key);
     bytes -= kept == null ? 0 : kept.bytes();
-    RowFilter filter = kept == null ? new RowFilter(column, value) : kept;
+    RowFilter filter = kept == null ? new RowFilter(column, values) : kept;
     RoaringBitmap picked = filter.pick(among, page -> state.rowPage(sweep, page));
     picked.or(filter.withoutRows(orIfLost));
     filters.put(key, filter);

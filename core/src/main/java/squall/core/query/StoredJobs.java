@@ -1,6 +1,7 @@
 package squall.core.query;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
@@ -48,12 +49,17 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
 
   @Override
   public RoaringBitmap withValue(String column, String value, RoaringBitmap among) {
+    return withAnyValue(column, Set.of(value), among);
+  }
+
+  @Override
+  public RoaringBitmap withAnyValue(String column, Set<String> values, RoaringBitmap among) {
     return Parameters.having(
         batch.header().getSweep(),
         column,
-        value,
+        values,
         among,
-        (place, some) -> rows.pick(batch, place, value, some, new RoaringBitmap()));
+        (place, some) -> rows.pick(batch, place, values, some, new RoaringBitmap()));
   }
 
   @Override
@@ -61,9 +67,9 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
     return Parameters.having(
         batch.header().getSweep(),
         column,
-        value,
+        Set.of(value),
         among,
-        (place, some) -> rows.pick(batch, place, value, some, batch.cancelledAmong(some)));
+        (place, some) -> rows.pick(batch, place, Set.of(value), some, batch.cancelledAmong(some)));
   }
 
   @Override

@@ -21,10 +21,12 @@ import squall.api.Job;
 import squall.api.Lease;
 import squall.api.LeaseReply;
 import squall.api.LeaseRequest;
+import squall.api.Limits;
 import squall.api.ListJobsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.Row;
 import squall.api.RowSet;
+import squall.api.Selector;
 import squall.api.StageRowsRequest;
 import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
@@ -57,13 +59,7 @@ class ReadCostTest {
 
   @Test
   void countingByAColumnAgainReadsNoRowsAgain() {
-    RowSet rows = RowSet.newBuilder().addColumns("fw").setCount(32_000).setDigest("d").build();
-    StageRowsRequest.Builder stage = StageRowsRequest.newBuilder().setKey("k").setRowSet(rows);
-    IntStream.range(0, 32_000)
-        .forEach(i -> stage.addRows(Row.newBuilder().addValues("" + i % 100)));
-    desk.call(JobsService::stageRows, stage.build());
-    String id =
-        desk.submit(SubmitSweepRequest.newBuilder().setKey("k").setJob(job("x")).setRows(rows));
+    String id = hundredFirmwares();
     assertThat(desk.count(id(id).putWhere("fw", "7"))).isEqualTo(320);
     desk.act(VERB_CANCEL, id(id).setIndexes("1-1000"));
     long before = storeReads();
@@ -71,6 +67,21 @@ class ReadCostTest {
     assertThat(desk.count(id(id).putWhere("fw", "7").putWhere("state", "queued"))).isEqualTo(310);
     assertThat(storeReads() - before).isLessThan(20);
     assertThat(desk.count(id(id).putWhere("fw", "70"))).isEqualTo(320);
+  }
+
+  @Test
+  void sparingManyValuesOfAColumnReadsItsRowsOnce() {
+    String id = hundredFirmwares();
+    Selector.Builder most = id(id);
+    IntStream.range(0, 50).forEach(i -> most.addWhereNotBuilder().setKey("fw").setValue("" + i));
+    long before = storeReads();
+
+    desk.act(VERB_CANCEL, most);
+
+    assertThat(storeReads() - before).isLessThan(5 * 32_000 / Limits.ROWS_IN_PAGE);
+    assertThat(desk.count(id(id).putWhere("state", "cancelled"))).isEqualTo(16_000);
+    assertThat(desk.count(id(id).putWhere("fw", "49").putWhere("state", "queued"))).isEqualTo(320);
+    assertThat(desk.count(most.putWhere("state", "queued"))).isZero();
   }
 
   @Test
@@ -138,6 +149,15 @@ class ReadCostTest {
     return desk.call(JobsService::listSweeps, request.build()).getSweepsList().stream()
         .map(Sweep::getId)
         .toList();
+  }
+
+  private String hundredFirmwares() {
+    RowSet rows = RowSet.newBuilder().addColumns("fw").setCount(32_000).setDigest("d").build();
+    StageRowsRequest.Builder stage = StageRowsRequest.newBuilder().setKey("k").setRowSet(rows);
+    IntStream.range(0, 32_000)
+        .forEach(i -> stage.addRows(Row.newBuilder().addValues("" + i % 100)));
+    desk.call(JobsService::stageRows, stage.build());
+    return desk.submit(SubmitSweepRequest.newBuilder().setKey("k").setJob(job("x")).setRows(rows));
   }
 
   private long storeReads() {
