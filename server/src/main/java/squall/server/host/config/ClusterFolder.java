@@ -125,7 +125,13 @@ public record ClusterFolder(Path root) {
   /** Writes the folder of a server that will join with an empty disk. */
   public void issue(ClusterConfig config, Server server) throws IOException {
     checkFree(server.name());
-    writeServer(config, server);
+    PrivateFiles.createFolder(root.resolve(server.name()));
+    try {
+      writeServer(config, server);
+    } catch (IOException e) {
+      withdraw(server);
+      throw e;
+    }
   }
 
   /** Takes back what {@link #issue} wrote. */

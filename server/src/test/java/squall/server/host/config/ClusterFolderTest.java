@@ -59,6 +59,23 @@ class ClusterFolderTest {
   }
 
   @Test
+  void aServersFolderThatCouldNotBeWrittenDoesNotBlockTheRepeat(@TempDir Path root)
+      throws IOException {
+    found(root, null);
+    ClusterFolder folder = new ClusterFolder(root);
+    var added = Addresses.server("b=10.0.1.6:7400", null, true);
+    Path list = root.resolve("servers.pem");
+    Files.delete(list);
+    Files.createDirectory(list);
+    assertThatThrownBy(() -> folder.issue(folder.config(), added)).isInstanceOf(IOException.class);
+
+    Files.delete(list);
+    folder.issue(folder.config(), added);
+
+    assertThat(folder.serverConfig("b")).exists();
+  }
+
+  @Test
   void toolsCanTrustEveryServerWithoutTheAuthority(@TempDir Path root) throws IOException {
     found(root, null);
     ClusterFolder folder = new ClusterFolder(root);
