@@ -40,6 +40,7 @@ public final class RealPlatform implements Platform, AutoCloseable {
   private final Loop restarter;
 
   private volatile @Nullable RocksStore store;
+  private volatile long reserveBytes;
   private volatile boolean closed;
 
   /** Creates and locks the folder, and binds the peer port. */
@@ -125,7 +126,8 @@ public final class RealPlatform implements Platform, AutoCloseable {
 
   @Override
   public KeyValueStore openStore() {
-    RocksStore opened = RocksStore.open(folder.path().resolve(STORE), folder::explain);
+    RocksStore opened =
+        RocksStore.open(folder.path().resolve(STORE), folder::explain, () -> reserveBytes);
     store = opened;
     return opened;
   }
@@ -175,6 +177,11 @@ public final class RealPlatform implements Platform, AutoCloseable {
       LOG.error("{}. Starting again.", reason, cause);
       CompletableFuture.runAsync(this::exec, restarter).join();
     }
+  }
+
+  /** With less free space than this, the store works harder to give space back. */
+  public void setDiskReserve(long bytes) {
+    reserveBytes = bytes;
   }
 
   public List<ThreadLoop> loops() {

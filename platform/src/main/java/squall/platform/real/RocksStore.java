@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -58,21 +59,26 @@ public final class RocksStore implements KeyValueStore {
   private boolean closed;
 
   private RocksStore(
-      Path folder, UnaryOperator<String> explain, Options options, RocksDB db, FlushMark mark) {
+      Path folder,
+      UnaryOperator<String> explain,
+      Options options,
+      RocksDB db,
+      FlushMark mark,
+      LongSupplier reserveBytes) {
     this.explain = explain;
     this.options = options;
     this.db = db;
     this.mark = mark;
-    this.reclaimer = new SpaceReclaimer(db, folder, views::isEmpty);
+    this.reclaimer = new SpaceReclaimer(db, folder, views::isEmpty, reserveBytes);
   }
 
   /** Opens the store in a folder, or makes one if the folder does not exist. */
   public static RocksStore open(Path folder) {
-    return open(folder, UnaryOperator.identity());
+    return open(folder, UnaryOperator.identity(), () -> 0);
   }
 
   /** {@code explain} rewords each failure's message. */
-  static RocksStore open(Path folder, UnaryOperator<String> explain) {
+  static RocksStore open(Path folder, UnaryOperator<String> explain, LongSupplier reserveBytes) {
     Options options = RocksSettings.options();
     try {
       if (FileDisk.examine(folder).isEmpty()) {
@@ -84,7 +90,7 @@ public final class RocksStore implements KeyValueStore {
       mark.check(options);
       RocksDB db = RocksDB.open(options, folder.toString());
       mark.advance(db);
-      return new RocksStore(folder, explain, options, db, mark);
+      return new RocksStore(folder, explain, options, db, mark, reserveBytes);
     } catch (RocksDBException | IOException e) {
       options.close();
       throw failure("open " + folder, e, explain);

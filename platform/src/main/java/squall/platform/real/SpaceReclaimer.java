@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -30,7 +31,7 @@ import squall.platform.KeyValueStore.DeleteRange;
  *
  * <p>RocksDB's own collection of blob garbage copies the oldest quarter of the values at every
  * compaction, whether or not any has died. Ours are mostly written once, so it is switched on only
- * while a good share of them is dead.
+ * while a good share of them is dead, or a smaller one if the disk is below its reserve.
  */
 final class SpaceReclaimer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
@@ -38,22 +39,28 @@ final class SpaceReclaimer implements AutoCloseable {
   private static final long SMALL_BYTES = 1 << 20;
   private static final long LARGE_BYTES = 16 << 20;
   private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
+  private static final long BLOB_FILE_BYTES = 64 << 20;
 
   private final RocksDB db;
   private final Path folder;
   private final BooleanSupplier noSnapshots;
+  private final LongSupplier reserveBytes;
   private final BlockingQueue<DeleteRange> deleted = new ArrayBlockingQueue<>(16_384);
 
   /** About what has been deleted since all keys were last compacted. */
   private final AtomicLong deletedBytes = new AtomicLong();
 
+  /** The disk has been below its reserve since there was last too little to collect. */
+  private boolean pressed;
+
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread;
 
-  SpaceReclaimer(RocksDB db, Path folder, BooleanSupplier noSnapshots) {
+  SpaceReclaimer(RocksDB db, Path folder, BooleanSupplier noSnapshots, LongSupplier reserveBytes) {
     this.db = db;
     this.folder = folder;
     this.noSnapshots = noSnapshots;
+    this.reserveBytes = reserveBytes;
     this.thread = Thread.ofPlatform().name("store-reclaimer").daemon().start(this::run);
   }
 
@@ -128,12 +135,16 @@ final class SpaceReclaimer implements AutoCloseable {
     long values = db.getLongProperty("rocksdb.live-blob-file-size");
     long dead = db.getLongProperty("rocksdb.live-blob-file-garbage-size");
     long tree = db.getLongProperty("rocksdb.live-sst-files-size");
-    if (dead < LARGE_BYTES || dead < values / 3 || dead < tree) {
+    long free = folder.toFile().getUsableSpace();
+    // Copying much for a small gain must not take the last room that running jobs have.
+    pressed = (pressed || free < reserveBytes.getAsLong()) && free >= 2 * BLOB_FILE_BYTES + tree;
+    if (dead < LARGE_BYTES || dead < values / (pressed ? 32 : 3) || dead < tree) {
+      pressed = false;
       return;
     }
     // The copies need room until the old files go.
-    double share = Math.min(MAX_SHARE_IN_ONE_PASS, folder.toFile().getUsableSpace() / 2.0 / values);
-    long oneFile = Math.min(values, 64 << 20);
+    double share = Math.min(MAX_SHARE_IN_ONE_PASS, free / 2.0 / values);
+    long oneFile = Math.min(values, BLOB_FILE_BYTES);
     collectOldest(Math.min(1, Math.max(share, 1.5 * oneFile / values)));
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowingConsumer;
@@ -89,6 +90,23 @@ class RocksStoreTest {
 
       Loopback.await(() -> store.diskBytes() < 1_100L * VALUE_BYTES);
       assertThat(store.get(key(3_500))).isEqualTo(value(3_500));
+    }
+  }
+
+  @Test
+  void aSmallShareOfDeadValuesGivesItsSpaceBackOnlyBelowTheReserve() {
+    filled(12_000).close();
+    AtomicLong reserve = new AtomicLong();
+    try (RocksStore store = RocksStore.open(folder, message -> message, reserve::get)) {
+      store.write(List.of(new DeleteRange(key(4_000), key(6_000))));
+      store.reclaimSpace();
+      assertThat(store.diskBytes()).isGreaterThan(12_000L * VALUE_BYTES);
+
+      reserve.set(Long.MAX_VALUE);
+      store.reclaimSpace();
+
+      Loopback.await(() -> store.diskBytes() < 10_500L * VALUE_BYTES);
+      assertThat(store.get(key(6_000))).isEqualTo(value(6_000));
     }
   }
 

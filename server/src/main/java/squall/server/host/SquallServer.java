@@ -69,6 +69,7 @@ public final class SquallServer {
             Front.machines(
                 config.cluster().partitions(), frontConfig.leaseMs(), () -> diskLow, divergences));
     node.setDiskReserve(config.diskReserveBytes());
+    platform.setDiskReserve(config.diskReserveBytes());
     front = Front.start(platform.newLoop("front"), node, frontConfig).join();
     loop = platform.newLoop("host");
     tokens = new Tokens(node, loop);
