@@ -13,6 +13,17 @@ In one run of the audit (seed 9101, on four shared cores), four restarts beside 
 900 s, before its record was judged. A later run of three such restarts, with the same seed on four cores, took at most 4.1 s, and all its checks held.
 
 Open on crowded cores. A tester, a model, saw 7 of 12 restarts take 10 to 15.5 s with TLS under the audit's load, on a machine with three times more work than cores. With no load they took 5.3 to 5.7 s.
-The cause of the rest was not traced. `StarvedServerTest` in `faults/` has it, as a known issue that shows only sometimes; in one run on four shared cores it saw 10.8 s.
+Another saw up to 37 s. `StarvedServerTest` in `faults/` has it, as a known issue that shows only sometimes; in one run on four shared cores it saw 10.8 s.
+
+We then timed three restarts from the servers' logs (seed 2713, with TLS; the servers and the load on three cores of an overloaded machine; one run).
+
+| Restart | Until it listens, s | From then until it has caught up, s | Serves after, s |
+|---|---|---|---|
+| One server, 7 s after the cluster first served | 8.6 | 5.1 | 14.9 |
+| Two at once | 6.8 | 4.9 | 11.8 |
+| Three at once | 6.6 | 5.9 | 12.8 |
+
+No entry is applied before a server listens, and the slowest restart had the least log. So a tighter bound on the replay would not keep the promise here, and we did not try one.
+Over half of the time goes to starting a JVM, which takes [about 2.5 s of CPU](../cold-start.md), on a fraction of a core. No fixed limit holds on every share of a core; a cheaper start would only move the point at which it breaks.
 
 Cost: more saves and small flushes under load. Capacity was not measured again.

@@ -5,4 +5,7 @@ Open. A server on a quarter of a core takes minutes to catch up under the audit'
 It first replayed up to two minutes of log, and then had to outrun the load. [outages-6](outages-6.md) bounds the replay. In one run since, on a machine
 that other work had overloaded, the audit's `quarter-core-start` still did not catch up within its 120 s. A tester, a model, saw the same once on half a core, with five replicas.
 
+No bound on the log can promise it. A server has caught up only once it applies entries as fast as they come, so for any share of a core there is a load that it never catches, even from a fresh snapshot.
+Whether the audit's load is such a one was not measured. [Four changes to the compilers](../cold-start.md#what-failed) were tried for the same start, and none was kept. Sending a snapshot to a server that is far behind was not tried.
+
 That fault is the only test: simulated tasks take no time, so the simulation cannot show it.
