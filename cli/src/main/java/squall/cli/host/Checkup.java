@@ -97,9 +97,18 @@ record Checkup(String check, Verdict verdict, String detail) {
     }
   }
 
-  static Checkup certificate(PeerSettings.Tls files) {
+  static Checkup certificate(PeerSettings.Tls files, Server self) {
     try {
-      Instant expiry = TlsFiles.load(files).expiry();
+      TlsFiles loaded = TlsFiles.load(files);
+      String host = Addresses.ofUrl(self).getHost();
+      if (loaded.namesOnlyOthersThan(host)) {
+        return new Checkup(
+            "certificate",
+            Verdict.PROBLEM,
+            "%s does not name %s, so clients that check the host refuse it. Get one that does."
+                .formatted(files.certificate(), host));
+      }
+      Instant expiry = loaded.expiry();
       boolean soon = expiry.isBefore(Instant.now().plus(EXPIRES_SOON));
       Verdict verdict = soon ? Verdict.WARNING : Verdict.OK;
       return new Checkup(

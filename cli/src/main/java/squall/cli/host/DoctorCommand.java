@@ -84,7 +84,10 @@ final class DoctorCommand implements Callable<Integer> {
                 .orElse(ServerConfig.DEFAULT_DISK_RESERVE_BYTES)));
     checkups.add(Checkup.syncTime(folder));
     checkups.add(Checkup.libraries(folder));
-    config.map(ServerConfig::tls).map(Checkup::certificate).ifPresent(checkups::add);
+    config
+        .flatMap(
+            it -> Optional.ofNullable(it.tls()).map(tls -> Checkup.certificate(tls, it.self())))
+        .ifPresent(checkups::add);
     config.ifPresent(
         it ->
             it.cluster().servers().stream()

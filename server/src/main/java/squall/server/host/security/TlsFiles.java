@@ -1,12 +1,14 @@
 package squall.server.host.security;
 
 import com.google.common.collect.Comparators;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import squall.platform.real.PeerSettings;
@@ -37,6 +39,24 @@ public record TlsFiles(List<X509Certificate> chain, PrivateKey key, Instant expi
           files.key() + " is not the EC or RSA key of " + files.certificate() + ".");
     }
     return loaded;
+  }
+
+  /** False for a certificate with no alternative names, which some clients match by subject. */
+  public boolean namesOnlyOthersThan(String host) throws IOException {
+    try {
+      Collection<List<?>> names = chain.getFirst().getSubjectAlternativeNames();
+      return names != null && names.stream().noneMatch(it -> covers("" + it.get(1), host));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("The certificate's names cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  private static boolean covers(String name, String host) {
+    if (InetAddresses.isInetAddress(host)) {
+      return InetAddresses.isInetAddress(name)
+          && InetAddresses.forString(name).equals(InetAddresses.forString(host));
+    }
+    return name.equalsIgnoreCase(host) || name.equalsIgnoreCase(host.replaceFirst("[^.]+", "*"));
   }
 
   /** A file of authorities may hold strangers, and old and new copies of ours. */
