@@ -15,3 +15,5 @@ Found by a tester, a model, who sent 5 MB with a bad token by curl.
 **A wrong path or method.** A body of over 10 KiB still got 413 and a reset at once, and curl reported the reset in 5 of 20 tries: Armeria enforces that limit below its own fallback.
 Such requests now have a route, `NoCall`, which answers at once and reads the body away, keeping none of it. One that declares no length gets 404 or 405.
 The dashboard, `/healthz` and `/metrics` keep the limit. See `BadCallersTest.norIsThatOfALargeRequestToAWrongPath`.
+
+The route for wrong paths at first took HEAD as well, so `curl -I` on a read got 405. A tester, a model, found that. It now leaves HEAD alone: `JsonApiTest.aReadAnswersHeadToo`.

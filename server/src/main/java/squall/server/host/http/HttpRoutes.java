@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.api.AnnotationsProto;
 import com.google.api.HttpRule;
+import com.google.common.collect.Sets;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
@@ -20,6 +21,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -91,11 +93,12 @@ final class HttpRoutes {
     builder.route().addRoute(route).maxRequestLength(0).requestTimeoutMillis(0).build(call);
   }
 
-  /** For all that no other route takes. It comes after the calls. */
+  /** For all that no other route takes, but for HEAD, which Armeria serves as GET. */
   void addRest(ServerBuilder builder) {
+    var methods = Sets.difference(HttpMethod.knownMethods(), Set.of(HttpMethod.HEAD));
     builder
         .route()
-        .addRoute(Route.ofCatchAll())
+        .addRoute(Route.builder().catchAll().methods(methods).build())
         .maxRequestLength(0)
         .build(new NoCall(List.copyOf(jsonPaths)));
   }

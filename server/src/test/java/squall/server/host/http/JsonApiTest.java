@@ -143,6 +143,12 @@ class JsonApiTest {
   }
 
   @Test
+  void aReadAnswersHeadToo() {
+    assertThat(server.send(server.request(USER, "/v1/jobs/j1").HEAD()).join().statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
   void aServicesRefusalKeepsItsStatusMessageAndHint() {
     assertReply(server.post(USER, "/v1/jobs", "{\"key\":\"conflict\"}"), 409, "Übel.");
 
