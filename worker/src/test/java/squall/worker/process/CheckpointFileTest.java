@@ -194,7 +194,9 @@ class CheckpointFileTest extends Bench {
   void theSignalToSaveReachesAProgramBehindAWrapperAndSparesTheRest() throws Exception {
     Files.writeString(
         dir.resolve("inner"),
-        SAVE + "trap 'save asked' USR1; sleep 60 & echo ready; wait; kill $!; wait $!; echo $?");
+        SAVE
+            + "sleep 60 & trap 'save asked; asked=1' USR1; echo ready;"
+            + " until [ -n \"$asked\" ]; do sleep 0.02; done; kill $!; wait $!; echo $?");
     Job job =
         start(
                 script("sh $DIR/inner; echo inner ended")
