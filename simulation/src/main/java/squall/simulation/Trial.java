@@ -136,7 +136,8 @@ final class Trial {
       stage.after(
           REFUSED_FOR_GOOD_MS,
           () -> {
-            if (pipelines.stream().anyMatch(Pipeline::isSubmitting)) {
+            if (pipelines.stream().anyMatch(Pipeline::isStarting)
+                && pipelines.stream().allMatch(it -> it.isDone() || it.isStarting())) {
               steerer.liftAllCaps();
             }
           });

@@ -175,7 +175,8 @@ public final class Campaign {
       stage.trace().count("spread sweeps whose results are withheld", 1);
       return Runner.SHUTDOWN_RACE_MS;
     }
-    return hasPools && stage.setup().front().thresholds().jobsInFlight() == 1 ? THREE_BEATS_MS : 0;
+    boolean oneAtATime = stage.setup().front().thresholds().jobsInFlight() == 1;
+    return oneAtATime && !job.getPool().isEmpty() ? THREE_BEATS_MS : 0;
   }
 
   private void allowFor(long firstToken) {

@@ -53,7 +53,6 @@ public final class Pipeline {
   private final int size;
   private final int firstPost;
   private final List<ActRequest> waivers = new ArrayList<>();
-  private boolean submitting;
   private boolean done;
 
   /** It starts at once, in a queue of this name. */
@@ -80,8 +79,9 @@ public final class Pipeline {
     return done;
   }
 
-  public boolean isSubmitting() {
-    return submitting;
+  /** Whether it has yet to submit the steps before which it runs no job. */
+  public boolean isStarting() {
+    return !sweeps.containsKey("report");
   }
 
   private void next() {
@@ -140,11 +140,9 @@ public final class Pipeline {
   }
 
   private void submit(String step, JobSpec.Builder job, String indexes) {
-    submitting = true;
     own.submit(
         own.sweep(job, indexes),
         id -> {
-          submitting = false;
           sweeps.put(step, id);
           next();
         });
