@@ -11,7 +11,6 @@ from audit.record import Json
 _SHOWN = 20
 _LEAST_SKIPPED = 1000
 _SETTLED_S = 10
-_DEFAULT_RETRY_ON_LIMIT = 10
 
 
 def _ended(history: History) -> Iterator[tuple[Job, Json]]:
@@ -91,7 +90,7 @@ def _as_reported(job: Job, attempt: Json) -> bool:
     code = attempt.get("exitCode", 0)
     match attempt.get("outcome", "").removeprefix("OUTCOME_"):
         case "SUCCEEDED" | "FAILED" as outcome:
-            agrees = job.succeeds_with(code) == (outcome == "SUCCEEDED")
+            agrees = job.succeeds_with(code, epoch_of(attempt)) == (outcome == "SUCCEEDED")
             return agrees and any(call.body["exitCode"] == code for call in completes)
         case "RELEASED":
             # A server takes back a lease whose caller hung up before it could be sent.
@@ -107,15 +106,10 @@ def retries(history: History) -> Iterator[str]:
     for job, view in _ended(history):
         if epoch_of(view) > _SHOWN and len(view.get("attempts", [])) == _SHOWN:
             continue
-        failures = _real_failures(job.spec, view.get("attempts", []))
+        failed = [one for one in view.get("attempts", []) if one.get("outcome") == "OUTCOME_FAILED"]
+        failures = job.real_failures([one["exitCode"] for one in failed])
         allowed = job.spec.get("retries", 0)
         if not (failures == allowed + 1 if job.state == "failed" else failures <= allowed):
             yield f"{job.id} is {job.state} after {failures} failures, with {allowed} retries"
         if bool(view.get("flaky")) != (job.state == "succeeded" and failures > 0):
             yield f"{job.id} is {job.state} after {failures} failures; flaky is {view.get('flaky')}"
-
-
-def _real_failures(spec: Json, shown: list[Json]) -> int:
-    codes = [one["exitCode"] for one in shown if one.get("outcome") == "OUTCOME_FAILED"]
-    excusable = sum(code in spec.get("retryOn", []) for code in codes)
-    return len(codes) - min(excusable, int(spec.get("retryOnLimit", _DEFAULT_RETRY_ON_LIMIT)))

@@ -52,9 +52,9 @@ def skips(history: History) -> Iterator[str]:
     for job in history.jobs.values():
         for call, view in job.endings[:1]:
             result = view.get("result", {})
-            if bool(result.get("skipped")) != (
-                result.get("exitCode") in job.spec.get("skipOn", [])
-            ):
+            code = result.get("exitCode", 0)
+            skipped = code != 0 and job.succeeds_with(code, epoch_of(result))
+            if bool(result.get("skipped")) != skipped:
                 yield f"{job.id} has {result}, but was submitted as {job.spec}: {call}"
     yield from _final_counts(history, "skipped")
 

@@ -9,6 +9,8 @@ from audit.api import FINAL, state_of
 from audit.check.requests import Action, Submission, passes, queue_of, specs_in
 from audit.record import Call, Json, Record
 
+_DEFAULT_RETRY_ON_LIMIT = 10
+
 
 @dataclass(frozen=True)
 class Renewal:
@@ -69,8 +71,23 @@ class Job:
             targets[f"{self.spec['afterEach']}:{self.spec['index']}"] = True
         return targets | dict.fromkeys(self.spec.get("afterAll", []), True)
 
-    def succeeds_with(self, code: int) -> bool:
-        return code == 0 or code in self.spec.get("skipOn", [])
+    def succeeds_with(self, code: int, epoch: int) -> bool:
+        return code == 0 or (code in self.spec.get("skipOn", []) and not self._failed_before(epoch))
+
+    def _failed_before(self, epoch: int) -> bool:
+        """A report's answer may have been lost, and a job shows only its last attempts."""
+        shown = [one for _, view in self.endings[-1:] for one in view.get("attempts", [])]
+        failed = [one for one in shown if one.get("outcome") == "OUTCOME_FAILED"]
+        failed += [call.body for call in self.completes if call.ok]
+        codes = {epoch_of(one): one.get("exitCode", 0) for one in failed if epoch_of(one) < epoch}
+        harmless = (0, *self.spec.get("skipOn", []))
+        return self.real_failures([code for code in codes.values() if code not in harmless]) > 0
+
+    def real_failures(self, codes: list[int]) -> int:
+        """How many of these failures `retryOn` does not excuse."""
+        excusable = sum(code in self.spec.get("retryOn", []) for code in codes)
+        limit = int(self.spec.get("retryOnLimit", _DEFAULT_RETRY_ON_LIMIT))
+        return len(codes) - min(excusable, limit)
 
     @property
     def needs_success(self) -> bool:

@@ -58,7 +58,7 @@ def authorship(history: History) -> Iterator[str]:
 def _is_its_holders(job: Job, seen: Call, view: Json) -> bool:
     result, epoch = view["result"], epoch_of(view)
     verdict = (result.get("exitCode", 0), result.get("output", ""))
-    if epoch_of(result) != epoch or job.succeeds_with(verdict[0]) != (
+    if epoch_of(result) != epoch or job.succeeds_with(verdict[0], epoch) != (
         state_of(view) == "succeeded"
     ):
         return False
@@ -66,6 +66,12 @@ def _is_its_holders(job: Job, seen: Call, view: Json) -> bool:
         return verdict[0] == job.real_exit_code(epoch) and mark_of(job.spec) in verdict[1]
     if job.on_real_workers:
         return verdict == (job.real_exit_code(epoch), f"{mark_of(job.spec)} {epoch}\n")
+    if state_of(view) == "failed" and verdict[0] in job.spec.get("skipOn", []):
+        # The server adds why the skip does not count.
+        own, note, _ = verdict[1].partition("\nsquall: this attempt skipped itself")
+        if not note:
+            return False
+        verdict = (verdict[0], own)
     reports = [call for call in job.completes if epoch_of(call.body) == epoch]
     return any(
         (call.body["exitCode"], call.body["output"]) == verdict and call.start < seen.end
@@ -89,7 +95,8 @@ def verdicts(history: History) -> Iterator[str]:
         retried = {epoch_of(c.body) for c in others if c.ok and c.body["exitCode"] not in excused}
         perhaps_retried = {epoch_of(call.body) for call in others if not call.refused}
         if len(retried) > retries or any(
-            call.ok and job.succeeds_with(call.body["exitCode"]) for call in others
+            call.ok and job.succeeds_with(call.body["exitCode"], epoch_of(call.body))
+            for call in others
         ):
             yield f"{job.id}: an accepted result was dropped: {[str(c) for c in others if c.ok]}"
         if state_of(job.endings[0][1]) == "failed" and len(perhaps_retried) < retries:

@@ -46,6 +46,18 @@ def skipping() -> Story:
     return Story().submit(job=spec(skipOn=[77])).grant(1).complete(1, code=77)
 
 
+def skips_after(code: int, state: str) -> Story:
+    """The first attempt exits with this code, the second skips itself, and the job is as given."""
+    story = Story().submit(job=spec(skipOn=[77], retryOn=[75], retries=int(code != 75)))
+    story.grant(1).complete(1, code=code).grant(2).complete(2, code=77)
+    shown, result = attempts(code, 77), SKIP | {"epoch": 2}
+    if state == "failed":
+        result["output"] = "done\nsquall: this attempt skipped itself, but an earlier one failed"
+    else:
+        shown[1]["outcome"], result["skipped"] = "OUTCOME_SUCCEEDED", True
+    return story.census(view(state, 2, attempts=shown, result=result))
+
+
 def each(first: str) -> Story:
     """The second job of a sweep is cancelled, and the first is as given."""
     request = {"key": "k2", "job": spec("post{index}", afterEach="s"), "indexes": "1-2"}
@@ -91,6 +103,8 @@ PLANTED: dict[str, dict[str, Story]] = {
     },
     "skips": {
         "one is not marked": skipping().read(SKIPPED | {"result": SKIP}),
+        "one erases a failure": skips_after(1, "succeeded"),
+        "one fails after an excuse": skips_after(75, "failed"),
         "one is miscounted": sweep().census().call("/v1/sweeps/s", None, skipped=1),
     },
     "waivers": {
@@ -150,6 +164,8 @@ LAWFUL: dict[str, Story] = {
         size(both_run(pooled(size(Story(), 2), "default")), 1)
     ),
     "a skip succeeds": skipping().census(SKIPPED | {"result": SKIP | {"skipped": True}}),
+    "a skip after a failure fails": skips_after(1, "failed"),
+    "a skip after an excuse succeeds": skips_after(75, "succeeded"),
     "a waiver lets a dependant start": grant_second(then_second(waive(failed()), after=JOB))
     .act("CANCEL", {"id": "j2"})
     .census(WAIVED, second("cancelled", 1) | {"attempts": attempts("cancelled")}),

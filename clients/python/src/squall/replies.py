@@ -28,7 +28,7 @@ class Result:
         data: The JSON object that it wrote to SQUALL_RESULT.
         outcome: Such as "succeeded", "failed", "timeout" or "out_of_memory".
         epoch: The lease that wrote it.
-        skipped: Its exit code is one of `skip_on`.
+        skipped: Its exit code is one of `skip_on`, and no earlier attempt failed.
         finally_failed: Its finally script failed, or did not run to its end.
     """
 

@@ -36,6 +36,7 @@ class JobSpec:
         retries: Further attempts after a failure. A lost machine uses none.
         retry_on: Exit codes that are tried again without using `retries`.
         skip_on: Exit codes that mean skipped. Such a job has succeeded, with `result.skipped`.
+            After an attempt that failed, such a code is one more failure.
         checkpoint_signal: The signal that asks the job to save on a reclaim warning, as "USR1".
         save_time_s: How long the job needs between that signal and its save. 0 means 8.
         slice_s: In a sweep, a job that has run this long saves and goes to the back, while others
@@ -209,8 +210,8 @@ class Selection:
         where: Each must hold. A key is "state", "name", a column or a tag.
         where_not: Leaves out the jobs that have this value, or any of these values.
         with_reruns: For `status`, `wait`, `results` and `waive`: folds in a sweep's reruns. Of jobs
-            with the same index and parameters the newest result counts, and one with other
-            parameters counts beside them.
+            with the same index and parameters the newest result counts, and so does a failure that
+            came after it. One with other parameters counts beside them.
     """
 
     id: str | None = None

@@ -182,7 +182,8 @@ final class JobOptions {
       paramLabel = "CODE",
       split = ",",
       order = 134,
-      description = "Exit codes that mean skipped. Such a job has succeeded, and reports say so.")
+      description =
+          "Exit codes that mean skipped. Such a job has succeeded, unless it failed before.")
   private List<Integer> skipOn = new ArrayList<>();
 
   /**
