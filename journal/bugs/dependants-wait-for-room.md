@@ -11,3 +11,6 @@ Found by seeds 71004628 and 72002484 of the simulation. The test was wrong, and 
 and so is the course of each seed up to that moment. A dependant that waits in vain is past those steps, so it still fails the seed. A reviewer, a model, found the first form of this rule too wide, and gave this one.
 
 **Test.** Both seeds pass. The test that ran the first as an expected failure is gone.
+
+**A second wait of the same look.** Seed 93000084 waited for the pipelines that delete their builds. By its trace, late copies of two submissions came after their sweeps were deleted, and made 1,027 jobs again, which nobody ran and which filled the memory.
+The manual tells such a program to send a `call_id`, and the simulated one did not. It now does, and the seed passes.

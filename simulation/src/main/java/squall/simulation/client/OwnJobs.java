@@ -44,9 +44,12 @@ final class OwnJobs {
     return JobSpec.newBuilder().addCommand("step").setQueue(name).putRequire(name, step);
   }
 
+  /** With no call ID, a late copy would make a deleted sweep again, which nobody would run. */
   SubmitSweepRequest sweep(JobSpec.Builder job, String indexes) {
+    String key = nextKey();
     return SubmitSweepRequest.newBuilder()
-        .setKey(nextKey())
+        .setKey(key)
+        .setCallId(key)
         .setJob(job)
         .setIndexes(indexes)
         .build();
