@@ -30,8 +30,8 @@ public final class QueueView {
   private long runningSlots;
   private final PassedOver passedOver = new PassedOver();
 
-  /** By the hash of a shape: the highest priority of its lanes whose claims have been cut. */
-  private Map<Integer, Integer> waitingPriorities = Map.of();
+  /** For each shape, the highest priority of its lanes whose claims have been cut. */
+  private Map<Shape, Integer> waitingPriorities = Map.of();
 
   /** The partitions in which a hold or a lack of permits stops its jobs. */
   private long closedPartitions;
@@ -166,15 +166,15 @@ public final class QueueView {
 
   boolean outranks(Line line) {
     return !waitingPriorities.isEmpty()
-        && waitingPriorities.getOrDefault(line.shapeHash(), Integer.MIN_VALUE)
+        && waitingPriorities.getOrDefault(line.key.getShape(), Integer.MIN_VALUE)
             > line.key.getPriority();
   }
 
   /** Returns whether that has changed. */
   boolean noteWaitingPriorities() {
-    Map<Integer, Integer> now = new HashMap<>(0);
+    Map<Shape, Integer> now = new HashMap<>(0);
     for (QueuePart part : parts.values()) {
-      part.forEachCutClaim(lane -> now.merge(lane.line.shapeHash(), lane.priority(), Math::max));
+      part.forEachCutClaim(lane -> now.merge(lane.line.key.getShape(), lane.priority(), Math::max));
     }
     boolean changed = !now.equals(waitingPriorities);
     waitingPriorities = changed ? Map.copyOf(now) : waitingPriorities;

@@ -170,10 +170,14 @@ class UnusedPermitsTest {
       cluster.advance(5_000);
       fleet.add(ToyMachine.hello("rig" + rig, 4).putLabels("board", "late"));
     }
-    cluster.advance(60_000);
 
-    List<Integer> started = fleet.running().map(lease -> lease.getSpec().getPriority()).toList();
-    assertThat(started).doesNotContain(0).filteredOn(it -> it == 9).hasSizeGreaterThanOrEqualTo(14);
+    for (long waitMs : List.of(2_000, 60_000)) {
+      cluster.advance(waitMs);
+      assertThat(fleet.running().map(lease -> lease.getSpec().getPriority()))
+          .doesNotContain(0)
+          .filteredOn(priority -> priority == 9)
+          .hasSizeGreaterThanOrEqualTo(14);
+    }
   }
 
   @ParameterizedTest
@@ -193,6 +197,21 @@ class UnusedPermitsTest {
     cluster.advance(40_000);
 
     assertThat(low).allMatch(id -> fleet.job(id).hasResult());
+  }
+
+  /** These two labels have the same hash. */
+  @ParameterizedTest
+  @CsvSource({"4,0", "0,4"})
+  void urgentJobsThatFitNoMachineKeepNoPermitsFromAShapeWithTheirHash(int cap, int poolSize) {
+    limit(cap, poolSize);
+    fleet.add(ToyMachine.hello("rig", 4).putLabels("board", "rpi3a"));
+    submitEach(12, spec(100).putRequire("board", "rpi4B").setPriority(5));
+    cluster.advance(2_000);
+
+    List<String> fitting = submitEach(20, spec(1_000).putRequire("board", "rpi3a"));
+    cluster.advance(30_000);
+
+    assertThat(fitting).allMatch(id -> fleet.job(id).hasResult());
   }
 
   @Test
