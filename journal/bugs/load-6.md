@@ -16,7 +16,9 @@ fill half its room. The transport says when that has drained, and closes a worke
 **What that missed.** Grants that were already on their way were still sent, so many workers that asked at once on a small heap could pass the room. A lease's size is unknown until it is granted,
 and to count 4 MiB for every grant in flight would slow all ordinary ones.
 
-**Second fix.** A server expects a line's leases to be as large as its last ones, and keeps the expected bytes in flight under an eighth of its buffer. A grant is cut short at four times its expected size, or 64 KiB.
+**Second fix.** A server expects a line's leases to be as large as its last ones, and keeps the expected bytes in flight under a sixteenth of its buffer, or 4 MiB. A grant is cut short at four times its expected size, or 64 KiB.
 One that is larger even so, and finds its stream backed up, is handed back. `SlowLinkTest.manyWorkers…` shows the bytes on simulated links; no real closing was run.
+
+The bound was first an eighth. A reviewer, a model, showed that too much where eight event loops divide the room and the busy workers share one. The test now has that case's buffer.
 
 **Its cost.** A line's first grants are of at most 64 KiB. When its leases suddenly grow, some jobs show an attempt that was handed back.

@@ -80,7 +80,7 @@ public final class Dispatcher {
     board = parts.board();
     partitions = parts.partitions();
     maxJobsInFlight = parts.config().thresholds().jobsInFlight();
-    maxBytesInFlight = Math.max(Pull.STANDING_BYTES, parts.config().bufferBytes() / 8);
+    maxBytesInFlight = Math.max(Pull.STANDING_BYTES, parts.config().bufferBytes() / 16);
     chooser = new Chooser(board, loop, machines, () -> parts.cluster().members().size());
     picker = new LanePicker(parts.cluster(), loop);
     board.onNewWork(

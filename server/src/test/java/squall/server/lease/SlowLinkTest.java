@@ -47,13 +47,16 @@ class SlowLinkTest {
     assertThat(link.leases).isEqualTo(JOBS);
   }
 
-  /** A transport stops grants at half its room, as these links do. */
+  /**
+   * A transport stops grants at half its room, as these links do. They share one event loop of
+   * eight, which has the least room for the size of the buffer.
+   */
   @ParameterizedTest
   @CsvSource({"20, 100, 50000", "200, 10, 50000", "300, 1, 200000"})
   void manyWorkersThatAskAtOnceAreGrantedNoMoreThanThereIsRoomToSend(
       int workers, int slots, int jobBytes) {
     long roomBytes = 32 << 20;
-    TestCluster cluster = new TestCluster(1, 3, 4, new FrontConfig(30_000, 0, roomBytes / 2));
+    TestCluster cluster = new TestCluster(1, 3, 4, new FrontConfig(30_000, 0, roomBytes * 4));
     List<Link> links = new ArrayList<>();
     LongSupplier unsent = () -> links.stream().mapToLong(link -> link.unsentBytes).sum();
     List<StreamObserver<WorkerMessage>> streams = new ArrayList<>();
