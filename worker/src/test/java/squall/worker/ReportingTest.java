@@ -59,6 +59,16 @@ class ReportingTest {
   }
 
   @Test
+  void aSaveOfTheFirstSecondIsSentThoughNoOtherFollows() {
+    FakeJob job = cluster.submit(HOUR);
+    time.advance(100);
+    machine.copies.getFirst().save("early");
+    time.advance(1_300);
+
+    assertThat(job.checkpoint.getData().toStringUtf8()).isEqualTo("early");
+  }
+
+  @Test
   void sendsOnlyTheNewestOfTheSavesThatWaited() {
     FakeJob job = cluster.submit(HOUR);
     cluster.reportDelayMs = 1_000;

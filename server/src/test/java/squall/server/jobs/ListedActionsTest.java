@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Action;
 import squall.api.ListActionsRequest;
@@ -28,9 +28,9 @@ final class ListedActionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"other", "q"})
-  void alsoIfAnotherActionPassedMeanwhile(String queue) {
-    assertThat(listedAfterARepeatedCancel(() -> desk.act(Verb.VERB_HOLD, queue(queue))))
+  @CsvSource({"VERB_CANCEL, other", "VERB_HOLD, other", "VERB_HOLD, q"})
+  void alsoIfAnotherActionPassedMeanwhile(Verb verb, String queue) {
+    assertThat(listedAfterARepeatedCancel(() -> desk.act(verb, queue(queue))))
         .containsExactly("cancel");
   }
 

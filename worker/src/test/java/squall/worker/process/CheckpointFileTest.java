@@ -229,13 +229,13 @@ class CheckpointFileTest extends Bench {
         "# Runs the open source simulator. It's fast.\ntrap 'rm -f scratch' EXIT"
       })
   void soIsOneWithWordsThatOnlyLookLikeOtherTraps(String preamble) throws Exception {
-    Job job =
-        behindWrapper(
-            closedBash() + " $DIR/wrapper",
-            "echo state > scratch\n" + preamble,
-            "save $(cat scratch)");
-    assertThat(job.end().output()).endsWith("finished\n");
-    assertThat(job.saves).containsExactly("state");
+    for (String bash : List.of("bash", closedBash())) {
+      Job job =
+          behindWrapper(
+              bash + " $DIR/wrapper", "echo state > scratch\n" + preamble, "save $(cat scratch)");
+      assertThat(job.end().output()).as(bash).endsWith("finished\n");
+      assertThat(job.saves).containsExactly("state");
+    }
   }
 
   @ParameterizedTest
@@ -331,14 +331,22 @@ class CheckpointFileTest extends Bench {
       strings = {"source %s/library", ". ./copy # settings", ". \"$(dirname \"$0\")/library\""})
   void aWrapperIsJudgedWithTheFilesThatItSources(String line) throws Exception {
     String preamble = "cp $DIR/library copy\n" + line.replace("%s", dir.toString());
-    assertThat(outputWithLibrary(preamble, "BOARD=a")).endsWith("finished\n");
-    assertThat(outputWithLibrary(preamble, "trap 'echo own' USR1")).contains("own");
+    for (String bash : List.of("bash", closedBash())) {
+      assertThat(outputWithLibrary(bash, preamble, "BOARD=a")).as(bash).endsWith("finished\n");
+      assertThat(outputWithLibrary(bash, preamble, "trap 'echo own' USR1"))
+          .as(bash)
+          .contains("own");
+    }
   }
 
   @Test
   void aWrapperThatChangesFolderIsNotJudgedByAnotherFileOfThatName() throws Exception {
     String preamble = "cp $DIR/library copy\n. ./copy\nmkdir other; cd other; echo : > copy";
-    assertThat(outputWithLibrary(preamble, "trap 'echo own' USR1")).contains("own");
+    for (String bash : List.of("bash", closedBash())) {
+      assertThat(outputWithLibrary(bash, preamble, "trap 'echo own' USR1"))
+          .as(bash)
+          .contains("own");
+    }
   }
 
   @ParameterizedTest
@@ -351,7 +359,7 @@ class CheckpointFileTest extends Bench {
   @Test
   @Tag("known-issue")
   void oneWhoseTrapsCannotBeReadIsKilledIfItSourcesAPathFromAVariable() throws Exception {
-    String output = outputWithLibrary(". $DIR/library", "BOARD=a");
+    String output = outputWithLibrary(closedBash(), ". $DIR/library", "BOARD=a");
     assertThatThrownBy(() -> assertThat(output).as("the wrapper's output").contains("finished"))
         .hasMessageContaining("the wrapper's output");
   }
@@ -365,10 +373,6 @@ class CheckpointFileTest extends Bench {
       assertThat(bash.toFile().setExecutable(true)).isTrue();
     }
     return bash.toString();
-  }
-
-  private String outputWithLibrary(String preamble, String library) throws Exception {
-    return outputWithLibrary(closedBash(), preamble, library);
   }
 
   private String outputWithLibrary(String bash, String preamble, String library) throws Exception {
