@@ -11,3 +11,7 @@ To count it as failed would let a broken machine excuse itself, and fail the res
 **Tests.** `LeasesTest.aSkipDoesNotEraseAFailure`, and `BadMachineTest.victimsThatSkipThemselves…`.
 
 **Cost.** A broken machine's victim that would have skipped itself anywhere now fails. The two cannot be told apart, and a rerun does not clear it: waive it.
+
+**A machine that lacks the program.** At first that counted as a failure too, and 14 of 100 tests that had only ever skipped themselves failed. A tester, a model, found that.
+Nothing ran there, so the worker now hands such a job back as one that did not fail: a later skip stands, and a later pass is not flaky, as after a failed setup.
+A worker of an earlier release still reports a failure. See `VerdictsTest.aTestMaySkipItself…`.

@@ -278,9 +278,12 @@ final class Claim {
             .setSpentMs(spentMs)
             .setCpuMs(usage.cpuMs())
             .setPeakMemoryMib(usage.peakMemoryMib());
-    if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT
-        && usage.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
-      release.setExitCode(usage.exitCode());
+    if (outcome == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+      if (usage.outcome() == Outcome.OUTCOME_UNSPECIFIED) {
+        release.setExitCode(usage.exitCode());
+      } else if (usage.outcome() == Outcome.OUTCOME_LAUNCH_FAILED && usage.trouble() == null) {
+        release.setExitCode(0); // A test that never ran has not failed.
+      }
     }
     return Report.newBuilder().setRelease(release).build();
   }

@@ -20,6 +20,7 @@ final class FakeMachine implements Runner {
   final List<Copy> copies = new ArrayList<>();
   @Nullable Exit exit;
   boolean broken;
+  boolean lacksProgram;
 
   /** How long each next job takes to fail while it is broken. */
   LongSupplier failMs = () -> 10;
@@ -89,6 +90,8 @@ final class FakeMachine implements Runner {
       copy.ended = true;
       Ending unstarted = Ending.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "");
       process.execute(() -> events.ended(unstarted.with(new Trouble("no descriptors", false))));
+    } else if (lacksProgram) {
+      copy.endIn(1, Ending.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "no such program"));
     } else if (job.diskNeed > disk) {
       copy.endIn(job.runMs, Ending.exited(1, "").with(new Trouble("the disk is full", true)));
     } else if (setupMs > 0) {
