@@ -12,3 +12,5 @@ Going on without the directory was rejected: the other side of a cut could then 
 **Test.** `MembershipTest.theDirectoryOutlastsAZone…`, which failed in its three cases with such zones.
 
 **Cost.** Such a cluster's directory outlasts the loss of one server at a time, as its partitions do, and no longer of any two.
+A tester, a model, killed two of its voters in zones of 3, 1 and 1 servers. Submissions went on, but `fleet drain` and `token revoke` failed, as they had not in 0.2.0.
+No choice of voters there outlasts both the large zone and any two servers, so this stays, and the manual says so.
