@@ -318,6 +318,14 @@ final class Judge {
       alarm.setIn(2 * HOLD_MS);
       return;
     }
+    // Only the streak speaks against this machine, and the verdicts of that stand already.
+    if (needs != null && !evidence.anotherFits() && held.size() < FEW) {
+      excuse(held);
+      reportHeld();
+      startAfresh();
+      enter(State.WORKING);
+      return;
+    }
     if (needs != null && !evidence.anotherFits() && reportUsedUp(needs)) {
       alarm.setIn(HOLD_MS);
       enter(State.WORKING);

@@ -226,6 +226,25 @@ class BadMachineTest {
     assertThat(machines).noneMatch(BadMachineTest::isQuarantined);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 30", "2, 30", "3, 30", "1, 600"})
+  void trueFailuresUnderACapDoNotStallTheOnlyMachineThatCouldRunThem(int cap, int failures) {
+    cluster.maxRunning = cap;
+    Map<String, String> rare = Map.of("board", "rare");
+    var _ =
+        new FakeMachine(
+            cluster, new Settings("rig", 4, 0, rare, List.of(), Map.of(), Duration.ZERO));
+    start(1);
+    List<FakeJob> jobs = cluster.sweep(8 + failures + 12, 500);
+    jobs.forEach(job -> job.spec.putAllRequire(rare));
+    jobs.subList(8, 8 + failures).forEach(job -> job.exitCode = 1);
+    time.advance(jobs.size() * 1_200L);
+
+    assertThat(jobs)
+        .allMatch(job -> job.state == (job.exitCode == 0 ? JOB_STATE_SUCCEEDED : JOB_STATE_FAILED))
+        .allMatch(job -> job.executions <= 2);
+  }
+
   @Test
   void aMachineThatBreaksAfterHoursOfGoodWorkTurnsNoJobRed() {
     List<FakeMachine> machines = start(3);
