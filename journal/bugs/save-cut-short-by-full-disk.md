@@ -15,7 +15,7 @@ At first that meant the 64 MiB by which failures are excused, and a tester lost 
 **Cost.** One `statvfs` for each other save, and whole ones are dropped too while the disk is nearly full.
 
 **A quota, or a disk that has room again,** was not noticed. Such a write ends at the end of a block, and nearly every program reports it. So `CutSaves` drops a save of whole 512-byte blocks, unless it is certainly whole,
-if the output since the last save names a failed write. The size alone would not do: every tar archive has such a size. See `MisjudgedSavesTest.aWriteInPlaceThatFails…`.
+if the output since that save began names a failed write. The size alone would not do: every tar archive has such a size. See `MisjudgedSavesTest.aWriteInPlaceThatFails…`.
 
 **Open, with no fix possible,** if the job hides the error and lives on. Only the writer is told of it: 9,000 bytes cut at 512 leave the same events, file and output as a whole save of 512. The one way out
 would be to count no write in place, which the manual has always allowed. `MisjudgedSavesTest.aFailedWriteThatTheJobKeepsQuietAbout…` shows it.

@@ -14,10 +14,8 @@ kept if the job has saved so before with no write after the rename, and the clos
 **Cost.** An attempt's first save is still dropped if it is renamed before its close at that moment, as nothing tells it from half a file. A wrapper that runs `chmod` on a
 killed program's file before the report is read is taken for `shutil.move`, as in worker-19.
 
-**The `chmod`** needs no shutdown: any death of the writer will do, if its wrapper then exits by itself. Shells report such a death, so a copy that ends a job no longer counts if one of the output's last three lines
-does. A whole last `shutil.move` straight after another program's crash is dropped with it, and the output says so. See `MisjudgedSavesTest.aWrappersChmodDoesNot…`.
-
-It is **open** for a wrapper that says nothing (`aSilentWrappersChmod…`). Only a parent hears of a death, inotify merges the two events of `shutil.move` into the one of `chmod`,
+**The `chmod` is open.** It needs no shutdown: any death of the writer will do, if its wrapper then exits by itself (`MisjudgedSavesTest.aWrappersChmodMakes…`). Going by the shell's report of that death
+[dropped whole saves](last-copy-dropped-for-old-output.md), and was undone. Only a parent hears of a death, inotify merges the two events of `shutil.move` into the one of `chmod`,
 and the times that it copies may fall in the same tick as its own writes.
 
 **The first save is open, and cannot be mended.** We tried to count it as later ones are. That made `aFirstSaveThatIsRenamedBeforeItsClose…` keep its save, and `halfOfSuchASaveIsDroppedToo` keep half a file, since the worker sees

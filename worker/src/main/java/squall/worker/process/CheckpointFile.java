@@ -43,8 +43,6 @@ final class CheckpointFile {
   private enum Save {
     WHOLE,
     WHOLE_UNLESS_KILLED,
-    /** The same, but its mode was set after its close, as a dead writer's wrapper might do too. */
-    COPIED,
     /** Renamed, and nothing speaks against its writer's death having closed it. */
     LEFT_OPEN,
     IN_PLACE
@@ -66,7 +64,7 @@ final class CheckpointFile {
   /**
    * A save that has been read, and waits to see whether its job lives on.
    *
-   * @param outputBefore the size of the job's output when the save before it was read
+   * @param outputBefore how much of the job's output certainly came before the save began
    */
   private record Held(
       Save kind, ByteString data, long number, @Nullable FileVersion version, long outputBefore) {}
@@ -106,11 +104,12 @@ final class CheckpointFile {
   private long saves;
   private long savesWhenAsked = Long.MAX_VALUE;
   private @Nullable Drafts draftsWhenAsked;
-  private long outputAtLastRead;
 
-  /** A save may be read twice, so this follows the above only when the next is written. */
+  /** So much output came before every event that is yet to be delivered. */
+  private long outputBeforeEvents;
+
   private long outputBeforeSave;
-
+  private boolean beingWritten;
   private boolean busy;
   private boolean dying;
   private boolean killed;
@@ -152,6 +151,12 @@ final class CheckpointFile {
           "a checkpoint can be renamed only from the job's own folders. Write the new file beside"
               + " $SQUALL_CHECKPOINT, or run the command with TMPDIR=$SQUALL_JOB_DIR.");
     }
+  }
+
+  /** The job's output has grown. */
+  void onOutput() {
+    events.catchUp();
+    outputBeforeEvents = output.size();
   }
 
   /** The job is about to be asked to save. */
@@ -220,6 +225,11 @@ final class CheckpointFile {
       return;
     }
     changes++;
+    boolean writes = event == Event.CREATED || event == Event.WRITTEN;
+    if (event == Event.RENAMED_ONTO || (writes && !beingWritten)) {
+      outputBeforeSave = outputBeforeEvents;
+    }
+    beingWritten = writes || (beingWritten && event != Event.CLOSED);
     switch (event) {
       case CREATED -> onOverwritten(Copy.CREATED);
       case WRITTEN -> {
@@ -228,7 +238,7 @@ final class CheckpointFile {
       }
       case ATTRIBUTES_SET -> {
         if (copy == Copy.CLOSED) {
-          onSaved(Save.COPIED);
+          onSaved(Save.WHOLE_UNLESS_KILLED);
         } else {
           copy = copy == Copy.WRITTEN || copy == Copy.COMPLETE ? Copy.COMPLETE : Copy.NONE;
         }
@@ -246,14 +256,12 @@ final class CheckpointFile {
       settle();
     }
     peeked = null;
-    outputBeforeSave = outputAtLastRead;
     renamedAtMs = supervisor.loop.nowMs();
     onSaved(Save.WHOLE);
   }
 
   private void onOverwritten(Copy stage) {
     peeked = null;
-    outputBeforeSave = outputAtLastRead;
     copy = stage;
     overwrites++;
     unread = null;
@@ -339,7 +347,7 @@ final class CheckpointFile {
   private boolean counts(Save save) {
     return switch (save) {
       case WHOLE -> true;
-      case WHOLE_UNLESS_KILLED, COPIED, LEFT_OPEN -> !killed;
+      case WHOLE_UNLESS_KILLED, LEFT_OPEN -> !killed;
       case IN_PLACE -> !dying;
     };
   }
@@ -379,9 +387,7 @@ final class CheckpointFile {
   }
 
   private boolean isCutShort(Held save) {
-    String said = output.since(save.outputBefore());
-    return CutSaves.writeFailed(save.data().size(), said)
-        || (save.kind() == Save.COPIED && dying && CutSaves.writerDied(said));
+    return CutSaves.writeFailed(save.data().size(), output.since(save.outputBefore()));
   }
 
   private Timing timing(Held save) {
@@ -426,7 +432,6 @@ final class CheckpointFile {
       if (saves == savesBefore) {
         unread = null;
       }
-      outputAtLastRead = output.size();
       return new Held(kind, data, savesBefore, version, outputBeforeSave);
     } catch (Descriptor.Unavailable _) {
       return null;

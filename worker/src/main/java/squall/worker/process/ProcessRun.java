@@ -493,6 +493,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     @Override
+    public void onOutput() {
+      if (checkpoint != null) {
+        checkpoint.onOutput();
+      }
+    }
+
+    @Override
     public void onDying() {
       if (checkpoint != null) {
         checkpoint.onDying();

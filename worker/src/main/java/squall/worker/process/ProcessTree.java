@@ -82,6 +82,8 @@ final class ProcessTree {
   }
 
   interface Listener {
+    default void onOutput() {}
+
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
@@ -316,6 +318,7 @@ final class ProcessTree {
     int count = pipe.isOpen() ? pipe.read(supervisor.chunk) : 0;
     if (count > 0) {
       output.write(supervisor.chunk, count);
+      listener.onOutput();
     } else if (count == 0) {
       pipe.close();
     }

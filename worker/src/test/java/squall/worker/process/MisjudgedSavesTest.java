@@ -39,27 +39,48 @@ class MisjudgedSavesTest extends Bench {
   }
 
   @Test
-  void oldNewsOfAFullDiskDropsNoSaveOfWholeBlocks() throws Exception {
+  void aFailedWriteIsDroppedThoughItsNewsComesTogetherWithIt() throws Throwable {
     Job job =
-        start(
-                script(
-                    AWAIT
-                        + "echo No space left on device; await go; printf one > $SQUALL_CHECKPOINT;"
-                        + " await next; head -c 512 /dev/zero > $SQUALL_CHECKPOINT; await end"))
-            .saying("No space");
-    Files.createFile(dir.resolve("go"));
-    eventually(() -> !job.saves.isEmpty());
-    Files.createFile(dir.resolve("next"));
-    eventually(() -> job.saves.size() > 1);
-    assertThat(job.saves).map(String::length).containsExactly(3, 512);
+        afterAGoodSave(
+            "echo ready; await held; echo saving; " + FAILED_WRITE + "; touch $DIR/cut; await end");
+    job.saying("ready");
+    withRunnerHeld(
+        () -> {
+          Files.createFile(dir.resolve("held"));
+          eventually(() -> Files.exists(dir.resolve("cut")));
+        });
+    eventually(() -> job.saves.size() > 1 || job.run.tail().contains("a checkpoint was dropped"));
+    assertThat(job.saves).containsExactly("whole");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"dash", "bash"})
-  void aWrappersChmodDoesNotMakeAKilledWritersHalfFileCount(String shell) throws Exception {
-    Files.writeString(dir.resolve("wrapper"), KILLED_WRITER);
-    Job job = afterAGoodSave("exec " + shell + " $DIR/wrapper");
-    assertThat(job.end().exitCode()).isOne();
+  @ValueSource(
+      strings = {
+        "head -c 512 /dev/zero > $SQUALL_CHECKPOINT",
+        "head -c 512 /dev/zero > $SQUALL_CHECKPOINT; chmod a+r $SQUALL_CHECKPOINT",
+        "exec 3> new; head -c 512 /dev/zero >&3; mv new $SQUALL_CHECKPOINT; exec 3>&-"
+      })
+  void oldNewsOfAFullDiskDropsNoSaveOfWholeBlocks(String save) throws Throwable {
+    Job job =
+        start(script(AWAIT + "echo No space left on device; await go; " + save + "; await end"))
+            .saying("No space");
+    withRunnerHeld(() -> {});
+    Files.createFile(dir.resolve("go"));
+    eventually(() -> !job.saves.isEmpty() || job.run.tail().contains("a checkpoint was dropped"));
+    assertThat(job.saves).map(String::length).containsOnly(512);
+  }
+
+  /** The steps are those of Python's shutil.move. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sh -c 'kill -9 $$'; copy", "copy; sh -c 'kill -9 $$'"})
+  void aLastCopyCountsThoughAnotherProgramDies(String steps) throws Exception {
+    Job job =
+        start(
+            script(
+                "copy() { printf whole > $SQUALL_CHECKPOINT; chmod 600 $SQUALL_CHECKPOINT; }; "
+                    + steps
+                    + "; exit 1"));
+    assertThat(job.end().output()).contains("Killed");
     assertThat(job.saves).containsOnly("whole");
   }
 
@@ -76,8 +97,8 @@ class MisjudgedSavesTest extends Bench {
   /** See journal/bugs/whole-save-dropped-at-shutdown.md. */
   @Test
   @Tag("known-issue")
-  void aSilentWrappersChmodMakesAKilledWritersHalfFileCount() throws Exception {
-    Job job = afterAGoodSave("exec 2> /dev/null; " + KILLED_WRITER);
+  void aWrappersChmodMakesAKilledWritersHalfFileCount() throws Exception {
+    Job job = afterAGoodSave(KILLED_WRITER);
     assertThat(job.end().exitCode()).isOne();
     assertThat(job.saves).startsWith("whole");
     assertKnownToDiffer(job.saves, "whole");
