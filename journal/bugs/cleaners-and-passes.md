@@ -20,16 +20,18 @@ without its shipped tests; such a save now hands the job back, as after the loss
 Two more ways stayed open for a release. A cleaner that goes by age was missed while the script that unpacked the files still ran. And a job that lost files of its own making kept its saves,
 so its next attempt resumed at "all done". The cause of both: nobody knew yet which files there should be, and the kernel does not say who removed one.
 
-**Fix.** `Baits` keeps two empty files beside each running script's folder. One is dated like the oldest file that a periodic look has seen in it, so its loss means a real one. The other is dated 1970, and covers
-the time between two looks: its loss counts if a folder changed at about that time. After either, saves are dropped, the job is handed back, and no pass counts, not even the fifth.
+**Fix.** `Baits` keeps two empty files beside each running script's folder. One is kept at the [greatest age](fresh-files-beside-a-cleaner.md) that a periodic look has seen in it, so its loss means a real one. The other is dated 1970, and covers
+the time between two looks: its loss is suspect if a folder changed at about that time. After either no pass counts, not even the fifth.
+Only the first also drops saves and [excuses a failure](harmless-cleaner-erases-a-failure.md).
 
 **What failed.** The 1970 file alone shows that a cleaner came, but not that it took anything. Beside one that runs more often than a sound job is long, that job could never pass.
 So a job gets that bait only until it has been handed back for a cleaner. From then on its folder is looked at every 20 ms.
 
 **Tests.** `OwnFilesTest`, and `TroubleTest.aSetupIsNotWholeIfACleanerThatGoesByAge…`.
 
-**Cost.** One more empty file for each job, and from half a second on a second one and a walk of its folder, at most every 4 s and for 1% of a thread. A job whose folders change as a harmless cleaner passes runs
+**Cost.** One more empty file for each job, and from half a second on a second one and a walk of its folder, at most every 4 s and for 1% of a thread. A passing job whose folders change as a harmless cleaner comes runs
 once more, from its last save. One that really loses a file at five attempts now fails, even if it no longer needed that file.
 
 **Open.** In a job that was already handed back for a cleaner, files that are made and taken between two looks are missed: 20 ms, or ten times what a look takes. All that they leave is a changed folder, as
 does a sound job that makes and removes a scratch file, so closing the gap would fail that job for good. `OwnFilesTest.aSecondLossIsMissed…` shows it, by holding the worker up.
+In a first attempt looks are up to 4 s apart, and a suite that loses its files between two keeps its saves, so it may resume at "all done" (`aSaveCountsIf…`).

@@ -3,6 +3,7 @@ package squall.worker.process;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -30,6 +31,9 @@ record Ages(FileTime written, FileTime read, FileTime namesChanged) {
   /** Each level takes a descriptor. */
   private static final int DEEPEST = 64;
 
+  /** The ratio of two ages that are far apart. */
+  private static final double MUCH = 1.1;
+
   static Ages of(Path root) {
     return of(root, Long.MAX_VALUE);
   }
@@ -51,12 +55,29 @@ record Ages(FileTime written, FileTime read, FileTime namesChanged) {
         Comparators.max(namesChanged, other.namesChanged));
   }
 
+  Ages later(long ms) {
+    return hasFiles() ? new Ages(later(written, ms), later(read, ms), namesChanged) : this;
+  }
+
+  private static FileTime later(FileTime time, long ms) {
+    return FileTime.fromMillis(LongMath.saturatedAdd(time.toMillis(), ms));
+  }
+
   boolean hasFiles() {
     return !written.equals(NEVER);
   }
 
   boolean hasOlderFileThan(Ages other) {
     return written.compareTo(other.written) < 0 || read.compareTo(other.read) < 0;
+  }
+
+  boolean isMuchOlderThan(Ages other, long nowMs) {
+    return isMuchOlder(written, other.written, nowMs) || isMuchOlder(read, other.read, nowMs);
+  }
+
+  private static boolean isMuchOlder(FileTime time, FileTime other, long nowMs) {
+    double now = (double) nowMs;
+    return time.compareTo(other) < 0 && now - time.toMillis() > MUCH * (now - other.toMillis());
   }
 
   /** Makes a file as old as the tree's oldest, so that a cleaner that goes by age takes it too. */

@@ -15,13 +15,14 @@ import squall.worker.linux.EventLoop;
  * removing its own. The kernel does not say who removed a file, so two empty ones lie beside the
  * folder, where no script has reason to touch them.
  *
- * <p>The twin is kept as old as the oldest file that has been seen in the folder. A cleaner that
- * takes it would take that file too.
+ * <p>The twin is kept at the greatest age that a file of the folder has been seen to reach. A
+ * cleaner that takes it would have taken that file too. It grows no older while the script keeps
+ * its files fresh, and never much younger, as a cleaner may be on its way from the folder to it.
  *
  * <p>The ancient one is for files that come and go between two looks. Any cleaner takes it, which
- * counts if a folder changed at about that time. The script may have made that change, so a job
- * that has been handed back for a cleaner gets no such bait, and is looked at more often instead.
- * Lives on the event loop.
+ * raises a suspicion if a folder changed at about that time. The script may have made that change,
+ * so a job that has been handed back for a cleaner gets no such bait, and is looked at more often
+ * instead. Lives on the event loop.
  */
 final class Baits {
   /** Begins what a job's history says of such a loss. */
@@ -52,9 +53,16 @@ final class Baits {
   private final boolean looksClosely;
 
   private Ages twinsAge = Ages.NO_FILES;
+  private Ages lastSeen = Ages.NO_FILES;
+
+  /** The dates that gave the greatest ages at the last look. */
+  private Ages greatest = Ages.NO_FILES;
+
+  private long lookedAtMs;
   private FileTime unharmedAt = LONG_AGO;
   private EventLoop.@Nullable Timer nextLook;
   private boolean taken;
+  private boolean suspected;
   private boolean removed;
 
   /** Lays them under names that begin with {@code name}, which no job may write to. */
@@ -74,15 +82,26 @@ final class Baits {
     return lease.getAttemptsList().stream().anyMatch(it -> it.getDetail().contains(REMOVED));
   }
 
-  /** Whether a cleaner may have taken a file of the folder. */
-  boolean areTaken() {
-    if (!taken && !removed) {
-      taken = (twinsAge.hasFiles() && !twin.toFile().exists()) || changedAsACleanerCame();
-    }
+  /** Whether a cleaner has come that takes such files as the folder has had. */
+  boolean showALoss() {
+    check();
     return taken;
   }
 
-  /** The answer stays as it last was. */
+  /** This may spoil a pass, but is too weak to excuse a failure, or to drop a save that has one. */
+  boolean allowForALoss() {
+    check();
+    return taken || suspected;
+  }
+
+  private void check() {
+    if (!taken && !removed) {
+      taken = twinsAge.hasFiles() && !twin.toFile().exists();
+      suspected = suspected || changedAsACleanerCame();
+    }
+  }
+
+  /** The answers stay as they last were. */
   void remove() {
     removed = true;
     if (nextLook != null) {
@@ -131,7 +150,7 @@ final class Baits {
           return new Look(Ages.of(folder), System.nanoTime() - beganNanos);
         },
         look -> {
-          if (!areTaken() && !removed) {
+          if (!showALoss() && !removed) {
             ageTwin(look.ages());
             long share = looksClosely ? CLOSE_SHARE : SHARE;
             long leastMs =
@@ -142,16 +161,20 @@ final class Baits {
   }
 
   private void ageTwin(Ages seen) {
-    if (!seen.hasOlderFileThan(twinsAge)) {
+    long nowMs = System.currentTimeMillis();
+    // What the last look saw may have stayed until just now.
+    greatest = greatest.later(nowMs - lookedAtMs).with(lastSeen).with(seen);
+    lastSeen = seen;
+    lookedAtMs = nowMs;
+    if (!greatest.hasOlderFileThan(twinsAge) && !twinsAge.isMuchOlderThan(greatest, nowMs)) {
       return;
     }
-    Ages older = twinsAge.with(seen);
     try {
       if (!twinsAge.hasFiles()) {
         twin.toFile().createNewFile();
       }
-      older.date(twin);
-      twinsAge = older;
+      greatest.date(twin);
+      twinsAge = greatest;
     } catch (IOException _) {
       // The next look tries again, or finds it gone.
     }

@@ -607,15 +607,17 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
       Trouble shortage =
           verdict.succeeded() ? null : machine.health().explain(verdict, output.tail(), before);
-      if (shortage == null && (wasCleaned() || lostFiles())) {
-        return new Trouble(CLEANED, true, lostFiles());
+      boolean mayHaveLost =
+          lostFiles() || (isPass(verdict) && baits != null && baits.allowForALoss());
+      if (shortage == null && (wasCleaned() || mayHaveLost)) {
+        return new Trouble(CLEANED, true, mayHaveLost);
       }
       return shortage;
     }
 
     /** A job may remove them itself, so a cleaner must have shown too. */
     private boolean lostFiles() {
-      return (baits != null && baits.areTaken())
+      return (baits != null && baits.showALoss())
           || (wasCleaned() && !ShippedFiles.areAllIn(files, folder.work()));
     }
 

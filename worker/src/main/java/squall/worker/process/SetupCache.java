@@ -333,7 +333,7 @@ final class SetupCache {
         fail();
         return;
       }
-      if (!seal.toFile().exists() || requireNonNull(baits).areTaken()) {
+      if (!seal.toFile().exists() || requireNonNull(baits).allowForALoss()) {
         output.note(Baits.REMOVED + " while the setup script ran.");
         fail();
         return;

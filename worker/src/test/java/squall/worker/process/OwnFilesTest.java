@@ -3,6 +3,7 @@ package squall.worker.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class OwnFilesTest extends Bench {
   @ValueSource(strings = {ALL, BY_AGE})
   void aSaveThatFollowsTheLossOfAJobsOwnFilesIsDropped(String cleaner) throws Exception {
     Job job = start(script(UNPACK + PAUSE + SAVE));
+    awaitOldTwin();
     onceReady(cleaner);
     assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
     assertThat(job.saves).isEmpty();
@@ -56,6 +58,21 @@ class OwnFilesTest extends Bench {
     assertThat(job.saves).containsExactly("done\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", SAVE + "; sleep 0.5; "})
+  void aCleanerThatTakesNoneOfItsFilesErasesNoFailure(String save) throws Exception {
+    Job job = start(script("sleep 0.1; touch log; " + PAUSE + save + "exit 1"));
+    onceReady(BY_AGE);
+    assertThat(job.end()).returns(null, Ending::trouble).returns(1, Ending::exitCode);
+    assertThat(job.saves).hasSize(save.isEmpty() ? 0 : 1);
+  }
+
+  @Test
+  void aPassIsVoidIfItsFilesComeAndGoBetweenTwoLooks() throws Throwable {
+    Job job = robbedBetweenTwoLooks(UnaryOperator.identity(), ":");
+    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+  }
+
   @Test
   void itCostsABusyJobWithOnlyNewFilesOneAttemptAtMost() throws Exception {
     Job job = start(again(script("touch a b; " + PAUSE + "rm a; " + SAVE)));
@@ -63,6 +80,28 @@ class OwnFilesTest extends Bench {
     onceReady(BY_AGE);
     assertThat(job.end().trouble()).isNull();
     assertThat(job.saves).containsExactly("done\n");
+  }
+
+  /** The cleaner takes what was last written before a moment that all the job's files follow. */
+  @ParameterizedTest
+  @ValueSource(strings = {"echo step >> log", "rm -f scratch; touch scratch"})
+  void aJobWhoseFilesStayFreshOutlastsACleanersLimit(String step) throws Exception {
+    String steps = "until [ -e $DIR/go ]; do " + step + "; sleep 0.02; done; ";
+    Job job = start(again(script("touch $DIR/ready; " + steps + SAVE)));
+    eventually(() -> outside("ls work/*/*/*.twin"));
+    outside("touch limit");
+    eventually(() -> outside("find work -name '*.twin' -newer limit | grep ."));
+    onceReady("find work -type f ! -newer limit -delete");
+    assertThat(job.end().trouble()).matches(it -> it == null || !it.voidsPass());
+    assertThat(job.saves).containsExactly("done\n");
+  }
+
+  @Test
+  void aLossIsNoticedThoughTheCleanerIsSlowToLeaveTheJobsFolder() throws Exception {
+    Job job = start(again(script(UNPACK + "touch log; " + PAUSE + ":")));
+    awaitOldTwin();
+    onceReady("find work -name test -delete; sleep 1; " + BY_AGE);
+    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
   }
 
   @Test
@@ -79,16 +118,31 @@ class OwnFilesTest extends Bench {
   @Test
   @Tag("known-issue")
   void aSecondLossIsMissedIfTheFilesComeAndGoBetweenTwoLooks() throws Throwable {
+    Ending ending = robbedBetweenTwoLooks(OwnFilesTest::again, ":").end();
+    assertThatThrownBy(() -> assertThat(ending.trouble()).as("the trouble").isNotNull())
+        .hasMessageContaining("the trouble");
+  }
+
+  /** See journal/bugs/cleaners-and-passes.md. */
+  @Test
+  @Tag("known-issue")
+  void aSaveCountsIfTheFilesComeAndGoBetweenTwoLooks() throws Throwable {
+    Job job = robbedBetweenTwoLooks(UnaryOperator.identity(), SAVE);
+    assertThat(job.end().succeeded()).isTrue();
+    assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
+        .hasMessageContaining("the saves");
+  }
+
+  private Job robbedBetweenTwoLooks(UnaryOperator<Lease.Builder> history, String then)
+      throws Throwable {
     String awaitHold = "echo started; until [ -e $DIR/held ]; do sleep 0.02; done; ";
-    Job job = start(again(script(awaitHold + UNPACK + PAUSE + ":"))).saying("started");
+    Job job = start(history.apply(script(awaitHold + UNPACK + PAUSE + then))).saying("started");
     withRunnerHeld(
         () -> {
           outside("sleep 1; touch held");
           onceReady(BY_AGE);
         });
-    Ending ending = job.end();
-    assertThatThrownBy(() -> assertThat(ending.trouble()).as("the trouble").isNotNull())
-        .hasMessageContaining("the trouble");
+    return job;
   }
 
   private static Lease.Builder withSetup(String setupScript) {
