@@ -11,4 +11,7 @@ and no clock does. Exports have it as the result's `failedAfter`. A rule that no
 At first exports lacked the new field, and passed what the cluster failed. A tester, a model, found that; `JsonLayoutTest` shows it.
 
 **Cost.** The entry format 5; failures from before it keep their old order. A job that hangs, is rerun with success and then times out now fails the gate: cancel it, or rerun it again.
-An entry with a failure in a family reads that family's sweeps. A pass that comes late still does not clear the failure of a newer rerun.
+A pass that comes late still does not clear the failure of a newer rerun.
+
+At first each failure read all its family's sweeps, which took 20 ms with 4,000 reruns. A tester, a model, measured that. A partition now remembers the range of indexes of each member
+of the family that last had a failure, and reads only those that may have the job. See `FamiliesTest`. A failure still reads them all after a rerun is added, or a failure in another family.

@@ -18,11 +18,13 @@ import squall.core.model.Store;
 public final class MemoryStore implements Store {
   public final TreeMap<byte[], byte[]> keys = new TreeMap<>(Arrays::compareUnsigned);
   public final TreeMap<Long, ByteString> log = new TreeMap<>();
+  public long gets;
   private final List<Runnable> promised = new ArrayList<>();
   private boolean saving;
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    gets++;
     return keys.get(key);
   }
 

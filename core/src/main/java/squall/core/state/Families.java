@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +19,18 @@ public final class Families {
 
   /** By sweep: the jobs that this entry has failed, if it has reruns or is one. */
   private final Map<Long, RoaringBitmap> failed = new TreeMap<>();
+
+  /** Of the family that last had a failure, by its eldest's ID. It only saves reading. */
+  private Map<Long, List<Span>> spans = Map.of();
+
+  /** A member has no job here outside these indexes. */
+  private record Span(long id, long first, long last) {
+    static Span of(Batch member) {
+      RoaringBitmap all = member.all();
+      return new Span(
+          member.id, Integer.toUnsignedLong(all.first()), Integer.toUnsignedLong(all.last()));
+    }
+  }
 
   Families(Batches batches) {
     this.batches = batches;
@@ -44,6 +55,7 @@ public final class Families {
   }
 
   public void add(Batch sweep) {
+    forgetSpans(sweep);
     Batch original = original(sweep);
     if (original != null && !original.reruns.contains(sweep.id)) {
       original.reruns.add(sweep.id);
@@ -52,6 +64,7 @@ public final class Families {
   }
 
   public void remove(Batch deleted) {
+    forgetSpans(deleted);
     Batch original = original(deleted);
     if (original != null && original.reruns.remove(deleted.id)) {
       batches.changed(original);
@@ -66,19 +79,34 @@ public final class Families {
 
   /** Notes which results of newer sweeps this entry's failures came after. */
   void placeFailures() {
-    Map<Long, List<Batch>> byEldest = new HashMap<>();
     failed.forEach(
         (id, jobs) -> {
           Batch sweep = batches.find(id);
           if (sweep != null) {
             batches.changed(sweep);
-            Batch eldest = eldest(sweep);
-            byEldest.computeIfAbsent(eldest.id, _ -> members(eldest)).stream()
-                .filter(member -> member.id > id)
+            spansOf(eldest(sweep)).stream()
+                .filter(span -> span.id > id && jobs.intersects(span.first, span.last + 1))
+                .map(span -> batches.find(span.id))
+                .filter(Objects::nonNull)
                 .forEach(newer -> placeAfter(newer, sweep, jobs));
           }
         });
     failed.clear();
+  }
+
+  private List<Span> spansOf(Batch eldest) {
+    List<Span> known = spans.get(eldest.id);
+    if (known == null) {
+      known = members(eldest).stream().filter(it -> !it.all().isEmpty()).map(Span::of).toList();
+      spans = Map.of(eldest.id, known);
+    }
+    return known;
+  }
+
+  private void forgetSpans(Batch changed) {
+    if (changed.isRerun() || spans.containsKey(changed.id)) {
+      spans = Map.of();
+    }
   }
 
   private static void placeAfter(Batch newer, Batch sweep, RoaringBitmap jobs) {

@@ -1,0 +1,53 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.core.Shard.spec;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import squall.api.Lease;
+import squall.core.model.BatchIds;
+import squall.core.proto.SweepDefinition;
+
+class FamiliesTest {
+  private final Shard shard = new Shard();
+
+  @Test
+  void aFailureDoesNotReadTheRerunsOfOtherTests() {
+    shard.fidgets = false;
+    long sweep = submit("1-1000", 0);
+    shard.lease(1_000).forEach(lease -> shard.complete(lease, 1, ""));
+    IntStream.rangeClosed(1, 1_000).forEach(index -> submit("" + index, sweep));
+    List<Lease> leases = shard.lease(11);
+    shard.complete(leases.removeLast(), 1, "");
+    long before = shard.steady.store.gets;
+
+    leases.forEach(lease -> shard.complete(lease, 1, ""));
+
+    assertThat(shard.steady.store.gets - before).isLessThan(100);
+  }
+
+  @Test
+  void aFailureIsPlacedAfterARerunThatCameSinceTheLastOne() {
+    shard.fidgets = false;
+    long sweep = submit("1-3", 0);
+    shard.lease(3).forEach(lease -> shard.complete(lease, 1, ""));
+    long slow = submit("1-3", sweep);
+    List<Lease> leases = shard.lease(3);
+    shard.complete(leases.getFirst(), 1, "");
+    long newer = submit("2-3", slow);
+    shard.lease(2).forEach(lease -> shard.complete(lease, 0, ""));
+
+    for (Lease lease : leases.subList(1, 3)) {
+      shard.complete(lease, 1, "");
+      assertThat(shard.job(shard.id(lease)).getResult().getFailedAfterList())
+          .containsExactly(BatchIds.sweepText(newer));
+    }
+  }
+
+  private long submit(String indexes, long original) {
+    var sweep = SweepDefinition.newBuilder().setIndexes(indexes).setRerunOf(original);
+    return shard.submit(Shard.sweep(spec(), sweep));
+  }
+}
