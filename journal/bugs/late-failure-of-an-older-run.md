@@ -15,3 +15,6 @@ A pass that comes late still does not clear the failure of a newer rerun.
 
 At first each failure read all its family's sweeps, which took 20 ms with 4,000 reruns. A tester, a model, measured that. A partition now remembers the range of indexes of each member
 of the family that last had a failure, and reads only those that may have the job. See `FamiliesTest`. A failure still reads them all after a rerun is added, or a failure in another family.
+
+A [lost rerun](pass-over-a-lost-rerun.md) between the two replaced the failure, and the newest one's earlier pass replaced that. A tester, a model, saw it by reading. A lost run now stands over whatever
+the run that it replaced stood over, so the test counts as cancelled until it is run again. See `LostRerunTest.aLostRerunDoesNotLet…`.

@@ -25,3 +25,5 @@ a gate on its original gets 503 until another loss is repaired, where it got 404
 
 **What cannot be mended.** A rerun of a sweep that is not spread lives in one partition. If that loses it, no trace is left anywhere: its ID gets 404, and the earlier result stands.
 Nor is there a trace of a lost result whose job is queued again, and then cancelled by hand before it runs. Both are the acknowledged work that `--lost` gives up.
+In each, what is left is exactly the state of a cluster in which the test never failed, and whose gate must pass. To tell them apart, every rerun would have to be written to a second partition,
+or every gate of a partition that went back would have to fail. `LostRerunTest` has a test of each that is expected to fail. After `--lost`, submit again the reruns since the surviving copy, and let those that are queued again run.

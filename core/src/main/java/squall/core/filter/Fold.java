@@ -92,6 +92,8 @@ public final class Fold {
     return found;
   }
 
+  private record Hidden(JobSet member, RoaringBitmap jobs) {}
+
   /** The jobs of one member that stand so far. */
   private static final class Runs<S extends JobSet> {
     final S member;
@@ -107,13 +109,17 @@ public final class Fold {
     private final RoaringBitmap untested;
 
     private final RoaringBitmap ended;
+    private final RoaringBitmap lost;
+
+    /** The runs that lost ones replaced. What those stood over, these must too. */
+    private final List<Hidden> hidden = new ArrayList<>();
 
     Runs(S member, RoaringBitmap jobs) {
       this.member = member;
       this.jobs = jobs;
       RoaringBitmap failed = member.inState("failed", jobs);
       everFailed = RoaringBitmap.or(failed, member.inState("flaky", jobs));
-      RoaringBitmap lost = member.lost(jobs);
+      lost = member.lost(jobs);
       cancelled = RoaringBitmap.andNot(member.inState("cancelled", jobs), lost);
       untested = RoaringBitmap.or(cancelled, member.inState("skipped", jobs));
       ended = RoaringBitmap.or(cancelled, member.inState("succeeded", jobs), failed, lost);
@@ -125,7 +131,16 @@ public final class Fold {
       kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, cancelled), older.cancelled));
       kept.or(RoaringBitmap.andNot(RoaringBitmap.and(tests, untested), older.untested));
       kept.or(older.member.failedAfter(member.sweep(), tests));
+      for (Hidden runs : older.hidden) {
+        kept.or(runs.member.failedAfter(member.sweep(), RoaringBitmap.and(tests, runs.jobs)));
+      }
       RoaringBitmap replaced = RoaringBitmap.andNot(tests, kept);
+      RoaringBitmap byLost = RoaringBitmap.and(replaced, lost);
+      if (!byLost.isEmpty()) {
+        hidden.add(new Hidden(older.member, byLost));
+        older.hidden.forEach(
+            runs -> hidden.add(new Hidden(runs.member, RoaringBitmap.and(byLost, runs.jobs))));
+      }
       jobs.andNot(kept);
       older.jobs.andNot(replaced);
       everFailed.or(RoaringBitmap.and(replaced, older.everFailed));
