@@ -1,11 +1,14 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.Shard.spec;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import squall.api.Attempt;
 import squall.api.Lease;
 import squall.api.Outcome;
@@ -79,6 +82,27 @@ class RunTimeTest {
     Attempt attempt = shard.job(job).getAttempts(0);
     assertThat(attempt.getEndedMs() - attempt.getStartedMs())
         .isBetween(expectedMs, expectedMs + 1_000);
+  }
+
+  /** See journal/bugs/hosts-7.md. */
+  @ParameterizedTest
+  @EnumSource(names = {"OUTCOME_FAILED", "OUTCOME_RELEASED"})
+  @Tag("known-issue")
+  void aStepAndAnElectionAreNotRunTimeWithoutTheWorkersFigure(Outcome outcome) {
+    Shard shard = new Shard();
+    JobId job = shard.submitOne(spec());
+    Lease lease = shard.lease();
+    shard.advance(6_000);
+    shard.stepWallClock(3_600_000);
+    shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
+    Verdict.Builder verdict = Verdict.newBuilder().setOutcome(outcome);
+    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
+
+    Attempt attempt = shard.job(job).getAttempts(0);
+    long tookMs = attempt.getEndedMs() - attempt.getStartedMs();
+    assertThat(tookMs).isGreaterThanOrEqualTo(6_000);
+    assertThatThrownBy(() -> assertThat(tookMs).as("the run time").isLessThan(10_000))
+        .hasMessageContaining("the run time");
   }
 
   private static Attempt attempt(int retries, int withheldMs) {
