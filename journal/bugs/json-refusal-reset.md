@@ -14,6 +14,9 @@ Found by a tester, a model, who sent 5 MB with a bad token by curl.
 
 **A wrong path or method.** A body of over 10 KiB still got 413 and a reset at once, and curl reported the reset in 5 of 20 tries: Armeria enforces that limit below its own fallback.
 Such requests now have a route, `NoCall`, which answers at once and reads the body away, keeping none of it. One that declares no length gets 404 or 405.
-The dashboard, `/healthz` and `/metrics` keep the limit. See `BadCallersTest.norIsThatOfALargeRequestToAWrongPath`.
+See `BadCallersTest.norIsThatOfALargeRequestToAWrongPath`.
 
 The route for wrong paths at first took HEAD as well, so `curl -I` on a read got 405. A tester, a model, found that. It now leaves HEAD alone: `JsonApiTest.aReadAnswersHeadToo`.
+
+**Left as it is.** The dashboard, `/healthz` and `/metrics` take no body, and still reset one of over 10 KiB. Reading it away there too was tried, and undone: a body of no declared length then got 200,
+after which curl sometimes waited until its own timeout. To refuse every such body could refuse a health check that a proxy sends in two frames. `BadCallersTest.norIsThatOfALargeRequestToAPage` is expected to fail.

@@ -3,6 +3,7 @@ package squall.server.host.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static squall.api.Frames.CLIENT_PROTOCOL;
@@ -37,6 +38,7 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -312,6 +314,21 @@ class BadCallersTest {
   @ParameterizedTest
   @ValueSource(strings = {"/v1/jbos", "/v1/cluster"})
   void norIsThatOfALargeRequestToAWrongPath(String path) throws IOException {
+    assertThat(framesForALargeRequest(path)).doesNotContain(Http2Frames.RESET);
+  }
+
+  /** See journal/bugs/json-refusal-reset.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/healthz", "/metrics", "/ui/jobs.js"})
+  @Tag("known-issue")
+  void norIsThatOfALargeRequestToAPage(String path) throws IOException {
+    List<Integer> kinds = framesForALargeRequest(path);
+
+    assertThatThrownBy(() -> assertThat(kinds).as("the frames").doesNotContain(Http2Frames.RESET))
+        .hasMessageContaining("the frames");
+  }
+
+  private List<Integer> framesForALargeRequest(String path) throws IOException {
     Socket caller = connect();
     var in = new DataInputStream(caller.getInputStream());
     caller
@@ -333,8 +350,7 @@ class BadCallersTest {
         kinds.add(Http2Frames.read(in));
       } while (kinds.getLast() != Http2Frames.PING);
     }
-
-    assertThat(kinds).doesNotContain(Http2Frames.RESET);
+    return kinds;
   }
 
   /** Opens calls and sends no request for them, until a new connection's first is refused. */
