@@ -16,3 +16,6 @@ File times alone did not do, as they move in ticks of up to 10 ms. See `faults/t
 
 **Cost.** A job that answers by renaming a file which it had ready, and does not exit, uses all its save time. A save that a job begins after the signal is its answer, as the manual says, also if another
 of its processes made it.
+
+The first form of this fix, and of that of [cleaners](cleaners-and-passes.md), compared files' times with the worker's wall clock, which `WallClockTest` forbids. Both now take the time from a new file, and go on by the steady clock.
+A step of the clock still moves files' times. At worst a job then uses all its save time, or a save from an unlisted folder is taken for the answer.

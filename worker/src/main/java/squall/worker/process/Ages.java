@@ -12,7 +12,6 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param namesChanged when one of its folders last changed, or NEVER if not all were looked at
  */
 record Ages(FileTime written, FileTime read, FileTime namesChanged) {
-  private static final FileTime NEVER = FileTime.from(Instant.MAX);
+  private static final FileTime NEVER = FileTime.fromMillis(Long.MAX_VALUE);
 
   static final Ages NO_FILES = new Ages(NEVER, NEVER, FileTime.fromMillis(0));
 

@@ -50,6 +50,7 @@ final class Baits {
   private final Path twin;
   private final Path ancient;
   private final Supervisor supervisor;
+  private final FileClock clock;
   private final boolean looksClosely;
 
   private Ages twinsAge = Ages.NO_FILES;
@@ -70,6 +71,7 @@ final class Baits {
     this.folder = folder;
     this.looksClosely = looksClosely;
     this.supervisor = supervisor;
+    clock = new FileClock(name);
     twin = Path.of(name + ".twin");
     ancient = Path.of(name + ".ancient");
     if (!looksClosely) {
@@ -116,7 +118,7 @@ final class Baits {
       return false;
     }
     if (ancient.toFile().exists()) {
-      FileTime lately = FileTime.fromMillis(System.currentTimeMillis() - SWEEP_MS);
+      FileTime lately = FileTime.fromMillis(clock.nowMs() - SWEEP_MS);
       unharmedAt = Comparators.max(unharmedAt, lately);
       return false;
     }
@@ -161,7 +163,7 @@ final class Baits {
   }
 
   private void ageTwin(Ages seen) {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = clock.nowMs();
     // What the last look saw may have stayed until just now.
     greatest = greatest.later(nowMs - lookedAtMs).with(lastSeen).with(seen);
     lastSeen = seen;

@@ -20,9 +20,10 @@ final class Drafts {
   private static final long TICK_MS = 20;
 
   private final Set<Object> identities = new HashSet<>();
-  private final long atMs = System.currentTimeMillis();
+  private final long atMs;
 
   Drafts(JobFolder job, boolean checkpointIsOpen) {
+    atMs = nowMs(job);
     for (Path folder : List.of(job.work(), job.root())) {
       try (Stream<Path> files = Files.list(folder)) {
         files.limit(MOST_NAMES).filter(it -> !it.equals(job.checkpoint())).forEach(this::add);
@@ -38,6 +39,14 @@ final class Drafts {
   /** Whether this save was one of them. The next write to the same file is not. */
   boolean cameTo(FileVersion save) {
     return identities.remove(save.identity()) || save.written().toMillis() < atMs - TICK_MS;
+  }
+
+  private static long nowMs(JobFolder job) {
+    try {
+      return new FileClock(job.root()).nowMs();
+    } catch (IOException _) {
+      return 0; // The lists must do.
+    }
   }
 
   private void add(Path file) {
