@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -142,12 +143,38 @@ final class SpaceReclaimer implements AutoCloseable {
       pressed = false;
       return;
     }
-    // The copies need room until the old files go.
-    double share = Math.min(MAX_SHARE_IN_ONE_PASS, free / 2.0 / values);
-    long oneFile = Math.min(values, BLOB_FILE_BYTES);
-    collectOldest(Math.min(1, Math.max(share, 1.5 * oneFile / values)));
+    List<Long> sizes = blobFileSizes();
+    collectOldest(Math.min(1, (filesInAPass(sizes, free) + 0.01) / sizes.size()));
   }
 
+  /**
+   * The copies need room until the old files go. RocksDB counts anew at each step of a pass, so the
+   * files that move up as those go must fit too.
+   */
+  static int filesInAPass(List<Long> sizes, long freeBytes) {
+    long[] oldest = new long[sizes.size() + 1];
+    for (int i = 0; i < sizes.size(); i++) {
+      oldest[i + 1] = oldest[i] + sizes.get(i);
+    }
+    double most = Math.max(BLOB_FILE_BYTES, MAX_SHARE_IN_ONE_PASS * oldest[sizes.size()]);
+    int files = sizes.size();
+    while (files > 1
+        && (oldest[files] > most || oldest[Math.min(2 * files, sizes.size())] > freeBytes / 2)) {
+      files--;
+    }
+    return files;
+  }
+
+  /** Oldest first. */
+  private List<Long> blobFileSizes() throws RocksDBException {
+    return db.getLiveFiles(false).files.stream()
+        .filter(name -> name.endsWith(".blob"))
+        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+        .map(name -> Path.of(folder.toString(), name).toFile().length())
+        .toList();
+  }
+
+  /** The share is of the number of files, and RocksDB rounds that number down. */
   private void collectOldest(double share) throws RocksDBException {
     db.setOptions(
         MutableColumnFamilyOptions.builder()

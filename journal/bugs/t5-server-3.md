@@ -1,0 +1,16 @@
+# t5-server-3: deleting a sweep filled a disk that was short of space
+
+Found by a tester, a model, who deleted 40 MiB on a server with 169 MiB free, a little below its reserve.
+
+**How it showed.** The disk filled, the log could not be written, and 62 MiB were free afterwards.
+
+**Cause.** `SpaceReclaimer` worked out a share of the bytes to copy, but RocksDB takes it as a share of the number of blob files. Quiet periods leave tiny files, so the share covered far more of the large old ones.
+The error was in 0.2.0, where it needed a third of all values to be dead. [Collecting sooner below the reserve](added-server-frees-no-disk.md) made it likely.
+
+**Fix.** A pass is chosen by the real sizes of the oldest files. Twice as many as it takes must fit in half the free space, as RocksDB counts anew at each step. It always takes one.
+
+**Tests.** `SpaceReclaimerTest`. With the old share, its pass copied all eight large files.
+
+**Left.** With less free space than the live values of one file, at most about 64 MiB, a pass can still fill the disk. That needs a third of all values to be dead, as before.
+
+**Cost.** On a short disk, space comes back in up to twice as many passes, 5 s apart.

@@ -1,0 +1,84 @@
+package squall.platform.real;
+
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+class SpaceReclaimerTest {
+  private static final long MIB = 1 << 20;
+
+  private final Random random = new Random(1);
+  @TempDir Path folder;
+
+  @Test
+  void tinyNewFilesDoNotMakeAPassCopyMoreOfTheLargeOldOnes() throws Exception {
+    try (Options options = RocksSettings.options().setCreateIfMissing(true);
+        RocksDB db = RocksDB.open(options, folder.toString())) {
+      for (int file = 0; file < 8; file++) {
+        writeFile(db, file, 15 * 64);
+      }
+      List<Path> large = blobFiles();
+      for (int file = 8; file < 48; file++) {
+        writeFile(db, file, 1);
+      }
+      db.deleteRange(Ints.toByteArray(100 << 8), Ints.toByteArray(600 << 8));
+      db.compactRange();
+      SpaceReclaimer reclaimer = new SpaceReclaimer(db, folder, () -> true, () -> 0);
+      reclaimer.close();
+
+      reclaimer.reclaim();
+
+      assertThat(large).hasSize(8).filteredOn(Files::exists).hasSizeBetween(4, 7);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "40, 64, 0, 0, 100000, 10",
+    "40, 64, 0, 0, 1024, 4",
+    "10, 40, 19, 1, 169, 1",
+    "20, 1, 10, 64, 169, 10",
+    "3, 64, 0, 0, 10, 1",
+    "5, 10, 0, 0, 1024, 5"
+  })
+  void aPassTakesWhatItHasRoomFor(
+      int old, long oldMib, int young, long youngMib, long freeMib, int taken) {
+    List<Long> sizes =
+        Stream.concat(nCopies(old, oldMib * MIB).stream(), nCopies(young, youngMib * MIB).stream())
+            .toList();
+
+    assertThat(SpaceReclaimer.filesInAPass(sizes, freeMib * MIB)).isEqualTo(taken);
+  }
+
+  private void writeFile(RocksDB db, int file, int values) throws RocksDBException {
+    byte[] value = new byte[16 << 10];
+    for (int i = 0; i < values; i++) {
+      random.nextBytes(value);
+      db.put(Ints.toByteArray(i << 8 | file), value);
+    }
+    try (FlushOptions wait = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(wait);
+    }
+  }
+
+  private List<Path> blobFiles() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(".blob")).toList();
+    }
+  }
+}
