@@ -106,6 +106,12 @@ public interface Machine {
     long membersTerm();
 
     /**
+     * Whether it may owe its election to a disk that only an operator has vouched for. Ask before
+     * its first command.
+     */
+    boolean electedOnTrust();
+
+    /**
      * For how long since its election the leader has run, and heard from a majority that follows it
      * and can write, however slowly they commit. Each silence, or pause of its own, adds under a
      * second.

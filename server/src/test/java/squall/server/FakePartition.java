@@ -132,6 +132,11 @@ public final class FakePartition {
     }
 
     @Override
+    public boolean electedOnTrust() {
+      return false;
+    }
+
+    @Override
     public long majorityMs() {
       return loop.nowMs();
     }

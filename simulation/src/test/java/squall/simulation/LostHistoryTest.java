@@ -21,6 +21,7 @@ import squall.api.SubmitSweepReply;
 import squall.api.SubmitSweepRequest;
 import squall.platform.sim.Host.Crash;
 import squall.platform.sim.SimDisk;
+import squall.platform.sim.SimNetwork;
 import squall.replication.Answer;
 import squall.replication.Waiver;
 import squall.simulation.cluster.Setup;
@@ -87,6 +88,60 @@ final class LostHistoryTest {
     lab.stage.world().network().heal();
 
     assertSharesNothing(lab, carryOn(lab, old), lost);
+  }
+
+  /** Two of the three run throughout. Slow disks let the absent one be heard in the roll call. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void norDoesAnOldDiskThatIsTrustedJustBeforeTheAbsentServerReturns(long seed) {
+    Lab lab = unwatched(seed, 1);
+    SimNetwork network = lab.stage.world().network();
+    submit(lab);
+    lab.sim.runFor(1_000);
+    SimServer restored = lab.leaderOf(0);
+    List<SimServer> others = lab.servers().stream().filter(s -> !s.equals(restored)).toList();
+    SimServer behind = others.getFirst();
+    SimServer absent = others.getLast();
+    SimDisk.Backup image = restored.disk().backup();
+
+    network.setDelay(20, 20);
+    network.isolate(behind.host());
+    String lost = lab.callAt(restored, lab.submission(1, Lab.ENDLESS).call()).value().getIds(0);
+    network.heal();
+    network.isolate(absent.host());
+    network.setDelay(1, 1);
+    restore(List.of(restored), List.of(image), Crash.POWER_LOSS);
+    lab.sim.runFor(8_000);
+    List.of(restored, behind).forEach(server -> server.disk().setLatency(100, 100));
+    Lab.node(restored).trustServer(restored.name(), Set.of(), Runnable::run, _ -> {});
+    assertThat(lab.sim.runUntil(() -> restored.leads(0) || behind.leads(0), 10_000)).isTrue();
+    network.heal();
+    lab.sim.runFor(5_000);
+
+    assertThat(submit(lab)).isNotEqualTo(lost);
+    assertThat(lab.sim.ask(Lab.getJob(lost)).code()).isEqualTo(NOT_FOUND);
+  }
+
+  @Test
+  void aTrustCostsNoSkipInLaterElections() {
+    Lab lab = new Lab(1);
+    SimServer absent = lab.servers().getFirst();
+    SimServer rebooted = lab.servers().getLast();
+    absent.crash(Crash.KILL, FOR_GOOD);
+    rebooted.crash(Crash.POWER_LOSS, 500);
+    lab.sim.runFor(8_000);
+    Lab.node(rebooted).trustServer(rebooted.name(), Set.of(), Runnable::run, _ -> {});
+    lab.submit(Lab.ENDLESS);
+    absent.startSoon();
+    lab.sim.runFor(10_000);
+
+    for (SimServer server : lab.servers()) {
+      server.crash(Crash.KILL, 3_000);
+      lab.sim.runFor(4_000);
+      lab.sim.awaitHealthy();
+    }
+
+    assertThat(lab.lease(1).getFirst().getEpoch()).isEqualTo(1);
   }
 
   @Test

@@ -131,6 +131,10 @@ public final class Branches {
    * a leader changed them on an old copy of the log. That leader's own roll call would have told.
    */
   private static boolean hasRunUnbroken(Branch before, RollCall call, int format) {
+    if (format >= 5 && call.getOnTrust()) {
+      // A voter that was absent may follow now, unbroken, and give up entries that were committed.
+      return false;
+    }
     long unbroken =
         call.getVotersMap().entrySet().stream()
             .filter(voter -> voter.getValue() != 0)

@@ -244,6 +244,11 @@ final class Leader implements Applier.Audience {
     }
 
     @Override
+    public boolean electedOnTrust() {
+      return seat.hearsay.pending();
+    }
+
+    @Override
     public long majorityMs() {
       return quorum.majorityMs();
     }

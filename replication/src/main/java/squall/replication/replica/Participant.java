@@ -150,6 +150,9 @@ final class Participant implements Consensus.Owner {
       if (message.getVote().getForStart() == seat.start()) {
         if (!message.getVote().getPre()) {
           candidacy.answered(from, message.getTerm());
+          if (message.getVote().getOnTrust()) {
+            seat.hearsay.begin(message.getTerm());
+          }
         }
         consensus.receive(from, message);
       }
@@ -203,6 +206,7 @@ final class Participant implements Consensus.Owner {
       message.getVoteBuilder().setForStart(asker);
       if (message.getVote().getGranted() && !message.getVote().getPre()) {
         contactAtMs = nowMs();
+        message.getVoteBuilder().setOnTrust(seat.hearsay.pending());
       }
     } else if (message.getBallot().getPre() && !mayCampaign()) {
       return;
@@ -229,6 +233,7 @@ final class Participant implements Consensus.Owner {
     if (commit > log.commit()) {
       boolean alone = alone(log.membership()) || alone(log.membershipAt(log.commit()));
       log.commitThrough(alone ? Math.min(commit, log.synced()) : commit);
+      seat.hearsay.committed();
       if (leader != null) {
         leader.wake();
       }

@@ -271,7 +271,7 @@ final class RestartPoll {
     } else if (stranded) {
       chooseSurvivor(best, needed);
     } else if (!starting || incarnations.marked() || best.isMajority(joined())) {
-      endWithoutMark(new Floor(highestTerm(best, needed), best.rank()));
+      endOnAnswers(best, needed);
     } else if (trusted.getAsBoolean()
         || needed.stream().noneMatch(server -> heard(server).answer().getMarked())) {
       endInANewTerm(best, needed);
@@ -292,7 +292,7 @@ final class RestartPoll {
       Memberships.members(best.answer().getMembershipsList()).stream()
           .filter(member -> !joined.contains(member))
           .forEach(member -> incarnations.raise(member, first));
-      endWithoutMark(new Floor(highestTerm(best, needed), best.rank()));
+      endOnAnswers(best, needed);
     } else {
       incarnations.drawAfter(first);
       begin();
@@ -333,6 +333,19 @@ final class RestartPoll {
     } else {
       done.accept(outcome);
     }
+  }
+
+  /** A leader that is in place needed no vote of this replica's. */
+  private void endOnAnswers(Heard best, List<String> needed) {
+    int term = highestTerm(best, needed);
+    boolean hasLeader =
+        round.values().stream().anyMatch(one -> one.answer().getLeads() && one.term() == term);
+    if (!hasLeader
+        && Memberships.members(best.answer().getMembershipsList()).stream()
+            .anyMatch(this::excused)) {
+      seat.hearsay.begin(term + 1);
+    }
+    endWithoutMark(new Floor(term, best.rank()));
   }
 
   private static boolean soleSurvivor(Membership membership) {

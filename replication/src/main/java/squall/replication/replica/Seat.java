@@ -25,6 +25,7 @@ final class Seat {
   final Incarnations incarnations;
   final Shortfall shortfall;
   final Dissent dissent;
+  final Hearsay hearsay;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
   private long start;
@@ -40,6 +41,7 @@ final class Seat {
     this.incarnations = new Incarnations(this);
     this.shortfall = new Shortfall(this);
     this.dissent = new Dissent(this);
+    this.hearsay = new Hearsay(log);
   }
 
   /** The random ID of this start. */

@@ -47,6 +47,7 @@ final class RollCaller {
     if (first) {
       call.setSeed(loop.random().nextLong());
       call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
+      call.setOnTrust(leadership.electedOnTrust());
     }
     leadership.propose(Entry.encode(commands.build(), List.of()), answer -> answered(ids, answer));
   }
