@@ -18,3 +18,7 @@ A partition now notes each such action with its last batch at that moment, and i
 when both actions are on one queue. See `ListedActionsTest`. It costs the entry format 5, a key of 17 bytes for each such action, and one more query for a list.
 
 The first case exports a sweep that has not ended, so since [gates-1](gates-1.md) it needs `--allow-unfinished`. With that it holds.
+
+**Still open.** A tester, a model, saw by reading that only the home's order counts. A spread sweep that is submitted while an action on its queue is under way may come after it at its home, and before it in another
+partition. That part's jobs are changed, and counted rightly, but the action is not listed. `ListedActionsTest.alsoForASpreadSweep…` is expected to fail. A fix would have every part keep a figure of its own,
+and a list ask them all; it has not been tried.
