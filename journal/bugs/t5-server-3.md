@@ -9,7 +9,7 @@ The error was in 0.2.0, where it needed a third of all values to be dead. [Colle
 
 **Fix.** A pass is chosen by the real sizes of the oldest files. Twice as many as it takes must fit in half the free space, as RocksDB counts anew at each step. It always takes one.
 
-**Tests.** `SpaceReclaimerTest`. With the old share, its pass copied all eight large files. In the tester's case, begun with 139 MiB free, at least 73 stayed free and every call was answered. It had freed nothing yet after 40 s, as the dead values were not in the oldest files.
+**Tests.** `SpaceReclaimerTest`. With the old share, its pass copied all eight large files. In the tester's case, begun with 139 MiB free, at least 73 stayed free and every call was answered. The space came back after 50 s, since passes begin with the oldest files.
 
 **Left.** With less free space than the live values of one file, at most about 64 MiB, a pass can still fill the disk. That needs a third of all values to be dead, as before.
 
