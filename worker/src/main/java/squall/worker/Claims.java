@@ -109,6 +109,10 @@ final class Claims {
     return judge.quarantine().isEmpty() ? throttle.whyClosed() : judge.quarantine();
   }
 
+  boolean isInDoubt() {
+    return judge.isInDoubt();
+  }
+
   boolean isEmpty() {
     return byJob.isEmpty() && running == 0;
   }

@@ -3,11 +3,12 @@ package squall.worker;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobState;
@@ -18,7 +19,8 @@ import squall.api.Limits;
  *
  * @param others there are other machines
  * @param mayMissOthers the servers have not said whether there are, or whether one is fit
- * @param anotherFits one of them could run the job that was asked about
+ * @param anotherFits one of them could run the job that was asked about, and those that could do
+ *     not all wait for each other
  * @param othersBusy they are running jobs, which machines that hold verdicts back are not
  * @param neighbours the jobs next to the failed ones in their sweeps
  */
@@ -90,7 +92,7 @@ record Evidence(
       int ourSlots,
       Consumer<Evidence> then) {
     List<String> ids = neighboursOf(failures, failedBefore);
-    Consumer<OptionalInt> withFitting =
+    Consumer<Optional<FitReply>> withFitting =
         fitting ->
             witness.fleet(
                 fleet -> {
@@ -103,20 +105,22 @@ record Evidence(
                   }
                 });
     if (needs == null) {
-      withFitting.accept(OptionalInt.of(0));
+      withFitting.accept(Optional.of(FitReply.getDefaultInstance()));
     } else {
       witness.fitting(needs, withFitting);
     }
   }
 
   private static Evidence of(
-      Witness.Census fleet, OptionalInt fitting, int ourSlots, Tally neighbours) {
+      Witness.Census fleet, Optional<FitReply> fitting, int ourSlots, Tally neighbours) {
     boolean others = fleet.machines() > 1;
+    FitReply fit = fitting.orElse(FitReply.getDefaultInstance());
+    boolean allWait = fit.getFitting() > 1 && fit.getInDoubt() == fit.getFitting();
     return new Evidence(
         others,
         others ? fitting.isEmpty() : !fleet.whole(),
-        fitting.orElse(0) > 1,
-        fleet.busySlots() > ourSlots,
+        fit.getFitting() > 1 && !allWait,
+        fleet.busySlots() > ourSlots && !allWait,
         neighbours);
   }
 

@@ -124,6 +124,11 @@ final class Judge {
     return quarantine;
   }
 
+  /** Whether it waits for a second opinion, and so may be in no state to give one. */
+  boolean isInDoubt() {
+    return pausesInARow > 0 && (state != State.WORKING || !held.isEmpty());
+  }
+
   void onCommand(Claim claim, Failure.Background job) {
     if (state == State.QUARANTINED) {
       probation.onTry();

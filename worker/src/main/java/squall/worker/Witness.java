@@ -1,8 +1,9 @@
 package squall.worker;
 
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.function.Consumer;
+import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
 
@@ -20,8 +21,8 @@ public interface Witness {
         }
 
         @Override
-        public void fitting(JobSpec needs, Consumer<OptionalInt> answer) {
-          answer.accept(OptionalInt.empty());
+        public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
+          answer.accept(Optional.empty());
         }
 
         @Override
@@ -33,7 +34,7 @@ public interface Witness {
   void fleet(Consumer<Census> answer);
 
   /** Counts the machines that could run such a job, the asker included, if the servers say. */
-  void fitting(JobSpec needs, Consumer<OptionalInt> answer);
+  void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer);
 
   /** Reads jobs' states. The answer is empty if the servers could not be asked. */
   void jobs(List<String> ids, Consumer<List<Job>> answer);

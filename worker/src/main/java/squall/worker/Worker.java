@@ -210,6 +210,7 @@ public final class Worker {
         .setBusySlots(claims.room.busySlots())
         .putAllBusyResources(claims.room.busyResources())
         .setQuarantine(claims.quarantine())
+        .setInDoubt(claims.isInDoubt())
         .setLeaving(draining || departure.isAnnounced())
         .setIdleExit(idleExit)
         .addAllFailedSetups(claims.failedSetups.all())

@@ -105,6 +105,36 @@ class BadMachineTest {
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void machinesThatEachGetTheirOwnFailuresBackDoNotWaitForEachOther(int count) {
+    cluster.sticky = true;
+    start(count);
+    List<FakeJob> jobs = failing(100 * count);
+    jobs.forEach(job -> job.runMs = 1_400);
+    time.advance(30_000);
+    assertThat(jobs).anyMatch(job -> job.state == JOB_STATE_FAILED);
+    time.advance(210_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aBrokenMachineWaitsForAFullOneThatOnceDoubtedItself() {
+    fillAMachineFor(20_000);
+    start(1);
+    List<FakeJob> cancelled = failing(10);
+    time.advance(12_000);
+    cancelled.forEach(job -> job.state = JobState.JOB_STATE_CANCELLED);
+    cluster.sweep(8, 3_600_000);
+    time.advance(120_000);
+    start(1).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(40, 1_000);
+    time.advance(4_200_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+  }
+
   @Test
   void workersThatShareANameGiveEachOtherASecondOpinion() {
     IntStream.range(0, 2).forEach(_ -> new FakeMachine(cluster, Settings.of("twin", 4)));

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,6 +15,7 @@ import squall.api.Checkpoint;
 import squall.api.CheckpointRequest;
 import squall.api.CompleteRequest;
 import squall.api.Credit;
+import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobSpecOrBuilder;
@@ -56,6 +57,9 @@ final class FakeCluster implements Witness {
   int renewalsInLease = 6;
   boolean countsLosses;
   int maxRunning = Integer.MAX_VALUE;
+
+  /** A machine gets another's jobs last, as when each server favours other partitions. */
+  boolean sticky;
 
   /** Until then questions about the fleet get no answer. */
   long censusFromMs;
@@ -129,9 +133,11 @@ final class FakeCluster implements Witness {
   }
 
   @Override
-  public void fitting(JobSpec needs, Consumer<OptionalInt> answer) {
-    long count = sessions.stream().filter(it -> it.open && it.suits(needs)).count();
-    time.after(2 * LATENCY_MS, () -> answer.accept(OptionalInt.of((int) count)));
+  public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
+    List<Session> fit = sessions.stream().filter(it -> it.open && it.suits(needs)).toList();
+    int inDoubt = (int) fit.stream().filter(it -> it.status.getInDoubt()).count();
+    FitReply reply = FitReply.newBuilder().setFitting(fit.size()).setInDoubt(inDoubt).build();
+    time.after(2 * LATENCY_MS, () -> answer.accept(Optional.of(reply)));
   }
 
   @Override
@@ -258,9 +264,16 @@ final class FakeCluster implements Witness {
       return labels.entrySet().containsAll(spec.getRequireMap().entrySet());
     }
 
+    private boolean isFavoured(FakeJob job) {
+      String name = received.getFirst().getHello().getWorker();
+      return job.state == JobState.JOB_STATE_QUEUED
+          && (job.attempts.isEmpty() || job.holder.equals(name));
+    }
+
     private boolean accepts(FakeJob job) {
       String setup = job.spec.getSetupScript();
       return suits(job.spec)
+          && (!sticky || isFavoured(job) || jobs.values().stream().noneMatch(this::isFavoured))
           && offer.getSlots() - slotsGranted >= job.spec.getSlots()
           && (job.losses < 3 || offer.getSuspects() > suspectsGranted)
           && status.getFailedSetupsList().stream()

@@ -81,6 +81,7 @@ public final class SurveyedMachines implements Machines {
       count.setMachines(count.getMachines() + 1);
       if (lack == null) {
         count.setFitting(count.getFitting() + 1);
+        count.setInDoubt(count.getInDoubt() + (session.status().getInDoubt() ? 1 : 0));
         count.setShortOfMemory(
             count.getShortOfMemory() + (isShortOfMemory(session.pull(), shape) ? 1 : 0));
         count.setShortOfResources(
@@ -113,6 +114,7 @@ public final class SurveyedMachines implements Machines {
         .setMachines(machines)
         .setShortOfMemory(counts.stream().mapToInt(FitCount::getShortOfMemory).sum())
         .setShortOfResources(counts.stream().mapToInt(FitCount::getShortOfResources).sum())
+        .setInDoubt(counts.stream().mapToInt(FitCount::getInDoubt).sum())
         .setLack(fitting > 0 ? "" : machines == 0 ? "no machine is connected" : lack)
         .build();
   }

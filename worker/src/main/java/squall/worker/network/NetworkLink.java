@@ -7,7 +7,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -126,12 +125,8 @@ public final class NetworkLink implements Link, Witness {
   }
 
   @Override
-  public void fitting(JobSpec needs, Consumer<OptionalInt> answer) {
-    ask(
-        FleetsGrpc.getFitMethod(),
-        needs,
-        QUESTION_MS,
-        reply -> answer.accept(reply.stream().mapToInt(FitReply::getFitting).findAny()));
+  public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
+    ask(FleetsGrpc.getFitMethod(), needs, QUESTION_MS, answer);
   }
 
   @Override
