@@ -14,4 +14,7 @@ Counting only electors was rejected: epochs would skip after plain failovers, wh
 
 **Cost.** One field in a vote and one in a roll call, within peer protocol 5 and entry format 5. Epochs skip after such a trust, as they nearly always did.
 
-**Left, by reading.** The doubt is kept in memory. It is lost if the trusted server's process restarts before it votes, or if those that know of it restart before any roll call is logged. The absent server must still return within the next election.
+**Still open,** as `LostHistoryTest.norIfTheElectorsProcesses…` shows, which is expected to fail. Left to try: store the doubt beside the vote. The doubt is kept in memory. It is lost if the trusted server's process restarts before it votes, or if those that know of it restart before any roll call is logged. The absent server must still return within the next election.
+
+**Leads, untraced.** That reader's search made 465 random runs with changes of members, up to two disks put back at once and, in some, every server trusted blindly. No ID or epoch repeated.
+Twelve halted with "leader lacks committed entry", three of them with no trust. With blind trust, one halted in `Feed.send`, and in one two replicas' hashes differed.

@@ -4,9 +4,12 @@ import static io.grpc.Status.Code.FAILED_PRECONDITION;
 import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.OK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -94,6 +97,20 @@ final class LostHistoryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void norDoesAnOldDiskThatIsTrustedJustBeforeTheAbsentServerReturns(long seed) {
+    assertThat(trustRepeatsAnId(seed, false)).isFalse();
+  }
+
+  /** See journal/bugs/trusted-disk-repeats-ids.md. */
+  @Test
+  @Tag("known-issue")
+  void norIfTheElectorsProcessesRestartJustThen() {
+    boolean repeats = LongStream.rangeClosed(1, 20).anyMatch(seed -> trustRepeatsAnId(seed, true));
+
+    assertThatThrownBy(() -> assertThat(repeats).as("an ID repeats").isFalse())
+        .hasMessageContaining("an ID repeats");
+  }
+
+  private static boolean trustRepeatsAnId(long seed, boolean restart) {
     Lab lab = unwatched(seed, 1);
     SimNetwork network = lab.stage.world().network();
     submit(lab);
@@ -115,11 +132,20 @@ final class LostHistoryTest {
     List.of(restored, behind).forEach(server -> server.disk().setLatency(100, 100));
     Lab.node(restored).trustServer(restored.name(), Set.of(), Runnable::run, _ -> {});
     assertThat(lab.sim.runUntil(() -> restored.leads(0) || behind.leads(0), 10_000)).isTrue();
+    if (restart) {
+      lab.sim.runFor(lab.stage.between(0, 300));
+      List.of(restored, behind).forEach(server -> server.crash(Crash.KILL, 100));
+      lab.sim.runFor(50);
+      assertThat(lab.sim.runUntil(() -> restored.leads(0) || behind.leads(0), 20_000)).isTrue();
+    }
     network.heal();
     lab.sim.runFor(5_000);
 
-    assertThat(submit(lab)).isNotEqualTo(lost);
+    if (submit(lab).equals(lost)) {
+      return true;
+    }
     assertThat(lab.sim.ask(Lab.getJob(lost)).code()).isEqualTo(NOT_FOUND);
+    return false;
   }
 
   @Test

@@ -2,6 +2,7 @@ package squall.platform.real;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,16 @@ class SpaceReclaimerTest {
             .toList();
 
     assertThat(SpaceReclaimer.filesInAPass(sizes, freeMib * MIB)).isEqualTo(taken);
+  }
+
+  /** See journal/bugs/t5-server-3.md. */
+  @Test
+  @Tag("known-issue")
+  void andNoFileThatIsLargerThanTheFreeSpace() {
+    int taken = SpaceReclaimer.filesInAPass(nCopies(3, 64 * MIB), 10 * MIB);
+
+    assertThatThrownBy(() -> assertThat(taken).as("files taken").isZero())
+        .hasMessageContaining("files taken");
   }
 
   private void writeFile(RocksDB db, int file, int values) throws RocksDBException {
