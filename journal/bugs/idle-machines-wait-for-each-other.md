@@ -12,3 +12,7 @@ To go by idle machines would not do, as an idle one may not fit, or may only be 
 **Tests.** `BadMachineTest.machinesThatEachGetTheirOwn…`. `aBrokenMachineWaitsForAFullOne…` guards against a doubt that outlasts its cause.
 
 **Cost.** A field in `WorkerStatus` and one in `FitReply`. If every machine that fits is broken, sound jobs fail, as in the last release.
+
+**Still open.** A tester, a model, then showed that this cost is wider. The status does not say which jobs a machine doubts. If the only sound machine doubts itself over another sweep, a broken one takes it for no second opinion, and failed
+300 of 300 sound jobs. a1889290 does the same. The fix stays, since the stall needed no fault and this needs a broken machine. Left to try: count a machine as waiting only if it doubts the same sweep.
+`BadMachineTest.aBrokenMachineWaitsForASoundOne…` is expected to fail.

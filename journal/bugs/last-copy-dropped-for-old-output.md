@@ -12,3 +12,6 @@ which tests of devices often print, for a cut. Output and file events come by se
 **Tests.** `MisjudgedSavesTest.aLastCopyCounts…` and `oldNewsOfAFullDisk…`. `aFailedWriteIsDroppedThough…` guards the order.
 
 **Cost.** A wrapper's `chmod` on a killed writer's file [makes it count](whole-save-dropped-at-shutdown.md), as in the last release. Each read of a job's output takes one more system call.
+
+**Still open.** A tester, a model, showed that a whole save in place, of a multiple of 512 bytes, is still dropped if the job names a full disk just before it begins: 20 of 24 jobs. a1889290 kept it.
+Output and file events come by different ways, so their order is not known. The rule stays, since this repeats work, where half a save may give a wrong verdict. `MisjudgedSavesTest.aWholeSaveInPlace…` is expected to fail.

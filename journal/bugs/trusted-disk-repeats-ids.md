@@ -18,3 +18,6 @@ Counting only electors was rejected: epochs would skip after plain failovers, wh
 
 **Leads, untraced.** That reader's search made 465 random runs with changes of members, up to two disks put back at once and, in some, every server trusted blindly. No ID or epoch repeated.
 Twelve halted with "leader lacks committed entry", three of them with no trust. With blind trust, one halted in `Feed.send`, and in one two replicas' hashes differed.
+
+**A skip that this fix causes, still open.** A tester, a model, saw epochs skip at a plain election half a minute after a trust, in the audit and in a script. It needs writes under way at the reboot.
+By reading, a later poll, which only lowers the floor, begins the doubt again from a term after the leader's. A skip is harmless and a repeat is not, so the fix stays. `LostHistoryTest.aTrustCostsNoLaterSkip…` is expected to fail.

@@ -6,6 +6,7 @@ import static io.grpc.Status.Code.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -146,6 +147,49 @@ final class LostHistoryTest {
     }
     assertThat(lab.sim.ask(Lab.getJob(lost)).code()).isEqualTo(NOT_FOUND);
     return false;
+  }
+
+  /** See journal/bugs/trusted-disk-repeats-ids.md. */
+  @Test
+  @Tag("known-issue")
+  void aTrustCostsNoLaterSkipThoughWritesWereUnderWayAtTheReboot() {
+    boolean skips = LongStream.rangeClosed(1, 20).anyMatch(LostHistoryTest::skipsLongAfterATrust);
+
+    assertThatThrownBy(() -> assertThat(skips).as("an epoch skips").isFalse())
+        .hasMessageContaining("an epoch skips");
+  }
+
+  private static boolean skipsLongAfterATrust(long seed) {
+    Lab lab = unwatched(seed, 12);
+    SimServer survivor = lab.servers().get(0);
+    SimServer rebooted = lab.servers().get(1);
+    SimServer absent = lab.servers().get(2);
+    absent.crash(Crash.KILL, FOR_GOOD);
+    lab.sim.runFor(4_000);
+    lab.servers().forEach(server -> server.disk().setLatency(1, 100));
+    rebooted.disk().setStalled(true);
+    for (int i = 0; i < 50; i++) {
+      lab.sim.wire().call(survivor, lab.submission(1, Lab.ENDLESS).call(), _ -> {});
+    }
+    lab.sim.runFor(500);
+    rebooted.crash(Crash.POWER_LOSS, 500);
+    rebooted.disk().setStalled(false);
+    lab.sim.runFor(4_000);
+    Lab.node(rebooted).trustServer(rebooted.name(), Set.of(), Runnable::run, _ -> {});
+    lab.sim.runFor(8_000);
+    absent.startSoon();
+    lab.sim.runFor(10_000);
+    lab.sim.awaitHealthy();
+    Set<String> later = new HashSet<>();
+    for (int i = 0; i < 40; i++) {
+      later.add(submit(lab));
+    }
+
+    survivor.crash(Crash.KILL, FOR_GOOD);
+    lab.sim.runFor(5_000);
+
+    return lab.lease(200).stream()
+        .anyMatch(lease -> later.contains(lease.getJobId()) && lease.getEpoch() > 1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package squall.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
 import static squall.api.Outcome.OUTCOME_LOST;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +119,26 @@ class BadMachineTest {
     time.advance(210_000);
 
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  /** See journal/bugs/idle-machines-wait-for-each-other.md. */
+  @Test
+  @Tag("known-issue")
+  void aBrokenMachineWaitsForASoundOneThatDoubtsItselfOverAnotherSweep() {
+    fillAMachineFor(3_600_000);
+    startWith("good", Map.of("board", "yes", "rack", "a"));
+    for (FakeJob job : failing(40)) {
+      job.spec.putRequire("board", "yes");
+    }
+    time.advance(8_000);
+    startWith("broken", Map.of("rack", "a")).broken = true;
+    List<FakeJob> sound = cluster.sweep(300, 10);
+    sound.forEach(job -> job.spec.putRequire("rack", "a"));
+    time.advance(60_000);
+
+    boolean anyFailed = sound.stream().anyMatch(job -> job.state == JOB_STATE_FAILED);
+    assertThatThrownBy(() -> assertThat(anyFailed).as("a sound job failed").isFalse())
+        .hasMessageContaining("a sound job failed");
   }
 
   @Test
@@ -511,6 +533,11 @@ class BadMachineTest {
         IntStream.range(0, count).mapToObj(_ -> new FakeMachine(cluster, 4)).toList();
     time.advance(100);
     return machines;
+  }
+
+  private FakeMachine startWith(String name, Map<String, String> labels) {
+    return new FakeMachine(
+        cluster, new Settings(name, 4, 0, labels, List.of(), Map.of(), Duration.ZERO));
   }
 
   private void fillAMachineFor(long ms) {

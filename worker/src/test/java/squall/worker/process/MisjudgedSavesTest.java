@@ -94,6 +94,23 @@ class MisjudgedSavesTest extends Bench {
     assertKnownToDiffer(job.saves, "whole");
   }
 
+  /** See journal/bugs/last-copy-dropped-for-old-output.md. */
+  @Test
+  @Tag("known-issue")
+  void aWholeSaveInPlaceIsDroppedJustAfterNewsOfAnotherFullDisk() throws Throwable {
+    String save = "echo No space left on device; head -c 512 /dev/zero > $SQUALL_CHECKPOINT";
+    Job job =
+        start(script(AWAIT + "echo ready; await held; " + save + "; touch $DIR/saved; await end"))
+            .saying("ready");
+    withRunnerHeld(
+        () -> {
+          Files.createFile(dir.resolve("held"));
+          eventually(() -> Files.exists(dir.resolve("saved")));
+        });
+    eventually(() -> !job.saves.isEmpty() || job.run.tail().contains("a checkpoint was dropped"));
+    assertKnownToDiffer(job.saves, "\0".repeat(512));
+  }
+
   /** See journal/bugs/whole-save-dropped-at-shutdown.md. */
   @Test
   @Tag("known-issue")
