@@ -16,3 +16,6 @@ To go by idle machines would not do, as an idle one may not fit, or may only be 
 **Still open.** A tester, a model, then showed that this cost is wider. The status does not say which jobs a machine doubts. If the only sound machine doubts itself over another sweep, a broken one takes it for no second opinion, and failed
 300 of 300 sound jobs. a1889290 does the same. The fix stays, since the stall needed no fault and this needs a broken machine. Left to try: count a machine as waiting only if it doubts the same sweep.
 `BadMachineTest.aBrokenMachineWaitsForASoundOne…` is expected to fail.
+
+That tester also showed that the stall remains beside a third machine that fits but is full: no verdict of 3,000 in 420 s, and none in 360 s at a1889290. Left to try, for both: have the servers grant a doubted job to another machine first.
+`BadMachineTest.machinesThatGetTheirOwn…` is expected to fail.

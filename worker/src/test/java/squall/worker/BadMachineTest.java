@@ -141,6 +141,22 @@ class BadMachineTest {
         .hasMessageContaining("a sound job failed");
   }
 
+  /** See journal/bugs/idle-machines-wait-for-each-other.md. */
+  @Test
+  @Tag("known-issue")
+  void machinesThatGetTheirOwnFailuresBackDoNotWaitForAFullThird() {
+    fillAMachineFor(3_600_000);
+    cluster.sticky = true;
+    start(2);
+    List<FakeJob> jobs = failing(3_000);
+    jobs.forEach(job -> job.runMs = 1_400);
+    time.advance(240_000);
+
+    boolean anyEnded = jobs.stream().anyMatch(job -> job.state == JOB_STATE_FAILED);
+    assertThatThrownBy(() -> assertThat(anyEnded).as("a job has its verdict").isTrue())
+        .hasMessageContaining("a job has its verdict");
+  }
+
   @Test
   void aBrokenMachineWaitsForAFullOneThatOnceDoubtedItself() {
     fillAMachineFor(20_000);
