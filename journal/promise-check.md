@@ -7,13 +7,18 @@ The machine's load average was 70 to 155 on 32 cores, so the findings about time
 |---|---|---|---|
 | `af61b23f` | 10 | About a million | A drain at a paused server, since mended. The 10 s of a restart, a starved server's catching up, and epochs that skip |
 | `c76cfd65` | 5 judged, 1 not | 334,000 | The 10 s of a restart. The run that was not judged showed [settings-pile-up](bugs/settings-pile-up.md) |
+| `a1889290` | 15 | 776,000 | Only known issues: the three [limits of the restart rule](bugs/restart-rule-limits.md), now shown on real processes; restarts of up to 37 s; a starved server; a drain after two stalls; epochs that skip; and several of the worker's |
+| `ec41ec44`, `32bf886e` | 10 | 429,000 | The limits of the restart rule, restarts of up to 20 s, and a new [skip of epochs after a trust](bugs/trusted-disk-repeats-ids.md) |
 
-No run lost an acknowledged job, result, cancel or checkpoint, doubled a result, or passed a gate wrongly. About 25 promises were not judged in each, since they need power cuts, the rig or another kind of test.
-The second left out ten of the audit's faults, among them the starved starts.
+No run under load lost an acknowledged job, result, cancel or checkpoint, doubled a result, or passed a gate wrongly. The limits of the restart rule were shown by scripts aimed at them, and two of those give 404 for an acknowledged job.
 
-Four small fixes came after the second check, to the worker's saves, the time zone, run times and a deposed leader. So did the undoing of the fixes of [leases-5](bugs/leases-5.md) and [fleet-12](bugs/fleet-12.md). No recorded check has seen those.
+The third check ran all of the audit's faults, power cuts and a storm of requeues. The fourth did not judge five promises, about hot partitions, overload and starved servers among them. It judged eleven in part, and did not try the known issues of sixteen more.
+No product code has changed since `32bf886e`.
 
-Eleven testers who read the fixes and tried to break them found about 60 more bugs, many of them caused by a fix. Each fresh look found some, so more are likely.
+Eleven testers found about 60 bugs up to `a1889290`. Nine more then found over 30, of which about half were caused by fixes. The last two still found four, so more are likely.
+
+Of 164 cases from the search of 0.2.0, 155 held at `c96963bf`. Two more hold with gRPC installed, and one since epochs were mended. Three need adapting, as their bugs' files say, and two are known issues.
+The last, a requeue beside a flood of named jobs, took 61 s on six crowded cores. It held on twelve of its own, and asks for ten.
 
 ## What the fixes cost in speed
 
@@ -25,3 +30,12 @@ Eleven testers who read the fixes and tried to break them found about 60 more bu
 | `1f314d7d` | 230,617; 246,587; 239,195 |
 
 The median is 6% lower. The release's first run was far slower than its others, so three runs cannot settle it.
+
+The same command, on another day:
+
+| Commit | Lifecycles a second |
+|---|---|
+| `a1889290` | 129,978; 231,181; 232,067 |
+| `567169cb` | 221,975; 206,155; 240,869 |
+
+The median is 4% lower, which is within the spread.
