@@ -45,7 +45,14 @@ class StoredByReleasesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, false", "71fcb14, false", "359f3ef, true", "25e4e1a, true", "a1889290, true"})
+  @CsvSource({
+    "0.1.0, false",
+    "71fcb14, false",
+    "359f3ef, true",
+    "25e4e1a, true",
+    "a1889290, true",
+    "b9309d5a, true"
+  })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
     unpack(Path.of("src/test/resources/releases", release + ".zip"));
