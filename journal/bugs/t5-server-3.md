@@ -7,10 +7,12 @@ Found by a tester, a model, who deleted 40 MiB on a server with 169 MiB free, a 
 **Cause.** `SpaceReclaimer` worked out a share of the bytes to copy, but RocksDB takes it as a share of the number of blob files. Quiet periods leave tiny files, so the share covered far more of the large old ones.
 The error was in 0.2.0, where it needed a third of all values to be dead. [Collecting sooner below the reserve](added-server-frees-no-disk.md) made it likely.
 
-**Fix.** A pass is chosen by the real sizes of the oldest files. Twice as many as it takes must fit in half the free space, as RocksDB counts anew at each step. It always takes one.
+**Fix.** A pass is chosen by the real sizes of the oldest files. Twice as many as it takes must fit in half the free space, as RocksDB counts anew at each step.
 
 **Tests.** `SpaceReclaimerTest`. With the old share, its pass copied all eight large files. In the tester's case, begun with 139 MiB free, at least 73 stayed free and every call was answered. The space came back after 50 s, since passes begin with the oldest files.
 
-**Left.** With less free space than the live values of one file, at most about 64 MiB, a pass can still fill the disk. That needs a third of all values to be dead, as before. `SpaceReclaimerTest.andNoFile…` is expected to fail. Taking no file would free nothing just when space is needed; the live bytes of the oldest file would tell the two cases apart.
+**Under 64 MiB.** A pass always took one file, so with less room than that file's live values it still filled the disk. It now takes none unless those fit in three quarters of the free space.
+RocksDB's Java binding gives a file's dead bytes only in the text of `rocksdb.sstables`, and a test reads that from a real store. See `SpaceReclaimerTest.andNoFile…`.
+On such a disk no space comes back until the oldest file's jobs are deleted too, or other room is made.
 
 **Cost.** On a short disk, space comes back in up to twice as many passes, 5 s apart.

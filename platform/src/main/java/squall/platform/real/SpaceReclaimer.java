@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -16,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -41,6 +41,8 @@ final class SpaceReclaimer implements AutoCloseable {
   private static final long LARGE_BYTES = 16 << 20;
   private static final double MAX_SHARE_IN_ONE_PASS = 0.25;
   private static final long BLOB_FILE_BYTES = 64 << 20;
+  private static final Pattern BLOB_FILE =
+      Pattern.compile("total_blob_bytes: (\\d+) .* garbage_blob_bytes: (\\d+)");
 
   private final RocksDB db;
   private final Path folder;
@@ -143,34 +145,51 @@ final class SpaceReclaimer implements AutoCloseable {
       pressed = false;
       return;
     }
-    List<Long> sizes = blobFileSizes();
-    collectOldest(Math.min(1, (filesInAPass(sizes, free) + 0.01) / sizes.size()));
+    List<BlobFile> files = blobFiles();
+    int taken = filesInAPass(files, free);
+    if (taken > 0) {
+      collectOldest(Math.min(1, (taken + 0.01) / files.size()));
+    }
   }
+
+  record BlobFile(long bytes, long liveBytes) {}
 
   /**
    * The copies need room until the old files go. RocksDB counts anew at each step of a pass, so the
    * files that move up as those go must fit too.
    */
-  static int filesInAPass(List<Long> sizes, long freeBytes) {
-    long[] oldest = new long[sizes.size() + 1];
-    for (int i = 0; i < sizes.size(); i++) {
-      oldest[i + 1] = oldest[i] + sizes.get(i);
+  static int filesInAPass(List<BlobFile> files, long freeBytes) {
+    long[] oldest = new long[files.size() + 1];
+    for (int i = 0; i < files.size(); i++) {
+      oldest[i + 1] = oldest[i] + files.get(i).bytes();
     }
-    double most = Math.max(BLOB_FILE_BYTES, MAX_SHARE_IN_ONE_PASS * oldest[sizes.size()]);
-    int files = sizes.size();
-    while (files > 1
-        && (oldest[files] > most || oldest[Math.min(2 * files, sizes.size())] > freeBytes / 2)) {
-      files--;
+    double most = Math.max(BLOB_FILE_BYTES, MAX_SHARE_IN_ONE_PASS * oldest[files.size()]);
+    int taken = files.size();
+    while (taken > 1
+        && (oldest[taken] > most || oldest[Math.min(2 * taken, files.size())] > freeBytes / 2)) {
+      taken--;
     }
-    return files;
+    return taken == 1 && !hasRoomForOne(files, freeBytes) ? 0 : taken;
   }
 
-  /** Oldest first. */
-  private List<Long> blobFileSizes() throws RocksDBException {
-    return db.getLiveFiles(false).files.stream()
-        .filter(name -> name.endsWith(".blob"))
-        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
-        .map(name -> Path.of(folder.toString(), name).toFile().length())
+  /** Only what lives is copied. A file that is all dead needs no room, even on a full disk. */
+  private static boolean hasRoomForOne(List<BlobFile> files, long freeBytes) {
+    BlobFile first = files.getFirst();
+    long next = files.size() > 1 ? files.get(1).liveBytes() : 0;
+    long needed = first.liveBytes() + Math.max(0, next - first.bytes());
+    return needed <= freeBytes - freeBytes / 4;
+  }
+
+  /** Oldest first. The Java binding shows a file's dead bytes only in this text. */
+  List<BlobFile> blobFiles() throws RocksDBException {
+    return BLOB_FILE
+        .matcher(db.getProperty("rocksdb.sstables"))
+        .results()
+        .map(
+            file -> {
+              long bytes = Long.parseLong(file.group(1));
+              return new BlobFile(bytes, bytes - Long.parseLong(file.group(2)));
+            })
         .toList();
   }
 

@@ -2,7 +2,6 @@ package squall.platform.real;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -11,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +18,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import squall.platform.real.SpaceReclaimer.BlobFile;
 
 class SpaceReclaimerTest {
   private static final long MIB = 1 << 20;
@@ -60,21 +59,45 @@ class SpaceReclaimerTest {
   })
   void aPassTakesWhatItHasRoomFor(
       int old, long oldMib, int young, long youngMib, long freeMib, int taken) {
-    List<Long> sizes =
+    List<BlobFile> files =
         Stream.concat(nCopies(old, oldMib * MIB).stream(), nCopies(young, youngMib * MIB).stream())
+            .map(bytes -> new BlobFile(bytes, bytes / 10))
             .toList();
 
-    assertThat(SpaceReclaimer.filesInAPass(sizes, freeMib * MIB)).isEqualTo(taken);
+    assertThat(SpaceReclaimer.filesInAPass(files, freeMib * MIB)).isEqualTo(taken);
   }
 
-  /** See journal/bugs/t5-server-3.md. */
-  @Test
-  @Tag("known-issue")
-  void andNoFileThatIsLargerThanTheFreeSpace() {
-    int taken = SpaceReclaimer.filesInAPass(nCopies(3, 64 * MIB), 10 * MIB);
+  @ParameterizedTest
+  @CsvSource({
+    "64, 40, 10, 0",
+    "64, 40, 41, 0",
+    "64, 40, 60, 1",
+    "64, 0, 0, 1",
+    "1, 1, 10, 0",
+    "1, 1, 100, 1"
+  })
+  void andNoFileWhoseLiveValuesDoNotFit(long mib, long liveMib, long freeMib, int taken) {
+    BlobFile full = new BlobFile(64 * MIB, 64 * MIB);
+    List<BlobFile> files = List.of(new BlobFile(mib * MIB, liveMib * MIB), full, full);
 
-    assertThatThrownBy(() -> assertThat(taken).as("files taken").isZero())
-        .hasMessageContaining("files taken");
+    assertThat(SpaceReclaimer.filesInAPass(files, freeMib * MIB)).isEqualTo(taken);
+  }
+
+  @Test
+  void theLiveValuesOfEachFileAreKnownOldestFirst() throws Exception {
+    try (Options options = RocksSettings.options().setCreateIfMissing(true);
+        RocksDB db = RocksDB.open(options, folder.toString());
+        SpaceReclaimer reclaimer = new SpaceReclaimer(db, folder, () -> false, () -> 0)) {
+      for (int file = 0; file < 3; file++) {
+        writeFile(db, file, (4 - file) * 64);
+      }
+      db.deleteRange(Ints.toByteArray(0), Ints.toByteArray(64 << 8));
+      db.compactRange();
+
+      assertThat(reclaimer.blobFiles())
+          .map(file -> new BlobFile(file.bytes() / MIB, file.liveBytes() / MIB))
+          .containsExactly(new BlobFile(4, 3), new BlobFile(3, 2), new BlobFile(2, 1));
+    }
   }
 
   private void writeFile(RocksDB db, int file, int values) throws RocksDBException {
