@@ -18,5 +18,6 @@ See `BadCallersTest.norIsThatOfALargeRequestToAWrongPath`.
 
 The route for wrong paths at first took HEAD as well, so `curl -I` on a read got 405. A tester, a model, found that. It now leaves HEAD alone: `JsonApiTest.aReadAnswersHeadToo`.
 
-**Left as it is.** The dashboard, `/healthz` and `/metrics` take no body, and still reset one of over 10 KiB. Reading it away there too was tried, and undone: a body of no declared length then got 200,
-after which curl sometimes waited until its own timeout. To refuse every such body could refuse a health check that a proxy sends in two frames. `BadCallersTest.norIsThatOfALargeRequestToAPage` is expected to fail.
+**Pages.** The dashboard, `/healthz` and `/metrics` take no body, and reset one of over 10 KiB. A first fix answered at once and read the body away. It was undone: a body of no declared length then got 200,
+after which curl sometimes waited until its own timeout. `Pages` now reads the body first. It serves the page when a small one ends, and answers 413 as soon as one passes 10 KiB.
+A request that never ends gets no page, but 503 after a minute. See `BadCallersTest.norIsThatOfALargeRequestToAPage`.

@@ -3,9 +3,11 @@ package squall.server.dashboard;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.ServerCacheControl;
-import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.Route;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.file.HttpFile;
+import java.util.function.BiConsumer;
 
 /** The dashboard's files. They hold no data: the page reads the API, with its viewer's token. */
 public final class Dashboard {
@@ -25,16 +27,16 @@ public final class Dashboard {
 
   private Dashboard() {}
 
-  public static void addTo(ServerBuilder server) {
+  public static void addTo(BiConsumer<Route, HttpService> pages) {
     HttpFile page =
         HttpFile.builder(Dashboard.class.getClassLoader(), OWN_FILES + "/index.html")
             .addHeaders(HEADERS)
             .cacheControl(ServerCacheControl.DISABLED)
             .build();
-    server
-        .service("/", HttpFile.ofCached(page, CACHED_BYTES).asService())
-        .serviceUnder("/ui/uplot", files(CHART_FILES))
-        .serviceUnder("/ui", files(OWN_FILES));
+    pages.accept(
+        Route.builder().exact("/").build(), HttpFile.ofCached(page, CACHED_BYTES).asService());
+    pages.accept(Route.builder().pathPrefix("/ui/uplot").build(), files(CHART_FILES));
+    pages.accept(Route.builder().pathPrefix("/ui").build(), files(OWN_FILES));
   }
 
   /** Jars are built with fixed dates, which would make a browser keep an older version's files. */

@@ -121,7 +121,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.values().forEach(endpoint -> routes.addCall(builder, endpoint));
     routes.addHealth(builder, healthy);
     routes.addMetrics(builder, metrics::scrape, options.openMetrics());
-    Dashboard.addTo(builder);
+    Dashboard.addTo((route, page) -> HttpRoutes.addPage(builder, route, page));
     routes.addRest(builder);
     Server built = builder.build();
     Acceptor acceptor =

@@ -93,6 +93,10 @@ final class HttpRoutes {
     builder.route().addRoute(route).maxRequestLength(0).requestTimeoutMillis(0).build(call);
   }
 
+  static void addPage(ServerBuilder builder, Route route, HttpService page) {
+    builder.route().addRoute(route).maxRequestLength(0).build(new Pages(page));
+  }
+
   /** For all that no other route takes, but for HEAD, which Armeria serves as GET. */
   void addRest(ServerBuilder builder) {
     var methods = Sets.difference(HttpMethod.knownMethods(), Set.of(HttpMethod.HEAD));
@@ -104,8 +108,9 @@ final class HttpRoutes {
   }
 
   void addHealth(ServerBuilder builder, BooleanSupplier healthy) {
-    builder.service(
-        "/healthz",
+    addPage(
+        builder,
+        Route.builder().exact("/healthz").build(),
         (_, _) ->
             healthy.getAsBoolean()
                 ? HttpResponse.of(HttpStatus.OK, MediaType.PLAIN_TEXT_UTF_8, "ok\n")
@@ -116,8 +121,9 @@ final class HttpRoutes {
   }
 
   void addMetrics(ServerBuilder builder, Supplier<String> metrics, boolean open) {
-    builder.service(
-        "/metrics",
+    addPage(
+        builder,
+        Route.builder().exact("/metrics").build(),
         (context, _) ->
             HttpResponse.of(
                 (open ? CompletableFuture.completedFuture(true) : mayReadMetrics(context))

@@ -3,7 +3,6 @@ package squall.server.host.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static squall.api.Frames.CLIENT_PROTOCOL;
@@ -38,7 +37,6 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -317,15 +315,10 @@ class BadCallersTest {
     assertThat(framesForALargeRequest(path)).doesNotContain(Http2Frames.RESET);
   }
 
-  /** See journal/bugs/json-refusal-reset.md. */
   @ParameterizedTest
-  @ValueSource(strings = {"/healthz", "/metrics", "/ui/jobs.js"})
-  @Tag("known-issue")
+  @ValueSource(strings = {"/healthz", "/metrics", "/ui/jobs.js", "/"})
   void norIsThatOfALargeRequestToAPage(String path) throws IOException {
-    List<Integer> kinds = framesForALargeRequest(path);
-
-    assertThatThrownBy(() -> assertThat(kinds).as("the frames").doesNotContain(Http2Frames.RESET))
-        .hasMessageContaining("the frames");
+    assertThat(framesForALargeRequest(path)).doesNotContain(Http2Frames.RESET);
   }
 
   private List<Integer> framesForALargeRequest(String path) throws IOException {
