@@ -16,7 +16,7 @@ It costs the entry format 4.
 
 A step forward and an election within one attempt still made it look longer. The servers cannot tell that from an outage, as no clock of theirs runs through both.
 So a worker's result now has `ranMs`, by its monotonic clock. If the servers' figure is over 2 s more than both that and the lease clock's, the larger of those two is taken.
-It costs a few bytes in each report. An attempt that ends with no result, or at a worker that does not send it, has only the servers' figure.
+It costs a few bytes in each report. A hand-back lacked it at first, and now has it too: `RunTimeTest.andDoesSoWhenItHandsAJobBack`.
 
-That stays open. For a lost attempt, or a worker that sends no figure, the log is the same as after an hour's outage, which is run time: `anOutageOfTheServersIsRunTime` and
-`aStepAndAnElectionAreNotRunTime…`, which is expected to fail, differ only in their numbers. A hand-back could carry the figure, but does not.
+One case stays open, and no fix is possible. For a lost attempt, or a worker that sends no figure, the log is the same as after an hour's outage, which is run time: `anOutageOfTheServersIsRunTime` and
+`aStepAndAnElectionAreNotRunTime…`, which is expected to fail, differ only in their numbers.

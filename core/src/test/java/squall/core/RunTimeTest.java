@@ -84,25 +84,36 @@ class RunTimeTest {
         .isBetween(expectedMs, expectedMs + 1_000);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OUTCOME_RELEASED", "OUTCOME_MACHINE_IN_DOUBT", "OUTCOME_SETUP_FAILED"})
+  void andDoesSoWhenItHandsAJobBack(Outcome outcome) {
+    assertThat(tookMsAcrossAStepAndAnElection(outcome, 8_000)).isEqualTo(8_000);
+  }
+
   /** See journal/bugs/hosts-7.md. */
   @ParameterizedTest
   @EnumSource(names = {"OUTCOME_FAILED", "OUTCOME_RELEASED"})
   @Tag("known-issue")
   void aStepAndAnElectionAreNotRunTimeWithoutTheWorkersFigure(Outcome outcome) {
+    long tookMs = tookMsAcrossAStepAndAnElection(outcome, 0);
+
+    assertThat(tookMs).isGreaterThanOrEqualTo(6_000);
+    assertThatThrownBy(() -> assertThat(tookMs).as("the run time").isLessThan(10_000))
+        .hasMessageContaining("the run time");
+  }
+
+  private static long tookMsAcrossAStepAndAnElection(Outcome outcome, long ranMs) {
     Shard shard = new Shard();
     JobId job = shard.submitOne(spec());
     Lease lease = shard.lease();
     shard.advance(6_000);
     shard.stepWallClock(3_600_000);
     shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
-    Verdict.Builder verdict = Verdict.newBuilder().setOutcome(outcome);
+    Verdict.Builder verdict = Verdict.newBuilder().setOutcome(outcome).setRanMs(ranMs);
     shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
 
     Attempt attempt = shard.job(job).getAttempts(0);
-    long tookMs = attempt.getEndedMs() - attempt.getStartedMs();
-    assertThat(tookMs).isGreaterThanOrEqualTo(6_000);
-    assertThatThrownBy(() -> assertThat(tookMs).as("the run time").isLessThan(10_000))
-        .hasMessageContaining("the run time");
+    return attempt.getEndedMs() - attempt.getStartedMs();
   }
 
   private static Attempt attempt(int retries, int withheldMs) {

@@ -373,16 +373,17 @@ final class Claims {
   }
 
   private Report withTimes(Report last, Claim claim) {
-    if (!last.hasComplete()) {
-      return last;
-    }
     long nowMs = scheduler.nowMs();
     long endedAtMs = Math.min(nowMs, claim.endedAtMs);
     Report.Builder timed = last.toBuilder();
-    timed
-        .getCompleteBuilder()
-        .setWithheldMs((int) (nowMs - endedAtMs))
-        .setRanMs(endedAtMs - claim.admittedAtMs);
+    if (last.hasComplete()) {
+      timed
+          .getCompleteBuilder()
+          .setWithheldMs((int) (nowMs - endedAtMs))
+          .setRanMs(endedAtMs - claim.admittedAtMs);
+    } else if (last.hasRelease()) {
+      timed.getReleaseBuilder().setRanMs(nowMs - claim.admittedAtMs);
+    }
     return timed.build();
   }
 

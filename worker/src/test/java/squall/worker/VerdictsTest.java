@@ -176,6 +176,20 @@ class VerdictsTest {
   }
 
   @Test
+  void aHandBackSaysHowLongTheLeaseWasHeld() {
+    FakeMachine machine = machine(4);
+    time.advance(1_000);
+    cluster.submit(600_000);
+    time.advance(20_000);
+    machine.worker.leave(Duration.ZERO);
+    time.advance(20_000);
+    assertThat(machine.reports())
+        .filteredOn(it -> it.hasRelease())
+        .singleElement()
+        .satisfies(it -> assertThat(it.getRelease().getRanMs()).isBetween(19_000L, 30_000L));
+  }
+
+  @Test
   void aMachineWithRoomForFewJobsRunsThatManyAndSeldomTriesMore() {
     FakeMachine machine = machine(64);
     machine.roomForJobs = 10;

@@ -136,8 +136,7 @@ public final class Leases {
     } else if (isRelease(verdict)) {
       ledger.requeue(job, attempt(job, verdict), 0);
     } else if (chargeRetry(job, verdict)) {
-      long endedMs = job.startedWallMs() + ledger.tookMs(job, verdict);
-      Attempt.Builder failure = attempt(job, verdict).setEndedMs(endedMs);
+      Attempt.Builder failure = attempt(job, verdict);
       if (now.format() >= 4) {
         int cut = JobViews.output(verdict).size() - failure.getDetailBytes().size();
         failure.setDetailOffset(verdict.getOutputOffset() + cut);
@@ -164,7 +163,7 @@ public final class Leases {
   }
 
   private void requeueAfterShutdown(Started job, Attempt.Builder attempt) {
-    long tookMs = ledger.wallMsFor(job) - job.startedWallMs();
+    long tookMs = attempt.getEndedMs() - job.startedWallMs();
     if (Shutdowns.isLoss(tookMs, job.losses(), ledger.earlierAttempts(job))) {
       ledger.countLoss(job);
     } else {
@@ -348,8 +347,10 @@ public final class Leases {
     return pauseMs - pauseMs * Math.floorMod(job.batch.id / 4_096 * 7 + job.index * 13L, 32) / 128;
   }
 
-  private static Attempt.Builder attempt(Started job, Verdict verdict) {
-    return JobViews.withVerdict(job.attempt(), verdict).setDetail(tail(JobViews.output(verdict)));
+  private Attempt.Builder attempt(Started job, Verdict verdict) {
+    return JobViews.withVerdict(job.attempt(), verdict)
+        .setDetail(tail(JobViews.output(verdict)))
+        .setEndedMs(job.startedWallMs() + ledger.tookMs(job, verdict));
   }
 
   private static String tail(ByteString text) {

@@ -251,7 +251,7 @@ public final class Ledger {
 
   /** The same at the end of a slice, but it goes behind the jobs that have run less. */
   public void endSlice(Started job, Attempt.Builder attempt) {
-    attempts.add(job, attempt.setEndedMs(wallMsFor(job)).build());
+    attempts.add(job, attempt.build());
     job.noteSliced();
     resume(job);
   }

@@ -126,6 +126,7 @@ final class Reports {
             .setExitCode(request.getExitCode())
             .setUnstarted(request.getUnstarted())
             .setSliced(request.getSliced())
+            .setRanMs(request.getRanMs())
             .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))
             .setCpuMs(request.getCpuMs())
             .setPeakMemoryMib(request.getPeakMemoryMib());
