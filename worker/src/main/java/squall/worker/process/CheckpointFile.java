@@ -86,6 +86,7 @@ final class CheckpointFile {
   private final Output output;
   private final Listener listener;
   private final Runnable unwatch;
+  private final long beganMs;
 
   /** The save that the file holds, if that has not been read. */
   private @Nullable Save unread;
@@ -139,6 +140,7 @@ final class CheckpointFile {
     health = machine.health();
     this.output = output;
     this.listener = listener;
+    beganMs = supervisor.loop.nowMs();
     known = FileVersion.of(path);
     unwatch = events.watch(path, this::onEvent);
   }
@@ -387,7 +389,10 @@ final class CheckpointFile {
   }
 
   private boolean isCutShort(Held save) {
-    return CutSaves.writeFailed(save.data().size(), output.since(save.outputBefore()));
+    return CutSaves.writeFailed(
+        save.data().size(),
+        output.since(save.outputBefore()),
+        () -> health.mayHaveBeenFullSince(beganMs));
   }
 
   private Timing timing(Held save) {
