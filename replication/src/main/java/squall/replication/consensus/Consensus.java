@@ -174,16 +174,24 @@ public final class Consensus {
       }
     }
     checkState(
-        term < log.term()
-            || previous < Math.max(1, log.baseIndex())
-            || previous > log.commit()
-            || log.holds(previous, previousTerm),
-        "leader %s lacks committed entry %s of group %s",
+        term < log.term() || !contradictsCommitted(previous, previousTerm),
+        "leader %s lacks committed entry %s of group %s. The others have gone on from old copies of"
+            + " their disks. Keep this server's data folder, which has what they lost, and either"
+            + " put their later disks back or start this server on an empty folder",
         from,
         previous,
         group);
     Messages as = new Messages(group, new Endpoint(from), term);
-    return handle(as.append(previous, previousTerm, entries, append.getCommit()));
+    // The library answers with its commit index, though nothing after the append was compared.
+    return Math.min(index, handle(as.append(previous, previousTerm, entries, append.getCommit())));
+  }
+
+  /** Of a trimmed entry it is known only that its term is no later than the base's. */
+  private boolean contradictsCommitted(long index, int term) {
+    if (index == 0 || index > log.commit()) {
+      return false;
+    }
+    return index < log.baseIndex() ? term > log.termAt(log.baseIndex()) : !log.holds(index, term);
   }
 
   /**

@@ -1,0 +1,67 @@
+package squall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import squall.platform.sim.SimDisk;
+import squall.platform.sim.World;
+import squall.replication.SimCluster.Box;
+
+/**
+ * Two old disks are trusted while the only current copy is away. That copy then stops its server,
+ * and never passes for a copy of the new history.
+ */
+class PartedHistoriesTest {
+  private final SimCluster cluster = SimCluster.of(3, 1, 3);
+  private final Box a = cluster.leader(0);
+  private final Box b = cluster.others(a).getFirst();
+  private final Box current = cluster.others(a).getLast();
+  private final SimDisk.Backup oldOfA = a.host.disk().backup();
+  private final SimDisk.Backup oldOfB = b.host.disk().backup();
+  private final List<World.Halt> halts = new ArrayList<>();
+
+  @BeforeEach
+  void watchHalts() {
+    cluster.world.onHalt(halts::add);
+  }
+
+  @Test
+  void aCopyThatHasTrimmedItsLogBeyondTheLeadersEndAcknowledgesNothing() {
+    for (int i = 0; i < 10; i++) {
+      cluster.write(a, 50);
+      cluster.world.runFor(2_000);
+    }
+    trustOldDisks();
+    cluster.write(a, 3);
+
+    assertOnlyTheCurrentCopyStops();
+  }
+
+  private void trustOldDisks() {
+    cluster.world.runFor(1_000);
+    cluster.boxes().forEach(Box::losePower);
+    cluster.audits.forEach(Audit::forgiveLoss);
+    a.host.disk().restore(oldOfA);
+    b.host.disk().restore(oldOfB);
+    List.of(a, b).forEach(Box::start);
+    cluster.world.runFor(5_000);
+    assertThat(cluster.trust(a, a)).isInstanceOf(Answer.Value.class);
+    assertThat(cluster.trust(b, b)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(5_000);
+  }
+
+  private void assertOnlyTheCurrentCopyStops() {
+    // It replays its own history.
+    cluster.audits.forEach(Audit::forgiveLoss);
+    current.start();
+    cluster.world.runFor(10_000);
+
+    assertThat(halts).extracting(World.Halt::host).containsExactly(current.host);
+    assertThat(halts.getFirst().reason()).contains("lacks committed entry", "Keep this");
+    cluster.audits.forEach(Audit::forgiveLoss);
+    cluster.write(a, 3);
+  }
+}
