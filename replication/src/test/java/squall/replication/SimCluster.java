@@ -39,10 +39,10 @@ final class SimCluster {
     private final Map<Integer, Ledger> ledgers = new HashMap<>();
     private @Nullable Node node;
 
-    private Box(String name, String zone) {
+    private Box(String name, String address, String zone) {
       this.name = name;
-      this.host = world.addHost(name);
-      this.server = new Server(name, "http://" + name, name, zone);
+      this.host = world.addHost(address);
+      this.server = new Server(name, "http://" + address, address, zone);
     }
 
     Node node() {
@@ -81,6 +81,7 @@ final class SimCluster {
     NodeConfig config() {
       List<Server> seeds = new ArrayList<>(founders);
       if (!seeds.contains(server)) {
+        seeds.removeIf(seed -> seed.name().equals(name));
         seeds.add(server);
       }
       return new NodeConfig("test", name, seeds, audits.size(), replicas, tuning);
@@ -145,8 +146,14 @@ final class SimCluster {
 
   /** A machine with an empty disk, which the cluster does not know yet. */
   Box newBox(String zone) {
-    Box box = new Box(String.valueOf((char) ('a' + boxes.size())), zone);
-    boxes.put(box.name, box);
+    String name = String.valueOf((char) ('a' + boxes.size()));
+    return newBox(name, name, zone);
+  }
+
+  /** It takes the place of any earlier one of that name. */
+  Box newBox(String name, String address, String zone) {
+    Box box = new Box(name, address, zone);
+    boxes.put(name, box);
     return box;
   }
 

@@ -102,6 +102,9 @@ public final class Gossip {
     if (!roster.fits(frame)) {
       meetMisfit(address, frame);
       return;
+    } else if (roster.fromNamesake(address, frame)) {
+      compareDirectories(from, address, pulse.getDirectoryVersion());
+      return;
     }
     if (frame.hasDirectory() && !roster.lostDespite(from, frame.getDirectory())) {
       learn(frame.getDirectory());

@@ -108,6 +108,17 @@ public final class Roster {
     return frame.getPartitions() == 0 || frame.getPartitions() == directory().getPartitions();
   }
 
+  /**
+   * Whether a pulse may be of a removed server whose name another has now. The directory is sent
+   * only to the listed address, so one that merely spells its own otherwise soon has it.
+   */
+  public boolean fromNamesake(String address, Frame frame) {
+    Listing listing = listing(frame.getFrom());
+    return listing != null
+        && !listing.getPeerAddress().equals(address)
+        && frame.getPulse().getDirectoryVersion() < directory().getVersion();
+  }
+
   /** How often each name has been declared lost. It spreads by gossip and needs no majority. */
   public Map<String, Integer> losses() {
     return losses;

@@ -46,7 +46,11 @@ public final class Inbox implements Network.Receiver {
     }
     String from = frame.getFrom();
     if (frame.hasPulse()) {
-      namesByAddress.put(address, from);
+      if (roster.fromNamesake(address, frame)) {
+        namesByAddress.remove(address);
+      } else {
+        namesByAddress.put(address, from);
+      }
       control.execute(() -> gossip.receive(address, frame));
     } else if (roster.admitted(from) && !roster.lost(roster.self()) && roster.fits(frame)) {
       groups.receive(from, frame.getEnvelopesList());
