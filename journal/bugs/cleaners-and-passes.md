@@ -34,4 +34,16 @@ once more, from its last save. One that really loses a file at five attempts now
 
 **Open.** In a job that was already handed back for a cleaner, files that are made and taken between two looks are missed: 20 ms, or ten times what a look takes. All that they leave is a changed folder, as
 does a sound job that makes and removes a scratch file, so closing the gap would fail that job for good. `OwnFilesTest.aSecondLossIsMissed…` shows it, by holding the worker up.
-In a first attempt looks are up to 4 s apart, and a suite that loses its files between two keeps its saves, so it may resume at "all done" (`aSaveCountsIf…`).
+
+## Saves after a loss between two looks
+
+In a first attempt looks are up to 4 s apart. A suite that lost its files between two had its pass voided, but kept its saves, so it resumed at "all done" and passed.
+To drop every save after such a suspicion [erased failures](harmless-cleaner-erases-a-failure.md).
+
+**Fix.** The save's fate can wait for the job's. `SuspectSaves` keeps saves back for 20 s from the suspicion, and drops them only with a pass, which has no failure to erase.
+A failure, a request to save, a stop or the end of that time sends them on. See `OwnFilesTest.aSaveGoesWithThePass…`, and `aJobThatIsStoppedJustAfter…` for the other side.
+
+**Cost.** Once in an attempt, saves reach the servers up to 20 s late. A sound job that passes in that time runs again from the save before.
+
+**Open** for a robbed suite that runs on for longer, or is interrupted (`suchASaveCountsIf…`). A wait with no end would cost a sound job hours at each visit of a nightly cleaner.
+Only fanotify says who removed a file, and only to root outside a container.

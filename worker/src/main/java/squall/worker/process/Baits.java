@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
@@ -63,7 +64,7 @@ final class Baits {
   private FileTime unharmedAt = LONG_AGO;
   private EventLoop.@Nullable Timer nextLook;
   private boolean taken;
-  private boolean suspected;
+  private OptionalLong suspectedAtMs = OptionalLong.empty();
   private boolean removed;
 
   /** Lays them under names that begin with {@code name}, which no job may write to. */
@@ -93,13 +94,21 @@ final class Baits {
   /** This may spoil a pass, but is too weak to excuse a failure, or to drop a save that has one. */
   boolean allowForALoss() {
     check();
-    return taken || suspected;
+    return taken || suspectedAtMs.isPresent();
+  }
+
+  /** When the ancient one first gave such a suspicion, on the loop's clock. */
+  OptionalLong suspectedAtMs() {
+    check();
+    return suspectedAtMs;
   }
 
   private void check() {
     if (!taken && !removed) {
       taken = twinsAge.hasFiles() && !twin.toFile().exists();
-      suspected = suspected || changedAsACleanerCame();
+      if (suspectedAtMs.isEmpty() && changedAsACleanerCame()) {
+        suspectedAtMs = OptionalLong.of(supervisor.loop.nowMs());
+      }
     }
   }
 

@@ -68,6 +68,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   private final Runner.Events events;
   private final Secrets secrets;
   private final Output output;
+  private final SuspectSaves suspectSaves;
 
   private Files files = Files.getDefaultInstance();
   private Runnable withdrawFetch = () -> {};
@@ -110,6 +111,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     spec = lease.getSpec();
     secrets = new Secrets(Environments.secrets(settings, spec).values());
     output = new Output(secrets);
+    suspectSaves = new SuspectSaves(machine.loop());
   }
 
   void begin() {
@@ -264,6 +266,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   }
 
   private void interrupt(Outcome reason) {
+    suspectSaves.release();
     if (!decided || endWait != null) {
       interruption = reason;
     }
@@ -417,7 +420,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private void onSave(ByteString save, CheckpointFile.Timing timing) {
       if (save.size() <= Limits.CHECKPOINT_BYTES) {
         long ranMs = tree == null ? 0 : tree.ranMs();
-        ifFilesAreWhole(
+        Runnable passOn =
             () -> {
               ranMsAtSave = OptionalLong.of(ranMs);
               if (timing == CheckpointFile.Timing.SINCE_ASKED) {
@@ -428,7 +431,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
               if (timing == CheckpointFile.Timing.UNDER_WAY) {
                 stopAfterSaveTime();
               }
-            });
+            };
+        ifFilesAreWhole(() -> suspectSaves.offer(passOn, requireNonNull(baits).suspectedAtMs()));
       } else if (!checkpointTooLarge) {
         checkpointTooLarge = true;
         onDecided(new ProcessTree.Result(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE, 1, 0, 0, 0));
@@ -508,11 +512,13 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     @Override
     public void onAsking() {
+      suspectSaves.release();
       requireNonNull(checkpoint).onAsking();
     }
 
     @Override
     public void onSwept() {
+      suspectSaves.release();
       if (checkpoint != null) {
         checkpoint.onSwept(settings.grace().toMillis());
       }
@@ -563,6 +569,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       ProcessTree.Result verdict =
           checkpointTooLarge ? result.as(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE) : result;
       trouble = decided ? troubleBehind(verdict, lostSetup) : null;
+      if (trouble != null && trouble.voidsPass() && isPass(verdict)) {
+        suspectSaves.drop();
+      }
+      suspectSaves.release();
       if (droppedASave && !decided) {
         trouble = new Trouble(lostFiles() ? CLEANED : SETUP_LOST, true, true);
       }

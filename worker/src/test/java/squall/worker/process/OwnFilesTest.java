@@ -2,7 +2,9 @@ package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -123,14 +125,53 @@ class OwnFilesTest extends Bench {
         .hasMessageContaining("the trouble");
   }
 
+  @Test
+  void aSaveGoesWithThePassIfTheFilesComeAndGoBetweenTwoLooks() throws Throwable {
+    Job job = robbedBetweenTwoLooks(UnaryOperator.identity(), SAVE + "; sleep 0.5");
+    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+    assertThat(job.saves).isEmpty();
+  }
+
   /** See journal/bugs/cleaners-and-passes.md. */
   @Test
   @Tag("known-issue")
-  void aSaveCountsIfTheFilesComeAndGoBetweenTwoLooks() throws Throwable {
-    Job job = robbedBetweenTwoLooks(UnaryOperator.identity(), SAVE);
+  void suchASaveCountsIfTheJobRunsOnForLong() throws Throwable {
+    String awaitEnd = "; until [ -e $DIR/end ]; do sleep 0.02; done";
+    Job job = robbedBetweenTwoLooks(UnaryOperator.identity(), SAVE + awaitEnd);
+    await().atMost(Duration.ofMinutes(2)).until(() -> !job.saves.isEmpty());
+    outside("touch end");
     assertThat(job.end().succeeded()).isTrue();
     assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
         .hasMessageContaining("the saves");
+  }
+
+  @Test
+  void aJobThatIsStoppedJustAfterAHarmlessCleanerKeepsItsSave() throws Throwable {
+    Job job = savedAfterAHarmlessCleaner("trap 'exit 0' TERM");
+    job.run.stop(Outcome.OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.saves).containsExactly("done\n");
+  }
+
+  @Test
+  void oneThatIsAskedToSaveThenKeepsItsSavesInOrder() throws Throwable {
+    Job job = savedAfterAHarmlessCleaner("trap '" + SAVE.replace("done", "asked") + "' USR1");
+    job.run.askToSaveOrRunOn(60_000);
+    eventually(() -> !job.answers.isEmpty());
+    job.run.stop(Outcome.OUTCOME_RELEASED);
+    job.end();
+    assertThat(job.saves).containsExactly("done\n", "asked\n");
+  }
+
+  private Job savedAfterAHarmlessCleaner(String trap) throws Throwable {
+    String idle = "; echo saved; while :; do sleep 0.02; done";
+    Lease.Builder lease = script(trap + "; sleep 0.1; touch log; " + PAUSE + SAVE + idle);
+    lease.getSpecBuilder().setCheckpointSignal("USR1");
+    Job job = start(lease);
+    onceReady(BY_AGE);
+    job.saying("saved");
+    withRunnerHeld(() -> {});
+    return job;
   }
 
   private Job robbedBetweenTwoLooks(UnaryOperator<Lease.Builder> history, String then)
