@@ -1,21 +1,22 @@
 """What a job can read of its worker's token where the system refuses namespaces."""
 
-from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 
 class UnconfinedTest(WorkerTest):
-    def read_by_a_job(self, *options: object) -> str:
-        file = self.host.write("worker.token", self.one.worker_token)
-        file.chmod(0o600)
-        worker = self.worker("--token-file", file, *options, under=IN_A_CONTAINER)
-        output = self.output(self.script(f"cat {file} || true"))
-        self.assertIn("This system refuses the worker namespaces", worker.log)
-        return output
+    def setUp(self) -> None:
+        super().setUp()
+        self.file = self.host.write("worker.token", self.one.worker_token)
+        self.file.chmod(0o600)
 
     def test_a_job_of_another_user_cannot_read_the_token_file(self) -> None:
-        self.assertIn("Permission denied", self.read_by_a_job("--job-user", "nobody"))
+        worker = self.worker("--token-file", self.file, "--job-user=nobody", under=IN_A_CONTAINER)
+        self.assertIn("Permission denied", self.output(self.script(f"cat {self.file} || true")))
+        self.assertIn("This system refuses the worker namespaces", worker.log)
 
-    @KnownIssue("lead-unconfined", "the job read the token")
-    def test_a_job_of_the_workers_own_user_cannot_read_the_token_file(self) -> None:
-        self.assertFalse(self.one.worker_token in self.read_by_a_job(), "the job read the token")
+    def test_a_worker_whose_jobs_could_read_the_token_file_does_not_start(self) -> None:
+        job = self.script(f"cat {self.file}")
+        worker = self.worker("--token-file", self.file, under=IN_A_CONTAINER)
+        self.assertEqual(worker.wait(), 2)
+        self.assertIn("--job-user", worker.log)
+        self.assertEqual(self.one.state(job), "queued")

@@ -13,6 +13,7 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import squall.cli.ConnectionOptions;
@@ -51,6 +52,18 @@ final class HiddenPaths {
       }
     }
     return List.copyOf(found.paths);
+  }
+
+  /**
+   * The token file, which a worker must not start without hiding. That of a cluster that {@code up}
+   * made is exempt: it reaches only this machine, where an unconfined job has the same rights
+   * anyway.
+   */
+  static Optional<Path> guardedToken(ConnectionOptions connection) {
+    Path tokenFile = connection.tokenFile();
+    return tokenFile == null || Files.exists(tokenFile.resolveSibling("cluster.json"))
+        ? Optional.empty()
+        : Optional.of(tokenFile.toAbsolutePath());
   }
 
   private void addIfClusterFolder(Path folder) {

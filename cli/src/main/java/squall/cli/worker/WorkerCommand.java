@@ -206,7 +206,8 @@ public final class WorkerCommand implements Callable<Integer> {
     running =
         running.hiding(
             HiddenPaths.find(terminal, connection, cluster.servers(), running.workDir()));
-    return new WorkerProcess(terminal, settings, running).run(cluster, notices, rehearsal);
+    return new WorkerProcess(terminal, settings, running)
+        .run(cluster, HiddenPaths.guardedToken(connection), notices, rehearsal);
   }
 
   private Settings settings() throws IOException {

@@ -2,9 +2,11 @@ package squall.cli.worker;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -58,7 +60,11 @@ final class WorkerProcess implements Observer {
   }
 
   /** Returns the exit code. The process must then end, which is what stops its threads. */
-  int run(ConnectionSettings cluster, @Nullable Notices notices, @Nullable String rehearsal)
+  int run(
+      ConnectionSettings cluster,
+      Optional<Path> tokenFile,
+      @Nullable Notices notices,
+      @Nullable String rehearsal)
       throws IOException, InterruptedException {
     if (cluster.servers().stream().anyMatch(ServerUrl::tls)) {
       Libraries.prepareTls();
@@ -66,6 +72,9 @@ final class WorkerProcess implements Observer {
     NetworkLink link = new NetworkLink(new Channels(cluster, 1), scheduler);
     ProcessRunner runner = new ProcessRunner(running, link::files, scheduler, this::onCrash);
     try {
+      if (tokenFile.isPresent()) {
+        runner.requireHidden(tokenFile.get());
+      }
       Self.blot(WorkerCommand.TOKEN_VARIABLE);
       Self.blot(Main.TOKEN_ARGUMENT);
       settings.secrets().forEach(Self::blot);

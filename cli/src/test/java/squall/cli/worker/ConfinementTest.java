@@ -1,6 +1,7 @@
 package squall.cli.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.cli.testing.TestCluster.eventually;
 
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -151,11 +153,41 @@ class ConfinementTest extends OnACluster {
 
   @Test
   void aWorkerThatCannotConfineSaysSoAndRunsJobs() throws Exception {
-    String forbid =
-        "echo 0 > /proc/sys/user/max_mnt_namespaces && exec \"$@\""; // Of its own namespace only.
-    yard.workerUnder(List.of("unshare", "-Ur", "sh", "-c", forbid, "sh"), "w");
+    withoutNamespaces();
     assertThat(yard.ended(yard.submit("echo ran")).getResult().getOutput()).isEqualTo("ran\n");
     assertThat(log()).contains("Jobs are not confined", "This system refuses");
+  }
+
+  @Test
+  void oneThatCannotHideItsTokenFileRefusesToStart() throws Exception {
+    Process worker = withoutNamespaces("--token-file=" + yard.dir.resolve("token"));
+    eventually(() -> !worker.isAlive() || log().contains("Jobs are not confined"));
+    assertThat(log()).contains("could read its token", "--job-user", "--no-confine");
+    assertThat(worker.waitFor()).isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void noConfineAcceptsThatRisk() throws Exception {
+    withoutNamespaces("--token-file=" + yard.dir.resolve("token"), "--no-confine");
+    assertThat(yard.ended(yard.submit("echo ran")).getResult().getOutput()).isEqualTo("ran\n");
+  }
+
+  /** See journal/bugs/lead-unconfined.md. */
+  @Test
+  @Tag("known-issue")
+  void withoutNamespacesAJobOfALocalClusterReadsItsTokens() throws Exception {
+    Path token = cluster.dir().resolve("worker.token");
+    withoutNamespaces("--token-file=" + token);
+    String output = yard.ended(yard.submit("cat " + token)).getResult().getOutput();
+    assertThatThrownBy(
+            () -> assertThat(output).as("the output").doesNotContain(cluster.file().workerToken()))
+        .hasMessageContaining("the output");
+  }
+
+  private Process withoutNamespaces(String... options) throws IOException {
+    String forbid =
+        "echo 0 > /proc/sys/user/max_mnt_namespaces && exec \"$@\""; // Of its own namespace only.
+    return yard.workerUnder(List.of("unshare", "-Ur", "sh", "-c", forbid, "sh"), "w", options);
   }
 
   @Test

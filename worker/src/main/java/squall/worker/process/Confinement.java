@@ -37,6 +37,7 @@ final class Confinement {
 
   private final JobUser user;
   private final List<Path> hidden;
+  private final boolean isWanted;
 
   /** Null if jobs are not confined. */
   private @Nullable Set<Extra> extras;
@@ -48,6 +49,7 @@ final class Confinement {
   Confinement(RunnerSettings settings, Workspace workspace)
       throws IOException, InterruptedException {
     user = settings.user();
+    isWanted = settings.confine();
     hidden = new ArrayList<>(settings.hidden());
     hidden.add(workspace.sharedFolder());
     hidden.add(Workspace.sharedFolderIn(Path.of("/tmp")));
@@ -61,7 +63,7 @@ final class Confinement {
       }
       Command trial =
           new Command(List.of(program.toString()), Map.of(), program.resolveSibling(""));
-      if (!settings.confine() || !choose(trial)) {
+      if (!isWanted || !choose(trial)) {
         succeeds(user.impersonate(trial));
         requireTokensUnreadable();
       }
@@ -91,6 +93,22 @@ final class Confinement {
     }
     return user.impersonate(
         command.with(new Namespaces(extras, this::hiddenNow, own, user.isRoot())));
+  }
+
+  /** Fails if jobs were to be confined, and for want of that can read this file. */
+  void requireHidden(Path tokenFile) throws IOException, InterruptedException {
+    if (isWanted && !isInForce() && jobsCanRead(tokenFile)) {
+      throw new IOException(
+          ("This system refuses the worker namespaces, so its jobs could read its token in %s."
+                  + " Start it as root with --job-user USER, or accept that with --no-confine. See"
+                  + " Confinement in docs/security.md.")
+              .formatted(tokenFile));
+    }
+  }
+
+  private boolean jobsCanRead(Path file) throws IOException, InterruptedException {
+    return Files.isRegularFile(file)
+        && succeeds(user.impersonate(Command.chore("[ -r \"$1\" ]", file.toString())));
   }
 
   boolean isInForce() {
@@ -155,8 +173,7 @@ final class Confinement {
   private void requireTokensUnreadable() throws IOException, InterruptedException {
     if (user instanceof JobUser.Other other && !user.isRoot()) {
       for (Path file : hidden) {
-        if (Files.isRegularFile(file)
-            && succeeds(user.impersonate(Command.chore("[ -r \"$1\" ]", file.toString())))) {
+        if (jobsCanRead(file)) {
           throw new IOException(
               "Jobs run as %s, who can read the token in %s. Run 'chmod 600' on it."
                   .formatted(other.name(), file));

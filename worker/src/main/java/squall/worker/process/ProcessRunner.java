@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -84,6 +85,11 @@ public final class ProcessRunner implements Runner {
 
   public void onJobsThread(Runnable task) {
     machine.loop().execute(task);
+  }
+
+  /** Fails if the system keeps the worker from hiding this file, and jobs could read it. */
+  public void requireHidden(Path tokenFile) throws IOException, InterruptedException {
+    machine.confinement().requireHidden(tokenFile);
   }
 
   /** Says how far jobs are confined, for the worker's log. */
