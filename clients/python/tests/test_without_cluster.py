@@ -1,13 +1,16 @@
 """Mistakes that are caught before anything is sent, and what works with no cluster."""
 
+import csv
+import enum
+import io
 import os
 import unittest
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 import squall
 from clusters import free_ports
-from squall import Client, JobSpec, Selection
+from squall import Client, JobSpec, Selection, _rows
 
 JOB = JobSpec(["true"])
 
@@ -68,6 +71,40 @@ class WithoutClusterTest(unittest.TestCase):
     def test_a_byte_order_mark_in_a_column_is_named(self) -> None:
         with self.assertRaisesRegex(ValueError, "utf-8-sig"):
             self.client.sweep(JOB, rows=[{"\ufefftest": "boot"}])
+
+    def test_a_file_whose_header_is_misread_is_refused_with_the_cause(self) -> None:
+        both = JobSpec(["run", "-k", "{test}", "--firmware={fw}"])
+        for job, text, cause in [
+            (both, "test;fw\nboot;4.1\n", "delimiter=';'"),
+            (JobSpec(["./suite.sh"]), "test\tfw\nboot\t4.1\n", "delimiter="),
+            (both, "boot,4.1\nflash,4.1\n", "first line is its header"),
+            (both, "Release tests\ntest\nboot\n", "first line is its header"),
+            (JobSpec(["sh", "-c", "run $SQUALL_PARAM_TEST"]), "boot\nflash\n", "its header"),
+            (both, "test, fw\nboot, 4.1\n", "skipinitialspace"),
+        ]:
+            with self.subTest(text), self.assertRaisesRegex(ValueError, cause):
+                self.client.sweep(job, rows=csv.DictReader(io.StringIO(text)))
+
+    def test_a_programs_own_braces_are_no_missing_column(self) -> None:
+        for job in [
+            JobSpec(["awk", "{print}"]),
+            JobSpec(["sh", "-c", "awk '{print}' ${HOME} {index}"]),
+            JobSpec(["run", "{Test}", "--format={name}"]),
+            JobSpec(["run", "--format={name}"], env={"TEST": "{test}"}),
+        ]:
+            with self.subTest(job.command):
+                self.assertEqual(list(_rows.checked(job, [{"test": "a"}])), [{"test": "a"}])
+
+    def test_a_spreadsheets_empty_rows_are_no_jobs(self) -> None:
+        rows = csv.DictReader(io.StringIO("test,fw\nboot,\n,\n,\n"))
+        self.assertEqual(list(_rows.checked(JOB, rows)), [{"test": "boot", "fw": ""}])
+
+    def test_a_member_of_an_enum_of_strings_is_its_value_in_a_row(self) -> None:
+        firmware = enum.Enum("firmware", {"GOOD": "4.1"}, type=str)
+        file = io.BytesIO()
+        _rows.spool([{"fw": firmware["GOOD"].value}, {"fw": cast(str, firmware["GOOD"])}], file)
+        first, second = file
+        self.assertEqual(first, second)
 
     def test_a_pinned_token_is_not_sent_in_the_clear(self) -> None:
         with self.assertRaisesRegex(ValueError, "unprotected"):

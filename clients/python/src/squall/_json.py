@@ -21,3 +21,8 @@ def present(**fields: object) -> Json:
 def encode_with(message: Json, field: str, encoded_items: list[bytes]) -> bytes:
     """A message that is not empty, and one more field: a list of items that are already encoded."""
     return b'%b,"%b":[%b]}' % (encode(message)[:-1], field.encode(), b",".join(encoded_items))
+
+
+def spelling(value: object) -> str:
+    """A member of an Enum of strings is its value, as in JSON, though `str` gives its name."""
+    return str.__str__(value) if isinstance(value, str) else str(value)

@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from ._json import Json
+from ._json import Json, spelling
 
 _RESUMED = ("OUTCOME_LOST", "OUTCOME_RELEASED")
 
@@ -67,7 +67,7 @@ def exported(path: str | os.PathLike[str]) -> Iterator[Json]:
 
 
 def _by_lower_name(row: Mapping[str, object]) -> dict[str, str]:
-    return {column.lower(): str(value) for column, value in row.items()}
+    return {column.lower(): spelling(value) for column, value in row.items()}
 
 
 def _run_ms(job: Json) -> int:

@@ -1,19 +1,32 @@
 """Preparing a sweep's rows in constant memory."""
 
+import csv
 import hashlib
 import itertools
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import IO
 
-from ._json import Json, encode
+from . import _header
+from ._json import Json, encode, spelling
 from ._past_runs import PastRuns
+from .requests import JobSpec
 
 Value = str | int | float
 Row = Mapping[str, Value]
 
 _ROWS_IN_PAGE = 64
 _BYTES_IN_CALL = 512 << 10
+
+
+def checked(job: JobSpec, rows: Iterable[Row]) -> Iterator[Row]:
+    """A caller's rows, without the lines of separators that a spreadsheet saves for empty ones."""
+    if isinstance(rows, csv.DictReader):
+        rows = (row for row in rows if len(row) == 1 or any(row.values()))
+    for count, row in enumerate(rows):
+        if count == 0:
+            _header.check(job, [str(column) for column in row if column is not None])
+        yield row
 
 
 def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) -> Json:
@@ -24,17 +37,12 @@ def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) ->
     for count, row in enumerate(rows, start=1):
         if count == 1:
             columns = dict.fromkeys(row)
-            if any(str(column).startswith("\ufeff") for column in columns):
-                raise ValueError(
-                    "The first column's name starts with a byte-order mark."
-                    ' Open the file with encoding="utf-8-sig". Nothing was submitted.'
-                )
         if row.keys() != columns.keys() or None in row.values():
             raise ValueError(
                 f"Row {count} does not have one value for each of the columns {list(columns)}."
                 " Nothing was submitted."
             )
-        values: Json = {"values": [str(row[column]) for column in columns]}
+        values: Json = {"values": [spelling(row[column]) for column in columns]}
         line = encode(values) + b"\n"
         # The digest leaves estimates out, so that a repeat may differ in them.
         digest.update(line)

@@ -14,7 +14,7 @@ from urllib.parse import quote, urlencode
 from . import _backup, _keys, _past_runs, _rows, _settings
 from ._batcher import Batcher
 from ._calls import Cluster
-from ._json import Json, encode, encode_with, present
+from ._json import Json, encode, encode_with, present, spelling
 from ._server import Request
 from .replies import Counts, Job, Page
 from .requests import File, Indexes, JobSpec, Selection, SweepOptions, indexes_text, values_text
@@ -104,6 +104,8 @@ class Client:
         request = _submission(key, files)
         options = options or SweepOptions()
         request |= {"job": job.to_json(), "options": options.to_json()}
+        if rows is not None:
+            rows = _rows.checked(job, rows)
         if product is not None:
             request["product"] = [_axis(name, values) for name, values in product.items()]
             if options.needs_rows():
@@ -339,7 +341,7 @@ def _submission(key: str | None, files: Iterable[File]) -> Json:
 def _axis(name: str, values: Iterable[_rows.Value]) -> Json:
     if isinstance(values, str):
         raise TypeError(f"The values of {name!r} must be a list, such as {[values]!r}.")
-    return {"name": name, "values": [str(value) for value in values]}
+    return {"name": name, "values": [spelling(value) for value in values]}
 
 
 def _selector(target: Target) -> Json:
