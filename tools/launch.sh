@@ -45,12 +45,22 @@ TEXT
   exit 2
 }
 
+# Options for the machine's other Java programs can stop this one. Invocation puts them back for jobs.
+hide_java_options() {
+  local squall_name
+  for squall_name in JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS; do
+    [[ -z ${!squall_name+set} ]] || export "SQUALL_USERS_$squall_name==${!squall_name}"
+    unset "$squall_name"
+  done
+}
+
 # Sets `flags` and `classpath` for the command $2, given the build in the folder $1.
 choose_flags() {
   local cache=$1/squall.aot
+  hide_java_options
   classpath=$1/lib/squall.jar
   flags=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-    -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError
+    -Xlog:disable -Xlog:all=error:stderr -XX:+ExitOnOutOfMemoryError -XX:+DisplayVMOutputToStderr
     # Netty would look for a network card, and warn on a host that has none.
     -Dio.netty.machineId=00:00:00:00:00:00)
   case $2 in

@@ -5,23 +5,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
 import squall.cli.output.Text;
 
 /** What the user gave this process, where the launcher or Java has changed it on the way. */
 final class Invocation {
-  /** Where the launcher keeps the LC_ALL that it replaces: after "=", or empty if it was unset. */
-  private static final String USERS_LOCALE = "SQUALL_USERS_LC_ALL";
+  /** Where the launcher keeps a variable that it changes: after "=", or empty if it was unset. */
+  private static final String KEPT_AS = "SQUALL_USERS_";
+
+  private static final List<String> CHANGED =
+      List.of("LC_ALL", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
 
   private Invocation() {}
 
   static Map<String, String> environment() {
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.remove(Main.TOKEN_ARGUMENT);
-    String locale = variables.remove(USERS_LOCALE);
-    if (locale != null) {
-      variables.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale.substring(1));
+    for (String name : CHANGED) {
+      String kept = variables.remove(KEPT_AS + name);
+      if (kept != null) {
+        variables.compute(name, (_, _) -> kept.isEmpty() ? null : kept.substring(1));
+      }
     }
     return Map.copyOf(variables);
   }

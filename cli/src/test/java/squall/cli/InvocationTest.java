@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.SubmitRequest;
 import squall.api.SubmitSweepRequest;
 import squall.cli.testing.Launcher;
@@ -76,6 +77,23 @@ class InvocationTest {
         .containsEntry("LC_ALL", "POSIX");
     assertThat(shell("unset LC_ALL; \"$0\" submit --env LC_ALL -- true").err())
         .contains("KEY=VALUE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
+  void optionsForOtherJavaProgramsStopNoCommandAndStillReachAJob(String name) throws Exception {
+    shell("%s=-XX:+UseG1GC \"$0\" submit --env %s -- true".formatted(name, name)).ok();
+
+    assertThat(cluster.received(SubmitRequest.class).getLast().getJobs(0).getEnvMap())
+        .containsEntry(name, "-XX:+UseG1GC");
+  }
+
+  @Test
+  void javasOwnComplaintIsNotTakenForAResult() throws Exception {
+    Launcher.Result result = shell("SQUALL_JAVA_OPTS=-XX:+UseG1GC \"$0\" submit -- true");
+
+    assertThat(result.out()).isEmpty();
+    assertThat(result.err()).contains("collector");
   }
 
   @Test

@@ -122,7 +122,7 @@ class ResultsTest {
   @Test
   void junitTotalsHavePlainDigitsUnderAnyLocale() throws Exception {
     Map<String, String> variables = new HashMap<>(desk.environment());
-    variables.put("JAVA_TOOL_OPTIONS", "-Duser.language=fa -Duser.country=IR");
+    variables.put("SQUALL_JAVA_OPTS", "-Duser.language=fa -Duser.country=IR");
 
     assertThat(Launcher.inShell(variables, "\"$0\" results s1 --format junit").ok())
         .contains("tests=\"3\" failures=\"1\"");
