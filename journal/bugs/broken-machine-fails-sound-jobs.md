@@ -25,4 +25,4 @@ The worker now hands it back under the job's next lease, without running it.
 **Cost.** A save in a job's first second reaches the servers up to 1.3 s later. True failures wait for as long as every other machine is full ([leases-5](leases-5.md)), and run again every five minutes. A fleet's only machine may pause for 30 s
 over quick failures while a server is down. Servers of an earlier release refuse `Fit`, so with them the first two causes remain.
 
-**Limits.** Two broken machines that alone have room confirm each other after five pauses. Jobs that save after a second and then fail, before any other has, keep that save. Under a cap up to 23 jobs fail before the machine is caught. The others are in [workers.md](../../docs/workers.md#trouble-that-it-cannot-see).
+**Limits.** Two broken machines that alone have room confirm each other after five pauses. Jobs that save after a second and then fail, before any other has, keep that save. Under a cap [some jobs fail](cap-hides-a-broken-machine.md) before the machine is caught. The others are in [workers.md](../../docs/workers.md#trouble-that-it-cannot-see).

@@ -15,6 +15,7 @@ Any rule that reports the one reports the other. So one of the two must suffer, 
 | Report each 24 after five pauses | Released, and a broken machine failed 24 sound jobs in six minutes |
 | Refuse that sweep, and trust the machine once another passes | That clears a full disk, but not a missing library, and would then fail the whole sweep. A success releases only the verdicts that are held |
 | Run `true` as a control | The same |
+| Give a doubted job the next free slot elsewhere | The wait is for that slot. If two machines have room, they now [try each other's jobs](idle-machines-wait-for-each-other.md) |
 | Run one job on the full machine | It would take slots, memory or devices that a running job was promised |
 
 **Tests.** `faults/test_worker_blame.py` shows the wait. `BadMachineTest.aFailingSweepGetsItsVerdictsOnce…`, `failuresThatWaitFor…` and `failuresThatNoOtherMachine…` show the three ways in which it ends.

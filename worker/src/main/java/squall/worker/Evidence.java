@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
@@ -19,24 +18,26 @@ import squall.api.Limits;
  *
  * @param others there are other machines
  * @param mayMissOthers the servers have not said whether there are, or whether one is fit
- * @param anotherFits one of them could run the job that was asked about, and those that could do
- *     not all wait for each other
- * @param othersBusy they are running jobs, which machines that hold verdicts back are not
- * @param neighbours the jobs next to the failed ones in their sweeps
+ * @param anotherFits one of them could run the job that was asked about
+ * @param anotherPauses one that could is in doubt of itself, so its silence says nothing
+ * @param othersBusy they are running jobs, which machines that hold verdicts back are not, and
+ *     those that could run the job are not all in doubt
+ * @param neighboursPass in some sweep, the jobs next to the failed ones get on well elsewhere
  */
 record Evidence(
     boolean others,
     boolean mayMissOthers,
     boolean anotherFits,
+    boolean anotherPauses,
     boolean othersBusy,
-    Tally neighbours) {
+    boolean neighboursPass) {
   private static final int REACH = 4;
 
   /**
    * Some jobs, counted by state. Those are mute that were cancelled, skipped themselves, or failed
-   * after they resumed from a save, which may be this machine's.
+   * after they resumed from a save, which may be this machine's. The failed are given by ID.
    */
-  record Tally(long queued, long running, long passed, long failed, long mute) {
+  record Tally(long queued, long running, long passed, Set<String> failed, long mute) {
     /** So many jobs must agree before they are believed. */
     private static final int QUORUM = 3;
 
@@ -61,21 +62,24 @@ record Evidence(
           count(jobs, JobState.JOB_STATE_QUEUED),
           count(jobs, JobState.JOB_STATE_RUNNING),
           count(jobs, JobState.JOB_STATE_SUCCEEDED),
-          count(jobs, JobState.JOB_STATE_FAILED),
+          jobs.stream()
+              .filter(job -> job.getState() == JobState.JOB_STATE_FAILED)
+              .map(Job::getId)
+              .collect(Collectors.toSet()),
           count(jobs, JobState.JOB_STATE_CANCELLED) + all.size() - jobs.size());
     }
 
     boolean mostlyPassed() {
-      return passed >= QUORUM && passed > 2 * failed;
+      return passed >= QUORUM && passed > 2L * failed.size();
     }
 
     /** Nothing more can be learnt from them. */
     boolean allHaveEnded() {
-      return queued + running == 0 && passed + failed + mute > 0;
+      return queued + running == 0 && passed + failed.size() + mute > 0;
     }
 
     boolean severalFailed() {
-      return failed >= QUORUM;
+      return failed.size() >= QUORUM;
     }
 
     private static long count(List<Job> jobs, JobState state) {
@@ -83,50 +87,51 @@ record Evidence(
     }
   }
 
-  /** Asks about machines that are fit for {@code needs} only if that is given. */
   static void gather(
       Witness witness,
       List<Failure> failures,
       List<String> failedBefore,
-      @Nullable JobSpec needs,
+      JobSpec needs,
       int ourSlots,
       Consumer<Evidence> then) {
     List<String> ids = neighboursOf(failures, failedBefore);
-    Consumer<Optional<FitReply>> withFitting =
+    witness.fitting(
+        needs,
         fitting ->
             witness.fleet(
                 fleet -> {
                   Consumer<List<Job>> conclude =
-                      jobs -> then.accept(of(fleet, fitting, ourSlots, Tally.of(jobs, failures)));
+                      jobs ->
+                          then.accept(of(fleet, fitting, ourSlots, passInAnySweep(jobs, failures)));
                   if (ids.isEmpty()) {
                     conclude.accept(List.of());
                   } else {
                     witness.jobs(ids, conclude);
                   }
-                });
-    if (needs == null) {
-      withFitting.accept(Optional.of(FitReply.getDefaultInstance()));
-    } else {
-      witness.fitting(needs, withFitting);
-    }
+                }));
   }
 
   private static Evidence of(
-      Witness.Census fleet, Optional<FitReply> fitting, int ourSlots, Tally neighbours) {
+      Witness.Census fleet, Optional<FitReply> fitting, int ourSlots, boolean neighboursPass) {
     boolean others = fleet.machines() > 1;
     FitReply fit = fitting.orElse(FitReply.getDefaultInstance());
     boolean allWait = fit.getFitting() > 1 && fit.getInDoubt() == fit.getFitting();
     return new Evidence(
         others,
         others ? fitting.isEmpty() : !fleet.whole(),
-        fit.getFitting() > 1 && !allWait,
+        fit.getFitting() > 1,
+        fit.getInDoubt() > 0,
         fleet.busySlots() > ourSlots && !allWait,
-        neighbours);
+        neighboursPass);
   }
 
-  /** Whether jobs like ours get on well elsewhere. */
-  boolean neighboursPass() {
-    return neighbours.mostlyPassed() && neighbours.failed() == 0;
+  private static boolean passInAnySweep(List<Job> neighbours, List<Failure> failures) {
+    return neighbours.stream()
+        .collect(Collectors.groupingBy(job -> job.getId().replaceFirst(":.*", "")))
+        .values()
+        .stream()
+        .map(jobs -> Tally.of(jobs, failures))
+        .anyMatch(it -> it.mostlyPassed() && it.failed().isEmpty());
   }
 
   private static List<String> neighboursOf(List<Failure> failures, List<String> failedBefore) {

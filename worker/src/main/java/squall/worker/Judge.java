@@ -1,6 +1,7 @@
 package squall.worker;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -9,8 +10,6 @@ import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Report;
@@ -83,6 +82,9 @@ final class Judge {
   private long askUntilMs;
   private long pausedAtMs;
   private int pausesInARow;
+
+  /** Another machine could run the jobs that it last handed back. */
+  private boolean awaitsAnother;
 
   /**
    * Makes a judge that trusts its machine.
@@ -160,6 +162,7 @@ final class Judge {
 
   private void startAfresh() {
     pausesInARow = 0;
+    awaitsAnother = false;
     streak.clear();
   }
 
@@ -254,14 +257,38 @@ final class Judge {
     boolean busy = busySlots.getAsInt() > 0;
     if (busy && (scheduler.nowMs() < holdUntilMs || isAwaitingFailures() || hasYoungSibling())) {
       alarm.setIn(HOLD_MS);
-    } else if (busy) {
+    } else if (busy && (streak.before(held).isEmpty() || anyRuns.test(streak::isOf))) {
       reportHeld();
-      streak.clear();
-    } else if (inARow() < (isProven() ? MANY : FEW)) {
-      reportHeld();
-    } else {
+      if (anyRuns.test(streak::isOf)) {
+        streak.clear();
+      }
+    } else if (isWorthAsking(busy || isProven())) {
       askFleet();
+    } else {
+      reportHeld();
     }
+  }
+
+  /**
+   * A machine on which other jobs get on well waits for a second opinion only after many failures.
+   * If a sweep's verdicts stand one by one meanwhile, it offers the fourth to the others just once.
+   */
+  private boolean isWorthAsking(boolean getsOnWell) {
+    boolean anyCameBack = held.stream().anyMatch(this::cameBack);
+    return getsOnWell
+        ? inARow() >= MANY || (isTrickle() && streak.before(held).size() < FEW && !anyCameBack)
+        : inARow() >= FEW || anyCameBack;
+  }
+
+  /** Whether a sweep's jobs come so few at a time that holding verdicts gathers no evidence. */
+  private boolean isTrickle() {
+    long earlier = streak.othersBefore(held);
+    return earlier > 0 && earlier + held.size() >= FEW;
+  }
+
+  /** It was handed back here, and has had no second opinion. */
+  private boolean cameBack(Failure failure) {
+    return failure.background().doubts() > 0 && doubts.areAllOurs(failure);
   }
 
   /** The wait may be long, so it is only for failures that the servers have as provisional. */
@@ -301,70 +328,78 @@ final class Judge {
   }
 
   private void gatherEvidence() {
-    JobSpec needs =
-        held.stream()
-            .filter(it -> it.background().doubts() > 0 && doubts.areAllOurs(it))
-            .map(Failure::background)
-            .max(Comparator.comparingInt(Failure.Background::doubts))
-            .map(Failure.Background::needs)
-            .orElse(null);
+    if (held.isEmpty()) {
+      enter(State.WORKING);
+      return;
+    }
+    Failure subject =
+        Collections.max(
+            held, Comparator.comparingInt(it -> cameBack(it) ? it.background().doubts() : 0));
     Evidence.gather(
         witness,
         held,
         streak.before(held),
-        needs,
+        subject.background().needs(),
         busySlots.getAsInt(),
-        it -> onEvidence(it, needs));
+        it -> onEvidence(it, subject));
   }
 
-  /** {@code needs} are those of the job that has come back most often with no second opinion. */
-  private void onEvidence(Evidence evidence, @Nullable JobSpec needs) {
-    if (evidence.mayMissOthers() && !held.isEmpty() && scheduler.nowMs() < askUntilMs) {
+  /** The {@code subject} is the job that has come back most often with no second opinion. */
+  private void onEvidence(Evidence evidence, Failure subject) {
+    if (held.isEmpty()) {
+      enter(State.WORKING);
+      return;
+    }
+    // The machine that it waits for may only be moving to another server.
+    boolean unsure = evidence.mayMissOthers() || (awaitsAnother && !evidence.anotherFits());
+    if (unsure && scheduler.nowMs() < askUntilMs) {
       alarm.setIn(2 * HOLD_MS);
       return;
     }
-    // Only the streak speaks against this machine, and the verdicts of that stand already.
-    if (needs != null && !evidence.anotherFits() && held.size() < FEW) {
-      excuse(held);
-      reportHeld();
-      startAfresh();
-      enter(State.WORKING);
-      return;
-    }
-    if (needs != null && !evidence.anotherFits() && reportUsedUp(needs)) {
-      alarm.setIn(HOLD_MS);
-      enter(State.WORKING);
-      return;
-    }
-    boolean firstOpinion = held.stream().allMatch(each -> each.background().doubts() == 0);
+    awaitsAnother = false;
     boolean many = inARow() >= MANY;
-    boolean untried = evidence.anotherFits() && held.stream().allMatch(doubts::areAllOurs);
     boolean othersDoBetter =
         evidence.neighboursPass() || (evidence.othersBusy() && held.size() >= FEW);
-    boolean doubt = othersDoBetter || (many && (firstOpinion || untried));
-    if (doubt && evidence.others() && !held.isEmpty()) {
-      pause();
+    boolean untried =
+        cameBack(subject) || isTrickle() || (evidence.anotherPauses() && held.size() >= FEW);
+    boolean suspicious = many || othersDoBetter || (untried && evidence.anotherFits());
+    boolean waitedInVain =
+        !evidence.anotherFits()
+            && cameBack(subject)
+            && (!othersDoBetter || held.size() < FEW || hasUsedUpDoubts(subject));
+    if (!suspicious && !waitedInVain) {
+      if (evidence.others() && scheduler.nowMs() < othersReportByMs()) {
+        alarm.setIn(othersReportByMs() - scheduler.nowMs());
+      } else {
+        reportHeld();
+      }
+      enter(State.WORKING);
       return;
     }
-    if (many) {
-      excuse(held);
+    Set<String> failElsewhere = othersDoBetter ? Set.of() : familiesDoubtedElsewhere();
+    List<Failure> settled =
+        reportHeld(
+            it ->
+                !evidence.others()
+                    || failElsewhere.contains(it.background().family())
+                    || (waitedInVain && it.needsTheSameAs(subject)));
+    if (!settled.isEmpty() && (many || waitedInVain)) {
+      excuse(settled);
     }
-    if (!many && evidence.others() && scheduler.nowMs() < othersReportByMs()) {
-      alarm.setIn(othersReportByMs() - scheduler.nowMs());
+    if (held.isEmpty()) {
+      enter(State.WORKING);
     } else {
-      reportHeld();
+      provenUntilMs = many ? Long.MIN_VALUE : provenUntilMs;
+      awaitsAnother = evidence.anotherFits();
+      pause();
     }
-    enter(State.WORKING);
   }
 
-  /** Returns whether it held any such job. */
-  private boolean reportUsedUp(JobSpec needs) {
-    List<Failure> usedUp =
-        held.stream()
-            .filter(it -> hasUsedUpDoubts(it) && it.background().needs().equals(needs))
-            .toList();
-    usedUp.forEach(this::reportPlainly);
-    return held.removeAll(usedUp);
+  private Set<String> familiesDoubtedElsewhere() {
+    return held.stream()
+        .filter(it -> !doubts.areAllOurs(it))
+        .map(it -> it.background().family())
+        .collect(Collectors.toSet());
   }
 
   /** Jobs that passed elsewhere while ours failed show only once their verdicts stand. */
@@ -388,7 +423,6 @@ final class Judge {
     held.clear();
     pausedAtMs = scheduler.nowMs();
     pausesInARow++;
-    provenUntilMs = Long.MIN_VALUE;
     enter(State.PAUSED);
     alarm.setIn(HOLD_MS + scheduler.random().nextLong(HOLD_MS));
   }
@@ -399,8 +433,7 @@ final class Judge {
     if (fate.mostlyPassed()) {
       quarantine(fate.passed());
     } else if (fate.severalFailed()) {
-      excuse(victims);
-      startAfresh();
+      excuse(victims.stream().filter(it -> fate.failed().contains(it.claim().jobId())).toList());
       enter(State.WORKING);
     } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
@@ -432,6 +465,7 @@ final class Judge {
     }
     failures.forEach(failure -> excused.add(failure.background().family()));
     excusedUntilMs = scheduler.nowMs() + EXCUSE_MS;
+    startAfresh();
   }
 
   private void enter(State next) {
@@ -441,9 +475,15 @@ final class Judge {
   }
 
   private void reportHeld() {
-    held.forEach(this::reportPlainly);
-    held.forEach(streak::add);
-    held.clear();
+    var _ = reportHeld(_ -> true);
+  }
+
+  private List<Failure> reportHeld(Predicate<Failure> which) {
+    List<Failure> reported = held.stream().filter(which).toList();
+    held.removeIf(which);
+    reported.forEach(this::reportPlainly);
+    reported.forEach(streak::add);
+    return reported;
   }
 
   private void reportPlainly(Failure failure) {

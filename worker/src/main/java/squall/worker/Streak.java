@@ -1,7 +1,9 @@
 package squall.worker;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The last quick failures of one sweep that a machine has reported on its own word. A cap, a pool
@@ -19,7 +21,7 @@ final class Streak {
   void add(Failure failure) {
     Claim claim = failure.claim();
     if (claim.jobId().contains(":")) {
-      if (!claim.family.equals(sweep)) {
+      if (!isOf(claim)) {
         clear();
       }
       sweep = claim.family;
@@ -34,10 +36,19 @@ final class Streak {
     jobIds.clear();
   }
 
+  boolean isOf(Claim claim) {
+    return claim.family.equals(sweep);
+  }
+
+  /** How many different jobs these failures follow, not counting their own earlier attempts. */
+  long othersBefore(List<Failure> failures) {
+    Set<String> others = new HashSet<>(before(failures));
+    failures.forEach(it -> others.remove(it.claim().jobId()));
+    return others.size();
+  }
+
   /** The jobs of it that these failures follow. */
   List<String> before(List<Failure> failures) {
-    return failures.stream().anyMatch(it -> it.claim().family.equals(sweep))
-        ? List.copyOf(jobIds)
-        : List.of();
+    return failures.stream().anyMatch(it -> isOf(it.claim())) ? List.copyOf(jobIds) : List.of();
   }
 }

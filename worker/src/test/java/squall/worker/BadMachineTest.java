@@ -121,40 +121,124 @@ class BadMachineTest {
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
-  /** See journal/bugs/idle-machines-wait-for-each-other.md. */
-  @Test
-  @Tag("known-issue")
-  void aBrokenMachineWaitsForASoundOneThatDoubtsItselfOverAnotherSweep() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 300})
+  void aBrokenMachineWaitsForASoundOneThatDoubtsItselfOverAnotherSweep(int count) {
     fillAMachineFor(3_600_000);
     startWith("good", Map.of("board", "yes", "rack", "a"));
-    for (FakeJob job : failing(40)) {
-      job.spec.putRequire("board", "yes");
-    }
+    List<FakeJob> bad = failing(40);
+    bad.forEach(job -> job.spec.putRequire("board", "yes"));
     time.advance(8_000);
     startWith("broken", Map.of("rack", "a")).broken = true;
-    List<FakeJob> sound = cluster.sweep(300, 10);
+    List<FakeJob> sound = cluster.sweep(count, 10);
     sound.forEach(job -> job.spec.putRequire("rack", "a"));
-    time.advance(60_000);
+    time.advance(900_000);
 
-    boolean anyFailed = sound.stream().anyMatch(job -> job.state == JOB_STATE_FAILED);
-    assertThatThrownBy(() -> assertThat(anyFailed).as("a sound job failed").isFalse())
-        .hasMessageContaining("a sound job failed");
+    assertThat(sound).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+    assertThat(bad).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
-  /** See journal/bugs/idle-machines-wait-for-each-other.md. */
   @Test
-  @Tag("known-issue")
-  void machinesThatGetTheirOwnFailuresBackDoNotWaitForAFullThird() {
+  void aSmallSweepIsNotFailedByABrokenMachineWhileTheSoundOnePauses() {
+    FakeMachine good = startWith("good", Map.of("board", "yes"));
+    FakeMachine bad = startWith("broken", Map.of());
+    bad.broken = true;
+    failing(24).forEach(job -> job.spec.putRequire("board", "yes"));
+    while (!good.session().status.getInDoubt() && time.nowMs() < 5_000) {
+      time.advance(1);
+    }
+    good.session().replyDelayMs = 3_000;
+    List<FakeJob> sound = cluster.sweep(10, 10);
+    time.advance(200_000);
+
+    assertThat(sound).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0", "30, 700", "60, 0", "60, 1500", "200, 0", "200, 300"})
+  void aSecondOpinionOnOneSweepDoesNotExcuseAnother(int failures, long brokenJoinsMs) {
+    List<FakeJob> bad = failing(failures);
+    List<FakeJob> sound = cluster.sweep(300, 500);
+    startWith("good", Map.of());
+    time.advance(brokenJoinsMs);
+    startWith("broken", Map.of()).broken = true;
+    time.advance(400_000);
+
+    assertThat(sound).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+    assertThat(bad).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aSweepThatOnlyABrokenMachineCouldRunDoesNotExcuseAnother() {
     fillAMachineFor(3_600_000);
+    startWith("broken", Map.of("board", "yes")).broken = true;
+    List<FakeJob> its = cluster.sweep(10, 500);
+    its.forEach(job -> job.spec.putRequire("board", "yes"));
+    List<FakeJob> shared = cluster.sweep(100, 500);
+    time.advance(4_000_000);
+
+    assertThat(its).allMatch(job -> job.state == JOB_STATE_FAILED);
+    assertThat(shared).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @Test
+  void machinesThatEachDoubtAnotherSweepDoNotWaitForEachOther() {
+    cluster.sticky = true;
+    start(1);
+    List<FakeJob> jobs = new ArrayList<>(failing(24));
+    time.advance(100);
+    start(1);
+    jobs.addAll(failing(24));
+    time.advance(30_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void machinesThatGetTheirOwnFailuresBackWaitOnlySomeMinutesForAFullThird() {
+    fillAMachineFor(14_400_000);
     cluster.sticky = true;
     start(2);
-    List<FakeJob> jobs = failing(3_000);
+    List<FakeJob> jobs = failing(200);
     jobs.forEach(job -> job.runMs = 1_400);
-    time.advance(240_000);
+    time.advance(300_000);
+    assertThat(jobs).as("both may be broken").noneMatch(job -> job.state == JOB_STATE_FAILED);
+    time.advance(600_000);
 
-    boolean anyEnded = jobs.stream().anyMatch(job -> job.state == JOB_STATE_FAILED);
-    assertThatThrownBy(() -> assertThat(anyEnded).as("a job has its verdict").isTrue())
-        .hasMessageContaining("a job has its verdict");
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aSweepThatNoOtherMachineCouldRunWaitsOutFivePausesOnceAndNotForEach24Jobs() {
+    fillAMachineFor(14_400_000);
+    startWith("rig", Map.of("board", "rare"));
+    List<FakeJob> jobs = failing(500);
+    jobs.forEach(job -> job.spec.putRequire("board", "rare"));
+    time.advance(420_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void aBrokenMachineWaitsForASoundOneThatIsAwayForSomeSeconds() {
+    FakeMachine full = start(1).getFirst();
+    cluster.sweep(4, 600_000);
+    time.advance(100);
+    FakeMachine bad = start(1).getFirst();
+    bad.broken = true;
+    List<FakeJob> jobs = cluster.sweep(100, 1_000);
+    time.advance(60_000);
+    int tried = bad.copies.size();
+    while (bad.copies.size() == tried && time.nowMs() < 200_000) {
+      time.advance(1);
+    }
+    full.worker.vanish();
+    full.session().open = false;
+    time.advance(20_000);
+    start(3);
+    time.advance(400_000);
+
+    assertThat(jobs).noneMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
   @Test
@@ -267,18 +351,66 @@ class BadMachineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 24", "2, 24", "3, 6"})
-  void aBrokenMachineIsCaughtThoughACapSendsItFewJobsAtATime(int cap, int mostFailed) {
-    cluster.maxRunning = cap;
-    FakeMachine bad = start(2).getFirst();
+  @CsvSource({"1, new", "2, new", "3, new", "1, proven", "2, proven", "3, proven", "1, busy"})
+  void aBrokenMachineIsCaughtThoughACapSendsItFewJobsAtATime(int cap, String past) {
+    FakeMachine bad = start(1).getFirst();
+    if (!past.equals("new")) {
+      cluster.submit(past.equals("busy") ? 3_600_000 : 10);
+    }
+    time.advance(100);
+    start(1);
+    cluster.maxRunning = cap + (int) bad.running();
     bad.broken = true;
     List<FakeJob> jobs = cluster.sweep(200, 500);
     time.advance(300_000);
 
-    assertThat(jobs)
-        .filteredOn(job -> job.state != JOB_STATE_SUCCEEDED)
-        .hasSizeLessThanOrEqualTo(mostFailed);
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).hasSizeLessThan(4);
     assertThat(isQuarantined(bad)).isTrue();
+  }
+
+  /** See journal/bugs/cap-hides-a-broken-machine.md. */
+  @Test
+  @Tag("known-issue")
+  void aMachineThatBreaksAfterGoodWorkFailsNoSoundJobUnderACap() {
+    fillAMachineFor(600_000);
+    cluster.maxRunning = 1 + 4;
+    FakeMachine machine = start(1).getFirst();
+    List<FakeJob> jobs = cluster.sweep(100, 500);
+    time.advance(5_000);
+    machine.broken = true;
+    time.advance(1_200_000);
+
+    long failed = jobs.stream().filter(job -> job.state == JOB_STATE_FAILED).count();
+    assertThat(failed).isLessThan(24);
+    assertThatThrownBy(() -> assertThat(failed).as("sound jobs that failed").isZero())
+        .hasMessageContaining("sound jobs that failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aBrokenMachineUnderACapWaitsForAFullOne(int cap) {
+    fillAMachineFor(3_600_000);
+    cluster.maxRunning = cap + 4;
+    start(1).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(200, 500);
+    time.advance(4_000_000);
+
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).hasSizeLessThan(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void someTrueFailuresAmongPassesUnderACapDoNotWaitForAFullMachine(int cap) {
+    fillAMachineFor(3_600_000);
+    cluster.maxRunning = cap + 4;
+    start(1);
+    List<FakeJob> jobs = cluster.sweep(40, 500);
+    jobs.subList(8, 28).forEach(job -> job.exitCode = 1);
+    time.advance(60_000);
+
+    assertThat(jobs)
+        .allMatch(job -> job.state == (job.exitCode == 0 ? JOB_STATE_SUCCEEDED : JOB_STATE_FAILED))
+        .allMatch(job -> job.executions <= 2);
   }
 
   @ParameterizedTest

@@ -58,7 +58,10 @@ final class FakeCluster implements Witness {
   boolean countsLosses;
   int maxRunning = Integer.MAX_VALUE;
 
-  /** A machine gets another's jobs last, as when each server favours other partitions. */
+  /**
+   * A machine gets another's jobs last, as when each server favours other partitions. DispatchTest
+   * holds the real servers to the exception: one that was just in doubt gets the oldest.
+   */
   boolean sticky;
 
   /** Until then questions about the fleet get no answer. */
@@ -209,6 +212,7 @@ final class FakeCluster implements Witness {
     private Offer offer = Offer.getDefaultInstance();
     private long slotsGranted;
     private long suspectsGranted;
+    private long byAgeUntilMs;
 
     private Session(int server, Scheduler worker, Link.Listener listener) {
       this.server = server;
@@ -273,7 +277,10 @@ final class FakeCluster implements Witness {
     private boolean accepts(FakeJob job) {
       String setup = job.spec.getSetupScript();
       return suits(job.spec)
-          && (!sticky || isFavoured(job) || jobs.values().stream().noneMatch(this::isFavoured))
+          && (!sticky
+              || time.nowMs() < byAgeUntilMs
+              || isFavoured(job)
+              || jobs.values().stream().noneMatch(this::isFavoured))
           && offer.getSlots() - slotsGranted >= job.spec.getSlots()
           && (job.losses < 3 || offer.getSuspects() > suspectsGranted)
           && status.getFailedSetupsList().stream()
@@ -292,6 +299,7 @@ final class FakeCluster implements Witness {
       if (message.hasHello()) {
         answer.setRenewEveryMs(leaseMs / renewalsInLease).setGatherMs(gatherMs);
       }
+      byAgeUntilMs = status.getInDoubt() ? time.nowMs() + 10_000 : byAgeUntilMs;
       status = message.hasStatus() ? message.getStatus() : status;
       offer = message.hasOffer() ? message.getOffer() : offer;
       answer.setQuiet(message.getOffer().getClosed());

@@ -214,7 +214,7 @@ public final class Dispatcher {
   }
 
   private void ask(Pull pull, Line line, long rivals, long roomAtFirst) {
-    LaneView lane = picker.pick(line, pull.oneOff);
+    LaneView lane = picker.pick(line, pull.oneOff || loop.nowMs() < pull.byAgeUntilMs);
     Shape shape = line.key().getShape();
     long biteSlots =
         rivals == 1

@@ -66,6 +66,7 @@ public final class Pull {
 
   int grantsInFlight;
   long openUntilMs;
+  long byAgeUntilMs = Long.MIN_VALUE;
 
   /** When {@link MachineKinds} last took note of it. */
   long notedMs = Long.MIN_VALUE;
@@ -118,6 +119,11 @@ public final class Pull {
 
   public void avoidSetups(Set<String> setupKeys) {
     failedSetups = setupKeys;
+  }
+
+  /** Until then it gets the same jobs as it would at any other server. */
+  public void serveByAge(long untilMs) {
+    byAgeUntilMs = untilMs;
   }
 
   public long freeSlots() {

@@ -28,6 +28,9 @@ import squall.server.jobs.input.Checks;
  * but no leases: those live in the partitions, and outlast it. The front's loop owns it.
  */
 public final class Session implements Pull.Taker, Credits.Asker {
+  /** A worker's status shows no doubt while it takes the first jobs after a pause. */
+  private static final long AFTER_DOUBT_MS = 10_000;
+
   final Answers answers;
   private final Sessions sessions;
   private final Hello hello;
@@ -110,6 +113,10 @@ public final class Session implements Pull.Taker, Credits.Asker {
               .map(SetupFailure::getSetupKey)
               .filter(key -> !key.isEmpty())
               .collect(toUnmodifiableSet()));
+    }
+    if (now.getInDoubt() || status.getInDoubt()) {
+      // Machines that each got only their own failures back would never give a second opinion.
+      pull.serveByAge(now.getInDoubt() ? Long.MAX_VALUE : sessions.loop.nowMs() + AFTER_DOUBT_MS);
     }
     sessions.statusBytes -= status.getSerializedSize();
     status =

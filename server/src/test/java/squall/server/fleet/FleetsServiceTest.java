@@ -82,6 +82,18 @@ class FleetsServiceTest {
   }
 
   @Test
+  void machinesInDoubtAreCountedAtEveryServerIfTheyFit() {
+    fleet.add(4, 8);
+    fleet.add(1, 4);
+    fleet.machines.stream().skip(1).forEach(machine -> machine.status.setInDoubt(true));
+    cluster.advance(1_500);
+
+    var fit = cluster.call(cluster.front(0).fleets()::fit, job("q", 1).setSlots(8).build());
+    assertThat(fit.getFitting()).isEqualTo(4);
+    assertThat(fit.getInDoubt()).isEqualTo(3);
+  }
+
+  @Test
   void aJobThatWaitsBesideFreeSlotsIsToldThatMemoryIsShort() {
     fleet.add(hello("m", 4).setMemoryMib(1_000));
     String sweep = fleet.sweep(job("q", FOR_EVER_MS).setMemoryMib(600), 3);
