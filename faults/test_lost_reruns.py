@@ -75,4 +75,36 @@ class LostRerunsTest(FaultTest):
         cluster.squall("rerun", rerun, "--state", "cancelled")
         counts = cluster.ok("/v1/query/count", {"id": sweep, "withReruns": True})
         run(cluster, int(counts["queued"]))
+        self.assertEqual(2, cluster.squall(*gate, check=False).code)
+        cluster.squall("waive", sweep, "--loss", "--reason", "It was run again")
         cluster.squall(*gate)
+
+    def test_no_gate_passes_a_sweep_whose_rerun_left_no_trace(self) -> None:
+        cluster = self.cluster("abc", "--partitions", 2, "--lease", "10m")
+        sweep = cluster.submitted("--array", "1-3", "--", "true")
+        run(cluster, 3)
+        until(lambda: cluster.ok("/v1/cluster").get("healthy"), 120, "all have the results")
+        cluster.stop("a")
+        cluster.names = "bc"
+        cluster.squall("rerun", f"{sweep}:1", "--state", "succeeded")
+        complete(cluster, lease(cluster, 1)[0], 1)
+        cluster.stop("bc")
+        cluster.start("a")
+        cluster.names = "a"
+        for name in "bc":
+            remove_lost(cluster, name)
+        run(cluster, int(cluster.ok("/v1/query/count", {"id": sweep}).get("queued", 0)))
+
+        gate = ("wait", sweep, "--with-reruns")
+        refused = cluster.squall(*gate, check=False)
+        self.assertEqual(2, refused.code, refused)
+        self.assertIn(f"squall waive {sweep} --loss", refused.err)
+        export = self.host.new_path("export")
+        cluster.squall("export", sweep, "--out", export)
+        report = ("results", sweep, "--with-reruns", "--format", "junit")
+        self.assertEqual(2, cluster.squall(*report, check=False).code)
+        self.assertEqual(2, cluster.squall(*report, "--from", export, check=False).code)
+
+        cluster.squall("waive", "--queue", "default", "--loss", "--reason", "Checked by hand")
+        cluster.squall(*gate)
+        self.assertIn("Checked by hand", cluster.squall("export", sweep).out)

@@ -23,7 +23,18 @@ also holds for exports, and for parts that were made again before the upgrade. T
 A rerun of 0.2.0 may come back with more jobs than it had. One whose original was deleted stays missing, which passes no gate. If an earlier release had left a part missing,
 a gate on its original gets 503 until another loss is repaired, where it got 404 or a pass.
 
-**What cannot be mended.** A rerun of a sweep that is not spread lives in one partition. If that loses it, no trace is left anywhere: its ID gets 404, and the earlier result stands.
-Nor is there a trace of a lost result whose job is queued again, and then cancelled by hand before it runs. Both are the acknowledged work that `--lost` gives up.
-In each, what is left is exactly the state of a cluster in which the test never failed, and whose gate must pass. To tell them apart, every rerun would have to be written to a second partition,
-or every gate of a partition that went back would have to fail. `LostRerunTest` has a test of each that is expected to fail. After `--lost`, submit again the reruns since the surviving copy, and let those that are queued again run.
+## When the loss leaves no trace
+
+A rerun lives in one partition if its sweep is not spread, and three servers lose all partitions together. Nor is there a trace of a lost result whose job is queued again, and then cancelled.
+What is left is exactly the state of a cluster in which the test never failed.
+
+**Fix.** A partition that may have given up entries passes no sweep from before, until somebody runs `waive --loss`. A count with reruns that would pass gets 409, which stops older clients too.
+Dependants wait, since a cancel could not be taken back. The term tells a leader of the loss, so no message or file can be missed: see `LossTerms`. A restore counts as a loss.
+A leader answers reads before its first entry commits, so those go by its term as well.
+
+To write each rerun to a second partition was rejected: it does not help when all go back. A gate without reruns is left alone, since each pass that it counts did happen.
+
+**Tests.** `LostRerunTest`, `OldDisksTest` and `faults/test_lost_reruns.py`.
+
+**Cost.** The entry format 6, a verb and a flag. The waiver is needed even if the survivor had everything, which nobody can know, and after every restore. A gate that passes takes one more read.
+A group's 100,000th election looks like a loss. Most disks put back from old copies after a reboot still go unnoticed, and so does a loss that an earlier release went on from.

@@ -42,6 +42,13 @@ public final class JobCounts {
     };
   }
 
+  /** Whether they pass a gate. */
+  public static boolean allSucceeded(Counts counts) {
+    return counts.getTotal() > 0
+        && counts.getSucceeded() + counts.getWaived() == counts.getTotal()
+        && !counts.getFilteredByState();
+  }
+
   public static boolean allEnded(Counts counts) {
     return counts.getQueued() + counts.getRunning() == 0;
   }

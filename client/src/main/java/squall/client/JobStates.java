@@ -51,8 +51,6 @@ public final class JobStates {
    * jobs, or if they were chosen by their state.
    */
   public static boolean allSucceeded(Counts counts) {
-    return counts.getTotal() > 0
-        && counts.getSucceeded() + counts.getWaived() == counts.getTotal()
-        && !counts.getFilteredByState();
+    return JobCounts.allSucceeded(counts);
   }
 }

@@ -47,6 +47,7 @@ public final class Partition {
   public static final int TICK_MS = Now.TICK_MS;
 
   private final State state;
+  private final PartitionView view;
   private final Leases leases;
   private final Grants grants;
   private final Orders orders;
@@ -67,7 +68,7 @@ public final class Partition {
             state.checkpoints,
             state.records,
             state.failureLimits);
-    PartitionView view = new PartitionView(state);
+    view = new PartitionView(state);
     RowFilters rowFilters = new RowFilters(view);
     grants = new Grants(state.now, state.batches, state.queues, state.ledger, new JobViews(view));
     orders = new Orders(state, leases, rowFilters);
@@ -83,6 +84,11 @@ public final class Partition {
   /** Is told when a lease cannot be described. It is then granted to nobody, and runs out. */
   public void onLeaseFailure(Consumer<RuntimeException> listener) {
     grants.onFailure(listener);
+  }
+
+  /** Tells reads what a new leader's first roll call is about to record. */
+  public void setLossTerm(long lossTerm) {
+    view.setLossTerm(lossTerm);
   }
 
   /** Applies one {@link Entry}. Without {@code answering} the replies are not to be used. */
@@ -118,13 +124,13 @@ public final class Partition {
 
   /**
    * Queues every running job, as of the last entry and this time. It is for a state from a backup,
-   * before any replica runs on it.
+   * before any replica runs on it. All that came after the backup counts as lost.
    */
   public void endLeases(long wallMs) {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
     state.beginEntry(state.now.index(), ByteString.EMPTY, new Entry(Entry.FORMAT, nothing, 0));
     leases.endAll();
-
+    Branches.noteLoss(state.now);
     state.policies.sendPermits();
     state.endEntry();
   }

@@ -102,6 +102,9 @@ public interface Machine {
     /** Rises with each leader of the partition. */
     long term();
 
+    /** What was committed in terms before this one may have been given up since. 0 at first. */
+    long lossTerm();
+
     /** The term of the last change of members in its log. */
     long membersTerm();
 

@@ -17,6 +17,17 @@ final class Audit implements Ledger.Witness {
   private final Set<Long> refused = new HashSet<>();
   private long highestTerm;
   private long answered;
+  private long lossTerm;
+
+  /** Whether its last leader knew that entries may have been given up. */
+  boolean knowsOfLoss() {
+    return lossTerm > 0;
+  }
+
+  @Override
+  public void toldOfLoss(long lossTerm) {
+    this.lossTerm = lossTerm;
+  }
 
   /** The most commands that any answer has shown. */
   long answered() {

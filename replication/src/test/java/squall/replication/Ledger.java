@@ -42,6 +42,8 @@ final class Ledger implements Machine {
     default void applied(long index, ByteString command, Head head) {}
 
     default void leads(long term, Head head) {}
+
+    default void toldOfLoss(long lossTerm) {}
   }
 
   private record InLog(long count, long index, int length, int hash) {}
@@ -145,6 +147,7 @@ final class Ledger implements Machine {
   @Override
   public void lead(Leadership leadership) {
     witness.leads(leadership.term(), head);
+    witness.toldOfLoss(leadership.lossTerm());
   }
 
   @Override

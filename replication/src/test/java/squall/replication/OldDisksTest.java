@@ -28,6 +28,46 @@ class OldDisksTest {
     b.host.disk().restore(latest);
     b.start();
     cluster.settle();
+    assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leadersKnowIfALostServerAndAnOldDiskMayHaveCommittedMore(boolean diskIsEmpty) {
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup old = b.host.disk().backup();
+    a.kill();
+    cluster.world.runFor(3000);
+    cluster.write(b, 3);
+    List.of(b, c).forEach(Box::kill);
+    b.host.disk().restore(old);
+    if (diskIsEmpty) {
+      b.host.disk().wipe();
+    }
+    List.of(a, b).forEach(Box::start);
+    cluster.world.runFor(10_000);
+    cluster.audits.forEach(Audit::forgiveLoss);
+
+    assertThat(cluster.remove(a, c, true)).isInstanceOf(Answer.Value.class);
+
+    cluster.world.runFor(20_000);
+    cluster.write(a, 3);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
+  @Test
+  void theLossOfAMinorityGivesNothingUp() {
+    cluster.write(a, 3);
+    cluster.boxes().forEach(Box::losePower);
+    List.of(a, cluster.box("b")).forEach(Box::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.remove(a, cluster.box("c"), true)).isInstanceOf(Answer.Value.class);
+
+    cluster.world.runFor(20_000);
+    cluster.write(a, 3);
+    assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
   }
 
   @Test
@@ -43,6 +83,7 @@ class OldDisksTest {
     assertThat(cluster.trust(a, a, Waiver.LOSS)).isInstanceOf(Answer.Value.class);
 
     assertThat(cluster.settle().problems()).isEmpty();
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
   }
 
   @Test
@@ -178,6 +219,8 @@ class OldDisksTest {
     a.kill();
     a.start();
     cluster.within(500, a.node()::caughtUp);
+    cluster.write(a, 1);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
   }
 
   @Test

@@ -21,7 +21,7 @@ export const progress = (sweep) =>
 
 /** Adds what `outlook` needs to know of its reruns. @param {Sweep} sweep @returns {Promise<Sweep>} */
 export const judged = async (sweep) =>
-  sweep.reruns?.length && !sweep.queued && !sweep.running
+  sweep.reruns?.length && !sweep.mayLackRuns && !sweep.queued && !sweep.running
     ? { ...sweep, withReruns: await call("query/count", { id: sweep.id, withReruns: true }) }
     : sweep;
 
@@ -31,6 +31,9 @@ export const outlook = (sweep) =>
 
 /** Green only if no job stands as failed, waived or not, and it ended in time. @param {Sweep} sweep */
 function verdict(sweep) {
+  if (sweep.mayLackRuns) {
+    return [badge("may have lost runs", "warn")];
+  }
   const counts = sweep.withReruns ?? sweep;
   const [skipped, waived] = [number(counts.skipped), number(counts.waived)];
   const [failed, cancelled] = [number(counts.failed) - waived, number(counts.cancelled)];

@@ -58,6 +58,7 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   id: string;
   job?: JobSpec;
   submittedBy?: string;
+  mayLackRuns?: boolean;
   /** The page adds it to a sweep that has reruns: the counts by which the gate goes. */
   withReruns?: Counts;
   options?: Numbers<"deadlineMs">;

@@ -26,7 +26,9 @@ public final class FakePartition {
   private Memory memory = new Memory();
   private Machine machine;
   private long boots = 1;
+  private long term = 1;
   private boolean down;
+  private boolean holdsOwnEntries;
   private int answersToLose;
   private long commitMs;
   private int queries;
@@ -54,9 +56,23 @@ public final class FakePartition {
             });
   }
 
+  /** The same, but its leader knows of the loss, as after {@code cluster remove --lost}. */
+  public Runnable survivingCopy() {
+    Runnable back = copy();
+    return () -> {
+      loop.execute(() -> term++);
+      back.run();
+    };
+  }
+
   /** While down it drops whatever reaches it, as if it had no leader. */
   public void setDown(boolean down) {
     this.down = down;
+  }
+
+  /** Its leader's roll calls and ticks never commit. */
+  public void holdOwnEntries() {
+    holdsOwnEntries = true;
   }
 
   /** The next entries of servers are applied, but their senders are told "unknown". */
@@ -123,7 +139,12 @@ public final class FakePartition {
 
     @Override
     public long term() {
-      return 1;
+      return term;
+    }
+
+    @Override
+    public long lossTerm() {
+      return term > 1 ? term : 0;
     }
 
     @Override
@@ -148,7 +169,9 @@ public final class FakePartition {
 
     @Override
     public void propose(ByteString command, Consumer<Answer> callback) {
-      loop.schedule(1, () -> callback.accept(down ? new Answer.Refused("down") : apply(command)));
+      if (!holdsOwnEntries) {
+        loop.schedule(1, () -> callback.accept(down ? new Answer.Refused("down") : apply(command)));
+      }
     }
   }
 

@@ -31,6 +31,10 @@ abstract class ActCommand extends ClientCommand {
     this.done = done;
   }
 
+  String done() {
+    return done;
+  }
+
   /** The request, without its selector. */
   abstract ActRequest.Builder action();
 
@@ -49,7 +53,7 @@ abstract class ActCommand extends ClientCommand {
         whyNone(client, selector).ifPresent(terminal::note);
       }
       json.print(
-          terminal, reply, () -> Selectors.arguments(selector) + ": " + done + " " + changed);
+          terminal, reply, () -> Selectors.arguments(selector) + ": " + done() + " " + changed);
     }
     return ExitCode.OK;
   }

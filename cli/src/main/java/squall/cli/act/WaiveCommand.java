@@ -28,6 +28,13 @@ final class WaiveCommand extends ActCommand {
       description = "Why these failures need not stop a release.")
   private String reason = "";
 
+  @Option(
+      names = "--loss",
+      description =
+          "Waive no failure, but accept that a lost server or a restore may have taken reruns or"
+              + " results of a sweep or queue.")
+  private boolean loss;
+
   @Mixin private RerunsOption reruns = new RerunsOption();
 
   WaiveCommand(Terminal terminal) {
@@ -35,12 +42,19 @@ final class WaiveCommand extends ActCommand {
   }
 
   @Override
+  String done() {
+    return loss ? "waived the loss for" : super.done();
+  }
+
+  @Override
   ActRequest.Builder action() {
-    return ActRequest.newBuilder().setVerb(Verb.VERB_WAIVE).setReason(reason);
+    return ActRequest.newBuilder()
+        .setVerb(loss ? Verb.VERB_WAIVE_LOSS : Verb.VERB_WAIVE)
+        .setReason(reason);
   }
 
   @Override
   List<ActRequest> requests(List<Selector> selectors) {
-    return super.requests(selectors.stream().map(reruns::apply).toList());
+    return super.requests(loss ? selectors : selectors.stream().map(reruns::apply).toList());
   }
 }

@@ -26,6 +26,7 @@ import squall.cli.select.JobSource;
 import squall.cli.select.Selectors;
 import squall.client.JobStates;
 import squall.core.failures.Inquiry;
+import squall.core.filter.Fold;
 import squall.core.filter.Scopes;
 import squall.core.model.BatchIds;
 import squall.core.proto.Scope;
@@ -58,6 +59,7 @@ public final class ExportedJobs implements JobSource, Closeable {
       spool.flush();
       ExportedJobs jobs = new ExportedJobs(file, spool, excerpt);
       var _ = jobs.scope(excerpt.asked());
+      jobs.checkPass(excerpt.asked());
       return jobs;
     } catch (IOException | RuntimeException e) {
       spool.close();
@@ -153,6 +155,14 @@ public final class ExportedJobs implements JobSource, Closeable {
           .forEach(scope::addReruns);
     }
     return scope.build();
+  }
+
+  private void checkPass(Selector asked) {
+    if (asked.getWithReruns()
+        && line(asked.getId()).getMayLackRuns()
+        && JobCounts.allSucceeded(count(asked))) {
+      throw CliException.usage("%s Then export it again.", Fold.whyNoPass(asked.getId()));
+    }
   }
 
   private void checkCovers(Selector asked) {

@@ -99,7 +99,8 @@ final class Actions {
         return OrderReply.newBuilder().setChanged(changed.getAsLong());
       }
     }
-    boolean openOnly = !deleting && act.getVerb() != Verb.VERB_WAIVE;
+    boolean openOnly =
+        !deleting && act.getVerb() != Verb.VERB_WAIVE && act.getVerb() != Verb.VERB_WAIVE_LOSS;
     Batches.Slice slice =
         state.batches.slice(order.getQueue(), order.getFromBatch(), BATCHES_IN_SLICE, openOnly);
     OrderReply.Builder reply = OrderReply.newBuilder().setNextBatch(slice.next());
@@ -163,6 +164,7 @@ final class Actions {
                   selection.pick(batch, among),
                   kind -> kind.withPriority(act.getPriority()));
           case VERB_WAIVE -> waive(act, batch, among, selection);
+          case VERB_WAIVE_LOSS -> state.prerequisites.waiveLoss(batch);
           case VERB_DELETE -> delete(batch);
           case VERB_UNSPECIFIED, UNRECOGNIZED -> 0;
         };

@@ -182,6 +182,7 @@ final class Submissions {
     }
     state.prerequisites.deleted(batch, gate);
     state.failureLimits.deleted(batch);
+    state.losses.deleted(batch);
     state.records.forget(batch);
     state.batches.delete(batch);
     if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {

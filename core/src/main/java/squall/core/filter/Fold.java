@@ -29,6 +29,15 @@ public final class Fold {
 
   private Fold() {}
 
+  /** Why a sweep that may lack runs passes no gate, and what to do. */
+  public static String whyNoPass(String sweep) {
+    return ("A rerun or a result of %s may have been lost, since the cluster has gone on from an"
+            + " older copy of its data. So it passes no gate with its reruns, and what comes after"
+            + " it waits. Submit again any rerun that is missing, and then run `squall waive %1$s"
+            + " --loss --reason TEXT`.")
+        .formatted(sweep);
+  }
+
   /** What stands at some indexes. The members, and the answer, are oldest first. */
   public static <S extends JobSet> List<Standing<S>> of(List<S> members, RoaringBitmap indexes) {
     List<Runs<S>> standing = new ArrayList<>();

@@ -31,8 +31,12 @@ public final class Branches {
   private Branches() {}
 
   public static void hear(RollCall call, State state) {
+    if (isNewLoss(call.getLossTerm(), state.now.branch)) {
+      noteLoss(state.now);
+    }
     Branch before = state.now.branch;
-    if (call.hasSeed() && !hasRunUnbroken(before, call, state.now.format)) {
+    boolean afterLoss = before.getLastLoss() > before.getNumber();
+    if (call.hasSeed() && (afterLoss || !hasRunUnbroken(before, call, state.now.format))) {
       begin(call.getSeed(), state);
     }
     if (call.hasSeed() && state.now.format >= 5) {
@@ -41,6 +45,16 @@ public final class Branches {
     Map<String, Long> ids = new TreeMap<>(call.getVotersMap());
     ids.replaceAll((voter, id) -> id != 0 ? id : before.getVotersOrDefault(voter, 0));
     state.now.branch = state.now.branch.toBuilder().clearVoters().putAllVoters(ids).build();
+  }
+
+  /** Whether a leader knows of a loss that the log has yet to record. */
+  static boolean isNewLoss(long lossTerm, Branch branch) {
+    return lossTerm > branch.getCalledInTerm();
+  }
+
+  /** Entries may have been given up. The next leader's roll call begins a branch. */
+  public static void noteLoss(Now now) {
+    now.branch = now.branch.toBuilder().setLastLoss(now.branch.getNumber() + 1).build();
   }
 
   /** Answers another partition's new branch. That one may have lost this one's greeting. */
@@ -152,7 +166,7 @@ public final class Branches {
   private static void begin(long seed, State state) {
     Now now = state.now;
     boolean first = now.branch.getVotersCount() == 0;
-    int number = first ? 0 : now.branch.getNumber() + 1;
+    int number = first ? now.branch.getLastLoss() : now.branch.getNumber() + 1;
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
     state.outbox.skipAhead();
@@ -160,6 +174,7 @@ public final class Branches {
     now.branch =
         Branch.newBuilder()
             .setNumber(number)
+            .setLastLoss(before.getLastLoss())
             .setSeed(seed)
             .setBeganMs(now.wallMs)
             .setIndex(now.index)

@@ -142,6 +142,11 @@ final class Keys {
     return numbered('G', batch);
   }
 
+  /** The number of the branch whose loss has been waived for a sweep. */
+  static byte[] waivedLoss(long sweep) {
+    return numbered('o', sweep);
+  }
+
   static byte[] waiver(long batch, int number) {
     return table('w', 12).putLong(batch).putInt(number).array();
   }

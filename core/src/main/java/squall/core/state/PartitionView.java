@@ -32,8 +32,19 @@ import squall.core.proto.Verdict;
 public final class PartitionView {
   private final State state;
 
+  /** Of this replica's last term as the leader, which answers before its roll call is applied. */
+  private long lossTerm;
+
   public PartitionView(State state) {
     this.state = state;
+  }
+
+  public void setLossTerm(long lossTerm) {
+    this.lossTerm = lossTerm;
+  }
+
+  public boolean mayLackRuns(Batch sweep) {
+    return Branches.isNewLoss(lossTerm, state.now.branch) || state.losses.mayLackRuns(sweep);
   }
 
   public Now now() {

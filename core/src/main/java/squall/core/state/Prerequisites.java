@@ -33,16 +33,19 @@ public final class Prerequisites {
   private final Batches batches;
   private final Families families;
   private final Outbox outbox;
+  private final Losses losses;
 
   /** By batch: the jobs that this entry has ended, and that somebody may wait for. */
   private final Map<Long, RoaringBitmap> ended = new TreeMap<>();
 
-  Prerequisites(Store store, Now now, Batches batches, Families families, Outbox outbox) {
+  Prerequisites(
+      Store store, Now now, Batches batches, Families families, Outbox outbox, Losses losses) {
     this.store = store;
     this.now = now;
     this.batches = batches;
     this.families = families;
     this.outbox = outbox;
+    this.losses = losses;
   }
 
   /** Takes a partition's question about some events, and answers for those that have happened. */
@@ -60,6 +63,18 @@ public final class Prerequisites {
     if (!events.isEmpty()) {
       batch.addAwaited(partition, events);
     }
+  }
+
+  /** Lets a sweep and its reruns pass after a loss. Returns how many jobs those have here. */
+  public long waiveLoss(Batch sweep) {
+    long jobs = 0;
+    for (Batch member : families.members(sweep)) {
+      if (losses.waive(member)) {
+        ended(member, member.all());
+        jobs += member.total;
+      }
+    }
+    return jobs;
   }
 
   public boolean wasDeleted(long batch) {
@@ -98,7 +113,7 @@ public final class Prerequisites {
     List<Batch> family = families.members(batch);
     RoaringBitmap bad = batch.all().clone();
     bad.add(ALL);
-    RoaringBitmap over = happened(family, bad);
+    RoaringBitmap over = decided(family, bad, gate);
     bad.andNot(over);
     bad.or(unsuccessful(family, over, gate));
     store.put(Keys.deleted(batch.id), Codecs.encode(bad).toByteArray());
@@ -132,7 +147,7 @@ public final class Prerequisites {
   private RoaringBitmap answer(
       Batch batch, int partition, RoaringBitmap events, Gate gate, boolean waited) {
     List<Batch> family = families.members(batch);
-    RoaringBitmap over = happened(family, events);
+    RoaringBitmap over = decided(family, events, gate);
     if (!over.isEmpty()) {
       RoaringBitmap bad = unsuccessful(family, over, gate);
       int members = now.format >= 5 && BatchIds.isSpread(batch.id) ? family.size() : 0;
@@ -142,6 +157,15 @@ public final class Prerequisites {
           over,
           bad,
           Endings.newBuilder().setWaited(waited).setMembers(members));
+    }
+    return over;
+  }
+
+  /** While a sweep may lack runs, only what does not pass is certain. */
+  private RoaringBitmap decided(List<Batch> family, RoaringBitmap events, Gate gate) {
+    RoaringBitmap over = happened(family, events);
+    if (!over.isEmpty() && losses.mayLackRuns(family.getFirst())) {
+      over.and(unsuccessful(family, over, gate));
     }
     return over;
   }

@@ -42,6 +42,7 @@ public final class State {
   public final OrderKeys keys;
   public final Watches watches;
   public final Outbox outbox;
+  public final Losses losses;
   public final Prerequisites prerequisites;
   public final Dependants dependants;
   public final FailureLimits failureLimits;
@@ -90,7 +91,8 @@ public final class State {
     attempts = new Attempts(store);
     provisionalResults = new ProvisionalResults(store);
     outbox = new Outbox(store, now, queues, image.getOutbox());
-    prerequisites = new Prerequisites(store, now, batches, families, outbox);
+    losses = new Losses(store, now);
+    prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     ledger =

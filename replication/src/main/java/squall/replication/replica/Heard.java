@@ -29,9 +29,9 @@ record Heard(String server, long start, int term, PollAnswer answer) {
     return answer.getMembershipsCount() == 0;
   }
 
-  /** Whether its log once had an entry that is beyond another's. */
-  boolean hadMoreThan(Heard other) {
-    return other.rank().below(Rank.of(answer.getHad()));
+  /** Whether it holds nothing, or its log once had an entry that is beyond another's. */
+  boolean forgot(Heard other) {
+    return blank() || other.rank().below(Rank.of(answer.getHad()));
   }
 
   /** Whether these are a majority of each of its memberships, from the last committed one on. */

@@ -239,6 +239,11 @@ final class Leader implements Applier.Audience {
     }
 
     @Override
+    public long lossTerm() {
+      return LossTerms.firstOfBlock(term);
+    }
+
+    @Override
     public long membersTerm() {
       return log.membership().getTerm();
     }

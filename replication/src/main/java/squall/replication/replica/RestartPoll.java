@@ -64,9 +64,6 @@ final class RestartPoll {
   /** Before a sole voter with no mark goes on, time for servers that it does not know to call. */
   private static final long WAIT_ALONE_MS = 3000;
 
-  /** Lost servers may have led in terms that no survivor heard of, and none is to be used twice. */
-  private static final int TERMS_SKIPPED_BY_AN_ERA = 100_000;
-
   /** How it ended. */
   sealed interface Outcome {}
 
@@ -340,12 +337,23 @@ final class RestartPoll {
     int term = highestTerm(best, needed);
     boolean hasLeader =
         round.values().stream().anyMatch(one -> one.answer().getLeads() && one.term() == term);
+    int from = !hasLeader && forgotWhatLostVotersHeld(best) ? LossTerms.afterLoss(term) : term;
     if (!hasLeader
         && Memberships.members(best.answer().getMembershipsList()).stream()
             .anyMatch(this::excused)) {
-      seat.hearsay.begin(term + 1);
+      seat.hearsay.begin(from + 1);
     }
-    endWithoutMark(new Floor(term, best.rank()));
+    endWithoutMark(new Floor(from, best.rank()));
+  }
+
+  /** Whether this replica, others that forgot and lost servers may have committed on their own. */
+  private boolean forgotWhatLostVotersHeld(Heard best) {
+    List<String> voters = best.latest().getVotersList();
+    List<String> without =
+        voters.stream()
+            .filter(it -> roster.lost(it) || (round.containsKey(it) && heard(it).forgot(best)))
+            .toList();
+    return starting && without.contains(roster.self()) && 2 * without.size() > voters.size();
   }
 
   private static boolean soleSurvivor(Membership membership) {
@@ -379,10 +387,7 @@ final class RestartPoll {
   private List<Heard> forgetfulMajority(Heard best, List<String> needed) {
     List<String> voters = needed.stream().filter(best.latest().getVotersList()::contains).toList();
     List<Heard> forgetful =
-        voters.stream()
-            .map(this::heard)
-            .filter(one -> one.blank() || one.hadMoreThan(best))
-            .toList();
+        voters.stream().map(this::heard).filter(one -> one.forgot(best)).toList();
     return 2 * forgetful.size() > voters.size() ? forgetful : List.of();
   }
 
@@ -403,7 +408,7 @@ final class RestartPoll {
     boolean still = holders.stream().allMatch(holder -> holder.answer().getStill());
     String chosen = holders.stream().max(BY_LOG).map(Heard::server).orElse("");
     if (still && chosen.equals(roster.self())) {
-      int term = Math.addExact(highestTerm(best, needed), TERMS_SKIPPED_BY_AN_ERA);
+      int term = LossTerms.afterLoss(highestTerm(best, needed));
       done.accept(new Survivor(term, best.rank().era() + 1));
     } else {
       resting = true;

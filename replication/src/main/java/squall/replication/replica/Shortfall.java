@@ -58,6 +58,7 @@ final class Shortfall {
       return;
     }
     LOG.warn("On an operator's word, {} gives up its entries after {}.", seat, left.index());
+    seat.log.raiseTerm(LossTerms.afterLoss(seat.log.term()));
     seat.mark.follow(seat.log.syncedTerm(), seat.log.syncedRank(), seat.mark.floor());
     if (seat.log.syncedRank().below(left)) {
       note(left);

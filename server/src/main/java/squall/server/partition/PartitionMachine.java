@@ -239,6 +239,7 @@ public final class PartitionMachine implements Machine {
   /** What is proposed last goes first, and that must be the roll call. */
   @Override
   public void lead(Leadership leadership) {
+    partition.setLossTerm(leadership.lossTerm());
     ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs);
     ticker.start(Math.max(0, ticksEndMs - loop.nowMs()));
     rollCaller = new RollCaller(leadership, loop);

@@ -47,7 +47,7 @@ final class RollCaller {
     if (first) {
       call.setSeed(loop.random().nextLong());
       call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
-      call.setOnTrust(leadership.electedOnTrust());
+      call.setOnTrust(leadership.electedOnTrust()).setLossTerm(leadership.lossTerm());
     }
     leadership.propose(Entry.encode(commands.build(), List.of()), answer -> answered(ids, answer));
   }

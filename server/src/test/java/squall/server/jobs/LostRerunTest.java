@@ -1,22 +1,26 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.jobs.Desk.queue;
 
 import java.util.List;
-import org.junit.jupiter.api.Tag;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.ActRequest;
 import squall.api.Counts;
+import squall.api.JobCounts;
 import squall.api.Lease;
 import squall.api.Selector;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
+import squall.server.FakePartition;
 
 /** A test passes and then fails in a rerun, which one partition loses. */
 final class LostRerunTest {
@@ -71,13 +75,11 @@ final class LostRerunTest {
     assertThat(gate().getSucceeded()).isEqualTo(JOBS);
   }
 
-  /** See journal/bugs/pass-over-a-lost-rerun.md. */
   @Test
-  @Tag("known-issue")
   void aLostRerunOfASweepInOnePartitionFailsTheGate() {
     String small = desk.submit(array("1-5"));
     desk.run(_ -> 0);
-    Runnable back = copyOfPartitionWith(small, 1);
+    Runnable back = partitionWith(small, 1).survivingCopy();
     desk.rerun(id(small).setIndexes("1").putWhere("state", "succeeded"));
     desk.run(_ -> 1);
     assertThat(gate(small).getFailed()).isEqualTo(1);
@@ -85,16 +87,14 @@ final class LostRerunTest {
     back.run();
     repair();
 
-    assertStillPasses(small);
+    assertPassesOnlyOnceWaived(small, id(small));
   }
 
-  /** See journal/bugs/pass-over-a-lost-rerun.md. */
   @Test
-  @Tag("known-issue")
   void aLostFailureWhoseJobIsThenCancelledFailsTheGate() {
     desk.run(_ -> 0);
     String rerun = desk.rerun(id(sweep).setIndexes("65").putWhere("state", "succeeded"));
-    Runnable back = copyOfPartitionWith(sweep, 65);
+    Runnable back = partitionWith(sweep, 65).survivingCopy();
     desk.run(_ -> 1);
     assertThat(gate().getFailed()).isEqualTo(1);
     back.run();
@@ -103,19 +103,106 @@ final class LostRerunTest {
 
     desk.act(Verb.VERB_CANCEL, id(rerun));
 
-    assertStillPasses(sweep);
+    assertPassesOnlyOnceWaived(sweep, queue("default"));
+    assertThat(desk.sweep(rerun).getMayLackRuns()).isFalse();
   }
 
-  private void assertStillPasses(String original) {
-    Counts counts = gate(original);
-    assertThatThrownBy(
-            () -> assertThat(counts.getSucceeded()).as("the passes").isLessThan(counts.getTotal()))
-        .hasMessageContaining("the passes");
+  @Test
+  void norDoesItPassBeforeTheNewLeaderHasCommittedAnything() {
+    desk.run(_ -> 0);
+    FakePartition partition = partitionWith(sweep, 65);
+    partition.holdOwnEntries();
+
+    partition.survivingCopy().run();
+
+    assertRefused(409, this::gate).contains("--loss");
+  }
+
+  @Test
+  void aWaiverCoversNoLaterLossAndALossNoLaterSweep() {
+    desk.run(_ -> 0);
+    loseAll();
+    waiveLoss(id(sweep));
+    loseAll();
+    String later = desk.submit(array("1-" + JOBS));
+    desk.run(_ -> 0);
+    partitionWith(sweep, 65).copy().run();
+    repair();
+
+    assertThat(gate(later).getSucceeded()).isEqualTo(JOBS);
+    assertPassesOnlyOnceWaived(sweep, id(sweep));
+  }
+
+  @Test
+  void dependantsWaitForTheWaiver() {
+    desk.submit(job("ship").setAfter(sweep));
+    desk.submit(array("65").setJob(job("check").setAfterEach(sweep)));
+    loseAll();
+    assertThat(desk.run(_ -> 0)).hasSize(JOBS);
+    desk.submit(job("ship").setAfter(sweep + ":1"));
+    repair();
+    assertThat(desk.lease(5)).isEmpty();
+
+    waiveLoss(id(sweep));
+    repair();
+
+    assertThat(desk.lease(5)).hasSize(3);
+  }
+
+  @Test
+  void aDeleteFreesNoDependant() {
+    desk.run(_ -> 0);
+    loseAll();
+    String ship = desk.submit(job("ship").setAfter(sweep));
+
+    desk.act(Verb.VERB_DELETE, id(sweep));
+    repair();
+
+    assertThat(desk.get(ship).getCancelReason()).contains(sweep);
+  }
+
+  @Test
+  void aWaiverOfALossIsForWholeSweepsAndHidesNoFailure() {
+    desk.run(index -> index == 7 ? 1 : 0);
+    loseAll();
+
+    assertRefused(400, () -> waiveLoss(id(sweep).setIndexes("1")));
+    assertRefused(400, () -> waiveLoss(id(sweep + ":1")));
+    assertRefused(400, () -> desk.act(Verb.VERB_WAIVE_LOSS, id(sweep))).contains("reason");
+    assertThat(waiveLoss(id(sweep))).isEqualTo(JOBS);
+
+    assertThat(gate().getFailed() - gate().getWaived()).isEqualTo(1);
+  }
+
+  private void assertPassesOnlyOnceWaived(String original, Selector.Builder waived) {
+    assertRefused(409, () -> gate(original)).contains("squall waive " + original + " --loss");
+    assertThat(desk.sweep(original).getMayLackRuns()).isTrue();
+
+    waiveLoss(waived);
+
+    assertThat(JobCounts.allSucceeded(gate(original))).isTrue();
+  }
+
+  private long waiveLoss(Selector.Builder selector) {
+    return desk.act(
+        ActRequest.newBuilder()
+            .setVerb(Verb.VERB_WAIVE_LOSS)
+            .setSelector(selector)
+            .setReason("ok"));
+  }
+
+  private void loseAll() {
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).survivingCopy().run());
+    repair();
   }
 
   private Runnable copyOfPartitionWith(String original, int index) {
+    return partitionWith(original, index).copy();
+  }
+
+  private FakePartition partitionWith(String original, int index) {
     long batch = BatchIds.parseSweep(original, PARTITIONS).orElseThrow();
-    return desk.cluster.partition(new JobId(batch, index).partition(PARTITIONS)).copy();
+    return desk.cluster.partition(new JobId(batch, index).partition(PARTITIONS));
   }
 
   private String loseFailedRerun(int index) {

@@ -58,14 +58,21 @@ record Deed(Target target, int named, Act act, Action audit, Order stamp, Token 
         act.setWithReruns(target.withReruns());
         audit.setDetail(request.getReason());
       }
+      case VERB_WAIVE_LOSS -> {
+        if (!target.isWhole() || target.job() != null) {
+          throw INVALID.because("A loss is waived for a whole sweep or queue, with no filter.");
+        }
+        audit.setDetail(request.getReason());
+      }
       case VERB_DELETE -> checkDeletable(target);
       case VERB_HOLD, VERB_RELEASE -> {}
       case VERB_UNSPECIFIED, UNRECOGNIZED ->
           throw INVALID.because(
-              "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE or"
-                  + " VERB_DELETE.");
+              "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
+                  + " VERB_WAIVE_LOSS or VERB_DELETE.");
     }
-    audit.setWhat(verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT));
+    audit.setWhat(
+        verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT).replace('_', ' '));
     Order stamp =
         Order.newBuilder()
             .setKey(Keys.hash("act " + target.id() + " " + queue, request.getKey()))
@@ -113,10 +120,12 @@ record Deed(Target target, int named, Act act, Action audit, Order stamp, Token 
   }
 
   private static void checkReason(ActRequest request) {
-    if (request.getVerb() != Verb.VERB_WAIVE && !request.getReason().isEmpty()) {
-      throw INVALID.because("`reason` is only for VERB_WAIVE.");
+    boolean waives =
+        request.getVerb() == Verb.VERB_WAIVE || request.getVerb() == Verb.VERB_WAIVE_LOSS;
+    if (!waives && !request.getReason().isEmpty()) {
+      throw INVALID.because("`reason` is only for VERB_WAIVE and VERB_WAIVE_LOSS.");
     }
-    if (request.getVerb() == Verb.VERB_WAIVE && request.getReason().isBlank()) {
+    if (waives && request.getReason().isBlank()) {
       throw INVALID.because("A waiver needs a `reason`, which reports show beside the failure.");
     }
     Checks.atMost("Bytes in a reason", request.getReasonBytes().size(), Limits.REASON_BYTES);

@@ -45,6 +45,10 @@ public record Standing(long batch, List<Part> parts) {
     return counts.getQueued() + counts.getRunning();
   }
 
+  public boolean mayLackRuns() {
+    return parts.stream().anyMatch(Part::getMayLackRuns);
+  }
+
   /** Whether all its jobs were cancelled, and none of them in place of a lost result. */
   public boolean leftNoResult() {
     Counts counts = counts();

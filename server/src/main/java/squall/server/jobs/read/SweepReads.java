@@ -14,6 +14,7 @@ import squall.api.GetSweepRequest;
 import squall.api.Spread;
 import squall.api.Sweep;
 import squall.api.Usage;
+import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
@@ -90,6 +91,9 @@ public final class SweepReads {
   /** Notes may need a question to every server, so they come only with the detail. */
   CompletableFuture<Sweep> describe(Standing standing, Sweep outlook) {
     Sweep.Builder sweep = summary(standing).mergeFrom(outlook);
+    if (standing.mayLackRuns()) {
+      sweep.addNotes(Fold.whyNoPass(sweep.getId()));
+    }
     return obstacles
         .of(standing)
         .thenApply(
@@ -133,6 +137,7 @@ public final class SweepReads {
         .setFlaky(toIntExact(counts.getFlaky()))
         .setSkipped(toIntExact(counts.getSkipped()))
         .setWaived(toIntExact(counts.getWaived()))
+        .setMayLackRuns(standing.mayLackRuns())
         .setJob(header.getSpec())
         .setOptions(header.getSweep().getOptions())
         .addAllColumns(header.getSweep().getColumnsList())
