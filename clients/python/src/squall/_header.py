@@ -43,7 +43,7 @@ def _problem(job: JobSpec, columns: Collection[str]) -> str | None:
             )
     if any(map(is_used, columns)):
         return None
-    if len(columns) == 1 and (separator := re.search(r"[;\t|]", *columns)):
+    if len(columns) == 1 and (separator := re.search(r"[;\t|]", "".join(columns))):
         return (
             f"The only column is called {next(iter(columns))!r}."
             f" Read the file with delimiter={separator[0]!r}."
