@@ -15,4 +15,9 @@ public final class Retries {
       default -> false;
     };
   }
+
+  /** After such an attempt, a skip is one more failure. */
+  public static boolean isFailure(Attempt attempt, JobSpec spec) {
+    return attempt.getFailedInDoubt() || usesOne(attempt, spec);
+  }
 }

@@ -206,7 +206,7 @@ public final class Leases {
     JobSpec spec = job.batch.spec();
     String said =
         ledger.earlierAttempts(job).reversed().stream()
-            .filter(it -> it.getFailedInDoubt() || Retries.usesOne(it, spec))
+            .filter(it -> Retries.isFailure(it, spec))
             .filter(it -> !spec.getSkipOnList().contains(it.getExitCode()))
             .map(Attempt::getDetail)
             .findFirst()

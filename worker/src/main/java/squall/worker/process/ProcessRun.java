@@ -22,6 +22,7 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
+import squall.api.Retries;
 import squall.worker.Ending;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
@@ -704,7 +705,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       Outcome outcome =
           interruption != Outcome.OUTCOME_UNSPECIFIED ? interruption : verdict.outcome();
       if (outcome == Outcome.OUTCOME_UNSPECIFIED) {
-        if (spec.getSkipOnList().contains(verdict.exitCode())) {
+        if (spec.getSkipOnList().contains(verdict.exitCode())
+            && lease.getAttemptsList().stream().noneMatch(it -> Retries.isFailure(it, spec))) {
           return "skipped";
         }
         outcome = verdict.exitCode() == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED;

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.Outcome.OUTCOME_CANCELLED;
+import static squall.api.Outcome.OUTCOME_FAILED;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.api.Outcome.OUTCOME_SETUP_FAILED;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import squall.api.Attempt;
 import squall.api.File;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -134,6 +136,15 @@ class ScriptsTest extends Bench {
         JobSpec.newBuilder().setFinallyScript("echo $SQUALL_OUTCOME > $DIR/told");
     run(script("exit 77").setSpec(spec.addSkipOn(77)));
     assertThat(read("told")).isEqualTo("skipped\n");
+  }
+
+  @Test
+  void butOfAFailureIfAnEarlierAttemptFailed() throws Exception {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setFinallyScript("echo $SQUALL_OUTCOME > $DIR/told");
+    Attempt.Builder failed = Attempt.newBuilder().setOutcome(OUTCOME_FAILED).setExitCode(1);
+    run(script("exit 77").setSpec(spec.addSkipOn(77)).addAttempts(failed));
+    assertThat(read("told")).isEqualTo("failed\n");
   }
 
   @Test
