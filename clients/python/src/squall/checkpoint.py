@@ -1,10 +1,20 @@
 """Saving and loading a checkpoint from inside a job."""
 
 import os
+import signal
 import tempfile
+from collections.abc import Callable
+from contextvars import ContextVar
 from pathlib import Path
+from types import FrameType
 
 _LIMIT_BYTES = 1 << 20
+
+_Handler = Callable[[int, FrameType | None], object]
+
+# True while a forked child runs a signal handler that its parent runs too.
+_echoes_parent = ContextVar("echoes_parent", default=False)
+_forker: ContextVar[int] = ContextVar("forker")
 
 
 def load_checkpoint() -> bytes | None:
@@ -17,6 +27,7 @@ def save_checkpoint(data: bytes) -> None:
     """Replaces the checkpoint in one step. Does nothing if Squall did not start this process.
 
     The worker then uploads it. If the machine vanishes first, the job resumes from the one before.
+    A forked child saves nothing in a signal handler that it inherited, while its parent lives.
     """
     if len(data) > _LIMIT_BYTES:
         raise ValueError(
@@ -24,7 +35,7 @@ def save_checkpoint(data: bytes) -> None:
             " Put the state in your own storage, and checkpoint its name."
         )
     path = _path()
-    if path:
+    if path and not _echoes_parent.get():
         # A name of its own, since a signal handler may save in the middle of another save.
         with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
             draft.write(data)
@@ -34,3 +45,31 @@ def save_checkpoint(data: bytes) -> None:
 def _path() -> Path | None:
     path = os.environ.get("SQUALL_CHECKPOINT")
     return Path(path) if path else None
+
+
+def _note_forker() -> None:
+    _forker.set(os.getpid())
+
+
+def _mark_inherited_handlers() -> None:
+    """A pool's helpers get the job's signals too, and hold only the state of their fork."""
+    if _path():
+        for number in signal.valid_signals():
+            handler = signal.getsignal(number)
+            if callable(handler) and handler is not signal.default_int_handler:
+                signal.signal(number, _inherited(handler, _forker.get()))
+
+
+def _inherited(handler: _Handler, parent: int) -> _Handler:
+    def handle(number: int, frame: FrameType | None) -> object:
+        before = _echoes_parent.set(_echoes_parent.get() or os.getppid() == parent)
+        try:
+            return handler(number, frame)
+        finally:
+            _echoes_parent.reset(before)
+
+    return handle
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_note_forker, after_in_child=_mark_inherited_handlers)
