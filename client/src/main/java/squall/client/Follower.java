@@ -1,5 +1,6 @@
 package squall.client;
 
+import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.List;
 import squall.api.FollowReply;
@@ -32,7 +33,7 @@ public final class Follower {
         FollowRequest.newBuilder()
             .setSelector(selector)
             .setCursor(cursor)
-            .setWaitMs(Math.toIntExact(wait.toMillis()))
+            .setWaitMs(Ints.saturatedCast(Math.max(0, wait.toMillis())))
             .setPageSize(PAGE_JOBS)
             .build();
     FollowReply reply = client.call(JobsGrpc.getFollowMethod(), request);

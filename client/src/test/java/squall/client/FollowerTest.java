@@ -1,0 +1,32 @@
+package squall.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.FollowReply;
+import squall.api.FollowRequest;
+import squall.api.JobsGrpc;
+import squall.api.Selector;
+
+@Timeout(30)
+class FollowerTest {
+  @ParameterizedTest
+  @CsvSource({"-PT5M, 0", "PT2S, 2000", "P30D, 2147483647"})
+  void theTimeToADeadlineIsAWaitThoughItHasPassedOrIsFarOff(Duration wait, int sentMs)
+      throws IOException {
+    try (FakeServer server = new FakeServer();
+        SquallClient client =
+            SquallClient.connect(ConnectionSettings.of(server.url().toString(), "secret"))) {
+      server.on(JobsGrpc.getFollowMethod(), _ -> FollowReply.getDefaultInstance());
+
+      assertThat(client.follow(Selector.getDefaultInstance()).poll(wait)).isEmpty();
+      assertThat(server.received(FollowRequest.class))
+          .map(FollowRequest::getWaitMs)
+          .containsOnly(sentMs);
+    }
+  }
+}
