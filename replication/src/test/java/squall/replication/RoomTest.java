@@ -75,6 +75,31 @@ class RoomTest {
         90_000, () -> a.view().partitions().stream().noneMatch(p -> p.voters().contains("d")));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicaThatDidNotFitIsSeldomSentAgainUntilThereIsMoreRoom(boolean onANewServer) {
+    d.kill();
+    cluster.within(
+        20_000, () -> a.view().partitions().stream().anyMatch(p -> !p.catchingUp().isEmpty()));
+    rest.forEach(box -> leaveRoom(box, REPLICA_BYTES / 2));
+
+    int secondsAtTheReserve = 0;
+    for (int i = 0; i < 600; i++) {
+      cluster.world.runFor(1_000);
+      secondsAtTheReserve += a.node().freeDiskBytes() < RESERVE_BYTES ? 1 : 0;
+    }
+    assertThat(secondsAtTheReserve).isLessThan(150);
+    assertThat(a.view().problems()).anyMatch(text -> text.contains(NO_ROOM));
+
+    if (onANewServer) {
+      addServer();
+    } else {
+      rest.forEach(box -> leaveRoom(box, 100 * REPLICA_BYTES));
+    }
+    cluster.within(
+        90_000, () -> a.view().partitions().stream().noneMatch(p -> p.voters().contains("d")));
+  }
+
   private void addServer() {
     Box added = cluster.newBox("");
     added.start();

@@ -2,6 +2,7 @@ package squall.replication.directory;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Report;
 
@@ -25,7 +26,9 @@ final class Room {
 
   boolean fits(int group, String server) {
     return roster.report(server, group).getHoldsData()
-        || promised.getOrDefault(server, 0L) + size(group) < roster.pulse(server).getRoomBytes();
+        || (!heldBack(roster.leaderReport(group), server)
+            && promised.getOrDefault(server, 0L) + size(group)
+                < roster.pulse(server).getRoomBytes());
   }
 
   /** Sets room aside for a copy, unless the server has it already. */
@@ -42,8 +45,12 @@ final class Room {
     Report leader = roster.leaderReport(group);
     return leader != null
         && leader.getMembership().getLearnersList().contains(server)
-        && roster.pulse(server).getBelowReserve()
+        && (roster.pulse(server).getBelowReserve() || heldBack(leader, server))
         && !roster.report(server, group).getKeepingUp();
+  }
+
+  private static boolean heldBack(@Nullable Report leader, String server) {
+    return leader != null && leader.getCrowdedOutList().contains(server);
   }
 
   private long size(int group) {

@@ -101,6 +101,7 @@ final class Feed {
     } else if (message.hasChunkAck() && snapshot != null && snapshot.over(message.getChunkAck())) {
       endSnapshot(snapshot.index());
       afterSnapshot = true;
+      seat.crowding.forget(server);
       send(sent);
     }
   }
@@ -111,6 +112,7 @@ final class Feed {
         && seat.site.roster.prompt(server)
         && !lacksRoom()
         && !seat.dissent.outvoted()) {
+      seat.crowding.begins(server);
       snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
     }
     long window = WINDOWS_BYTES / seat.site.groupsLed.get();
@@ -126,12 +128,11 @@ final class Feed {
     Report report = seat.reportOf(server);
     boolean reachable = seat.site.roster.reachable(server);
     afterSnapshot &= reachable && !report.getKeepingUp();
-    if (snapshot != null
-        && (!reachable
-            || report.getPolling()
-            || lacksRoom()
-            || seat.dissent.outvoted()
-            || !snapshot.tick())) {
+    if (snapshot != null && lacksRoom()) {
+      seat.crowding.ranOut(server);
+      endSnapshot(limit());
+    } else if (snapshot != null
+        && (!reachable || report.getPolling() || seat.dissent.outvoted() || !snapshot.tick())) {
       endSnapshot(limit());
     }
     boolean behind =
@@ -162,7 +163,7 @@ final class Feed {
   /** A new replica must not fill a disk that other groups count on. Its size was an estimate. */
   private boolean lacksRoom() {
     return !Memberships.votes(log.membership(), server)
-        && seat.site.roster.pulse(server).getBelowReserve();
+        && (seat.site.roster.pulse(server).getBelowReserve() || seat.crowding.holdsBack(server));
   }
 
   private void acknowledged(Ack ack) {

@@ -104,6 +104,7 @@ final class Participant implements Consensus.Owner {
   void describe(Report.Builder report) {
     if (leader != null) {
       report.setLeader(seat.site.self).setMembership(log.membershipAt(log.commit()));
+      seat.crowding.describe(report);
     } else if (leaderlessMs() < LEADER_TIMEOUT_MS) {
       report.setLeader(consensus.leader());
     }

@@ -25,6 +25,7 @@ final class Seat {
   final Incarnations incarnations;
   final Shortfall shortfall;
   final Dissent dissent;
+  final Crowding crowding;
   final Hearsay hearsay;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
@@ -41,6 +42,7 @@ final class Seat {
     this.incarnations = new Incarnations(this);
     this.shortfall = new Shortfall(this);
     this.dissent = new Dissent(this);
+    this.crowding = new Crowding(this);
     this.hearsay = new Hearsay(log);
   }
 

@@ -1,0 +1,63 @@
+package squall.replication.replica;
+
+import java.util.Map;
+import java.util.TreeMap;
+import squall.replication.wire.Report;
+
+/**
+ * The servers that came down to their disk's reserve while this replica sent them a new copy.
+ * Dropping that part gives them the same room back, so to send it again at once would keep them at
+ * their reserve for good. Each waits until it has more room, or for a time that doubles, since
+ * other files may have been the cause.
+ */
+final class Crowding {
+  private static final long FIRST_WAIT_MS = 120_000;
+  private static final long LONGEST_WAIT_MS = 3_600_000;
+  private static final double GROWTH = 1.125;
+
+  /** The room is what the server had when the snapshot began. */
+  private record Try(long roomBytes, long waitMs, long notBeforeMs) {}
+
+  private final Seat seat;
+  private final Map<String, Try> tries = new TreeMap<>();
+
+  Crowding(Seat seat) {
+    this.seat = seat;
+  }
+
+  void begins(String server) {
+    Try last = tries.get(server);
+    long waitMs = last == null ? FIRST_WAIT_MS : last.waitMs();
+    tries.keySet().retainAll(seat.site.roster.names());
+    tries.put(server, new Try(roomOf(server), waitMs, Long.MIN_VALUE));
+  }
+
+  void ranOut(String server) {
+    tries.computeIfPresent(
+        server,
+        (_, last) ->
+            new Try(
+                last.roomBytes(),
+                Math.min(2 * last.waitMs(), LONGEST_WAIT_MS),
+                seat.loop.nowMs() + last.waitMs()));
+  }
+
+  void forget(String server) {
+    tries.remove(server);
+  }
+
+  boolean holdsBack(String server) {
+    Try last = tries.get(server);
+    return last != null
+        && seat.loop.nowMs() < last.notBeforeMs()
+        && roomOf(server) <= GROWTH * last.roomBytes();
+  }
+
+  void describe(Report.Builder report) {
+    tries.keySet().stream().filter(this::holdsBack).forEach(report::addCrowdedOut);
+  }
+
+  private long roomOf(String server) {
+    return seat.site.roster.pulse(server).getRoomBytes();
+  }
+}
