@@ -7,17 +7,15 @@ B returned during the election. The next submission got the lost one's ID, in 16
 
 **Cause.** A roll call counts the voters that follow a leader, and not those that elected it. A and B had run without a break, so no branch began. Yet B then gave up the entry, which it did not know to be committed.
 
-**Fix.** A replica that is trusted while a member is absent says so in its votes, until a later leader has committed a command. A leader that has such a vote, its own included, always begins a branch. See `Hearsay`.
-Counting only electors was rejected: epochs would skip after plain failovers, whenever an elector's ID was not yet logged.
+**What failed.** Counting only electors: epochs would skip after plain failovers, whenever an elector's ID was not yet logged.
+The first fix kept a doubt in memory and passed it on in votes. It was lost if the electors' processes restarted, so the ID still repeated. And a tester, a model, saw epochs skip at a plain election
+half a minute after a trust: a later poll, which changed nothing, began the doubt again from a term after the leader's.
 
-**Tests.** `LostHistoryTest.norDoesAnOldDiskThatIsTrusted…` failed in five of its six seeds, with or without the fix of outages-8. `aTrustCostsNoSkipInLaterElections` fails if the doubt never ends.
+**Fix.** The doubt is now the term itself. A replica that a trust lets go on, or whose floor it lowers, skips 500 to 749 terms beyond the best log. It votes in no earlier term, and the term is on its disk before it votes.
+A leader whose term is 400 or more beyond the last roll call in its log begins a branch. So the doubt outlives any restart, and ends exactly when a roll call has acted on it. See `TrustTerms`.
+The same skip keeps [two histories](parted-histories.md) from using one term.
 
-**Cost.** One field in a vote and one in a roll call, within peer protocol 5 and entry format 5. Epochs skip after such a trust, as they nearly always did.
+**Tests.** `LostHistoryTest`: `norDoesAnOldDiskThatIsTrusted…`, `norIfTheElectorsProcesses…` and `aTrustCostsNoLaterSkip…`. The last two failed with the first fix. `PartedHistoriesTest` has the lowered floor.
 
-**Still open,** as `LostHistoryTest.norIfTheElectorsProcesses…` shows, which is expected to fail. Left to try: store the doubt beside the vote. The doubt is kept in memory. It is lost if the trusted server's process restarts before it votes, or if those that know of it restart before any roll call is logged. The absent server must still return within the next election.
-
-**Leads, untraced.** That reader's search made 465 random runs with changes of members, up to two disks put back at once and, in some, every server trusted blindly. No ID or epoch repeated.
-Twelve halted with "leader lacks committed entry", three of them with no trust. With blind trust, one halted in `Feed.send`, and in one two replicas' hashes differed.
-
-**A skip that this fix causes, still open.** A tester, a model, saw epochs skip at a plain election half a minute after a trust, in the audit and in a script. It needs writes under way at the reboot.
-By reading, a later poll, which only lowers the floor, begins the doubt again from a term after the leader's. A skip is harmless and a repeat is not, so the fix stays. `LostHistoryTest.aTrustCostsNoLaterSkip…` is expected to fail.
+**Cost.** Epochs skip once after such a trust, as they nearly always did. So they would after 400 elections in which no leader logged anything. Terms come in blocks of 100,000 that tell of a loss, so
+a partition's 160th trust or so looks like one, and its sweeps need `squall waive --loss`. Larger blocks would leave too few of them. A vote loses a field, within peer protocol 6. Entries apply as they did.

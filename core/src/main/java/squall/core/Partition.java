@@ -86,6 +86,11 @@ public final class Partition {
     grants.onFailure(listener);
   }
 
+  /** The term of the last leader whose roll call it has applied. */
+  public long calledInTerm() {
+    return state.now.branch().getCalledInTerm();
+  }
+
   /** Tells reads what a new leader's first roll call is about to record. */
   public void setLossTerm(long lossTerm) {
     view.setLossTerm(lossTerm);

@@ -109,10 +109,10 @@ public interface Machine {
     long membersTerm();
 
     /**
-     * Whether it may owe its election to a disk that only an operator has vouched for. Ask before
-     * its first command.
+     * Whether the group may have gone on from a disk that only an operator has vouched for, since
+     * the leader of an earlier term added to this one's log.
      */
-    boolean electedOnTrust();
+    boolean trustedSince(long earlierTerm);
 
     /**
      * For how long since its election the leader has run, and heard from a majority that follows it

@@ -18,6 +18,7 @@ final class Audit implements Ledger.Witness {
   private long highestTerm;
   private long answered;
   private long lossTerm;
+  private boolean trust;
 
   /** Whether its last leader knew that entries may have been given up. */
   boolean knowsOfLoss() {
@@ -27,6 +28,16 @@ final class Audit implements Ledger.Witness {
   @Override
   public void toldOfLoss(long lossTerm) {
     this.lossTerm = lossTerm;
+  }
+
+  /** Whether its last leader knew that a trust may have lost entries. */
+  boolean knowsOfTrust() {
+    return trust;
+  }
+
+  @Override
+  public void toldOfTrust(boolean sinceTheFirstTerm) {
+    trust = sinceTheFirstTerm;
   }
 
   /** The most commands that any answer has shown. */

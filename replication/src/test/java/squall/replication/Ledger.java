@@ -44,6 +44,8 @@ final class Ledger implements Machine {
     default void leads(long term, Head head) {}
 
     default void toldOfLoss(long lossTerm) {}
+
+    default void toldOfTrust(boolean sinceTheFirstTerm) {}
   }
 
   private record InLog(long count, long index, int length, int hash) {}
@@ -148,6 +150,7 @@ final class Ledger implements Machine {
   public void lead(Leadership leadership) {
     witness.leads(leadership.term(), head);
     witness.toldOfLoss(leadership.lossTerm());
+    witness.toldOfTrust(leadership.trustedSince(1));
   }
 
   @Override

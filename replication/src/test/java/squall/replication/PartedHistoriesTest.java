@@ -11,8 +11,8 @@ import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
 
 /**
- * Two old disks are trusted while the only current copy is away. That copy then stops its server,
- * and never passes for a copy of the new history.
+ * Old disks are trusted while the only current copy is away. Leaders can tell, and that copy never
+ * passes for one of the new history.
  */
 class PartedHistoriesTest {
   private final SimCluster cluster = SimCluster.of(3, 1, 3);
@@ -38,6 +38,43 @@ class PartedHistoriesTest {
     cluster.write(a, 3);
 
     assertOnlyTheCurrentCopyStops();
+  }
+
+  /** Without a skip, the new history would have the lost one's term at every index. */
+  @Test
+  void aCopyWhoseHistoryHadOneMoreElectionIsNotTakenToMatch() {
+    cluster.boxes().forEach(Box::losePower);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    cluster.write(a, 3);
+    trustOldDisks();
+    cluster.write(a, 10);
+
+    assertOnlyTheCurrentCopyStops();
+  }
+
+  /** The old disk has ended its poll, so the trust only lowers its floor. */
+  @Test
+  void aLeaderKnowsOfATrustThatCameWhileAnOldDiskCaughtUp() {
+    Wires wires = new Wires(cluster.world);
+    wires.block(sent -> sent.message().hasAppend() && sent.to(current));
+    cluster.write(a, 3);
+    wires.block(sent -> sent.message().hasAppend());
+    b.losePower();
+    b.host.disk().restore(oldOfB);
+    b.start();
+    cluster.world.runFor(500);
+    a.losePower();
+    wires.open();
+    cluster.audits.forEach(Audit::forgiveLoss);
+    cluster.world.runFor(5_000);
+    assertThat(cluster.leaders(0)).isEmpty();
+
+    assertThat(cluster.trust(b, b)).isInstanceOf(Answer.Value.class);
+
+    cluster.write(cluster.leader(0), 1);
+    assertThat(cluster.audits.getFirst().knowsOfTrust()).isTrue();
+    assertThat(cluster.audits.getFirst().knowsOfLoss()).isFalse();
   }
 
   private void trustOldDisks() {

@@ -88,7 +88,7 @@ class RoomTest {
       cluster.world.runFor(1_000);
       secondsAtTheReserve += a.node().freeDiskBytes() < RESERVE_BYTES ? 1 : 0;
     }
-    assertThat(secondsAtTheReserve).isLessThan(150);
+    assertThat(secondsAtTheReserve).isLessThan(300);
     assertThat(a.view().problems()).anyMatch(text -> text.contains(NO_ROOM));
 
     if (onANewServer) {

@@ -153,7 +153,7 @@ public final class FakePartition {
     }
 
     @Override
-    public boolean electedOnTrust() {
+    public boolean trustedSince(long earlierTerm) {
       return false;
     }
 

@@ -4,13 +4,11 @@ import static io.grpc.Status.Code.FAILED_PRECONDITION;
 import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.OK;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -101,14 +99,10 @@ final class LostHistoryTest {
     assertThat(trustRepeatsAnId(seed, false)).isFalse();
   }
 
-  /** See journal/bugs/trusted-disk-repeats-ids.md. */
   @Test
-  @Tag("known-issue")
   void norIfTheElectorsProcessesRestartJustThen() {
-    boolean repeats = LongStream.rangeClosed(1, 20).anyMatch(seed -> trustRepeatsAnId(seed, true));
-
-    assertThatThrownBy(() -> assertThat(repeats).as("an ID repeats").isFalse())
-        .hasMessageContaining("an ID repeats");
+    assertThat(LongStream.rangeClosed(1, 20).filter(seed -> trustRepeatsAnId(seed, true)))
+        .isEmpty();
   }
 
   private static boolean trustRepeatsAnId(long seed, boolean restart) {
@@ -149,14 +143,10 @@ final class LostHistoryTest {
     return false;
   }
 
-  /** See journal/bugs/trusted-disk-repeats-ids.md. */
   @Test
-  @Tag("known-issue")
   void aTrustCostsNoLaterSkipThoughWritesWereUnderWayAtTheReboot() {
-    boolean skips = LongStream.rangeClosed(1, 20).anyMatch(LostHistoryTest::skipsLongAfterATrust);
-
-    assertThatThrownBy(() -> assertThat(skips).as("an epoch skips").isFalse())
-        .hasMessageContaining("an epoch skips");
+    assertThat(LongStream.rangeClosed(1, 20).filter(LostHistoryTest::skipsLongAfterATrust))
+        .isEmpty();
   }
 
   private static boolean skipsLongAfterATrust(long seed) {

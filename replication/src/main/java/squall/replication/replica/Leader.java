@@ -249,8 +249,8 @@ final class Leader implements Applier.Audience {
     }
 
     @Override
-    public boolean electedOnTrust() {
-      return seat.hearsay.pending();
+    public boolean trustedSince(long earlierTerm) {
+      return TrustTerms.skippedBetween(earlierTerm, term);
     }
 
     @Override

@@ -92,6 +92,11 @@ final class Participant implements Consensus.Owner {
     return leader;
   }
 
+  void moveToTerm(int term) {
+    consensus.observeTerm(term);
+    changed();
+  }
+
   /** For longer than an election takes. */
   boolean longLeaderless() {
     return leaderlessMs() > 2 * LEADER_TIMEOUT_MS;
@@ -151,9 +156,6 @@ final class Participant implements Consensus.Owner {
       if (message.getVote().getForStart() == seat.start()) {
         if (!message.getVote().getPre()) {
           candidacy.answered(from, message.getTerm());
-          if (message.getVote().getOnTrust()) {
-            seat.hearsay.begin(message.getTerm());
-          }
         }
         consensus.receive(from, message);
       }
@@ -207,7 +209,6 @@ final class Participant implements Consensus.Owner {
       message.getVoteBuilder().setForStart(asker);
       if (message.getVote().getGranted() && !message.getVote().getPre()) {
         contactAtMs = nowMs();
-        message.getVoteBuilder().setOnTrust(seat.hearsay.pending());
       }
     } else if (message.getBallot().getPre() && !mayCampaign()) {
       return;
@@ -234,7 +235,6 @@ final class Participant implements Consensus.Owner {
     if (commit > log.commit()) {
       boolean alone = alone(log.membership()) || alone(log.membershipAt(log.commit()));
       log.commitThrough(alone ? Math.min(commit, log.synced()) : commit);
-      seat.hearsay.committed();
       if (leader != null) {
         leader.wake();
       }

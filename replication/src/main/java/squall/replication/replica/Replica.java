@@ -298,7 +298,12 @@ public final class Replica {
 
   private void polledAgain(RestartPoll.Outcome outcome) {
     poll = null;
-    if (outcome instanceof RestartPoll.Floor(_, Rank rank) && rank.below(floor)) {
+    if (outcome instanceof RestartPoll.Floor(int term, Rank rank) && rank.below(floor)) {
+      if (trusted && participant != null && term > log.term()) {
+        // No start may resume with the lower floor, unless its disk has the term.
+        seat.mark.setValid(false);
+        participant.moveToTerm(term);
+      }
       floor = rank;
       keepMark();
     }

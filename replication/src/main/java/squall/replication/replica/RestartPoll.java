@@ -51,9 +51,10 @@ import squall.replication.wire.Report;
  *       takes part in that leader's term must have recorded its new incarnation.
  * </ol>
  *
- * <p>An operator's trust stands in for the answers of absent members in the second way. Every
- * listed server is asked, so that a blank or long-absent replica finds the members. The second way
- * is closed while most voters are known to have lost what no log holds: see {@link Shortfall}.
+ * <p>An operator's trust stands in for the answers of absent members in the second way: see {@link
+ * TrustTerms}. Every listed server is asked, so that a blank or long-absent replica finds the
+ * members. The second way is closed while most voters are known to have lost what no log holds: see
+ * {@link Shortfall}.
  */
 final class RestartPoll {
   private static final long ASK_AGAIN_MS = 2 * PULSE_MS;
@@ -338,12 +339,16 @@ final class RestartPoll {
     boolean hasLeader =
         round.values().stream().anyMatch(one -> one.answer().getLeads() && one.term() == term);
     int from = !hasLeader && forgotWhatLostVotersHeld(best) ? LossTerms.afterLoss(term) : term;
-    if (!hasLeader
-        && Memberships.members(best.answer().getMembershipsList()).stream()
-            .anyMatch(this::excused)) {
-      seat.hearsay.begin(from + 1);
+    if (restsOnTrust(best)) {
+      from = Math.max(from, TrustTerms.afterTrust(best.rank().term(), seat.loop.random()));
     }
     endWithoutMark(new Floor(from, best.rank()));
+  }
+
+  /** A majority that takes part has forgotten nothing, whatever the absent members hold. */
+  private boolean restsOnTrust(Heard best) {
+    return Memberships.members(best.answer().getMembershipsList()).stream().anyMatch(this::excused)
+        && !(starting && best.isMajority(joined()));
   }
 
   /** Whether this replica, others that forgot and lost servers may have committed on their own. */

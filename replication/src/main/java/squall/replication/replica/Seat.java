@@ -26,7 +26,6 @@ final class Seat {
   final Shortfall shortfall;
   final Dissent dissent;
   final Crowding crowding;
-  final Hearsay hearsay;
   private final Outbox outbox;
   private final List<Runnable> held = new ArrayList<>();
   private long start;
@@ -43,7 +42,6 @@ final class Seat {
     this.shortfall = new Shortfall(this);
     this.dissent = new Dissent(this);
     this.crowding = new Crowding(this);
-    this.hearsay = new Hearsay(log);
   }
 
   /** The random ID of this start. */

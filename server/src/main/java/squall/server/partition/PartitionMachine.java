@@ -242,7 +242,7 @@ public final class PartitionMachine implements Machine {
     partition.setLossTerm(leadership.lossTerm());
     ticker = new Ticker(partition, leadership, loop, comparisons.server(), leaseMs);
     ticker.start(Math.max(0, ticksEndMs - loop.nowMs()));
-    rollCaller = new RollCaller(leadership, loop);
+    rollCaller = new RollCaller(leadership, loop, partition.calledInTerm());
     rollCaller.start();
   }
 

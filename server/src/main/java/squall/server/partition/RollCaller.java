@@ -17,11 +17,14 @@ import squall.replication.Machine.Leadership;
 final class RollCaller {
   private final Leadership leadership;
   private final Loop loop;
+  private final long calledInTerm;
   private @Nullable Map<String, Long> unsent;
   private boolean inFlight;
   private boolean first = true;
 
-  RollCaller(Leadership leadership, Loop loop) {
+  /** {@code calledInTerm} is the term of the last roll call in the log. */
+  RollCaller(Leadership leadership, Loop loop, long calledInTerm) {
+    this.calledInTerm = calledInTerm;
     this.leadership = leadership;
     this.loop = loop;
   }
@@ -47,7 +50,7 @@ final class RollCaller {
     if (first) {
       call.setSeed(loop.random().nextLong());
       call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
-      call.setOnTrust(leadership.electedOnTrust()).setLossTerm(leadership.lossTerm());
+      call.setOnTrust(leadership.trustedSince(calledInTerm)).setLossTerm(leadership.lossTerm());
     }
     leadership.propose(Entry.encode(commands.build(), List.of()), answer -> answered(ids, answer));
   }
