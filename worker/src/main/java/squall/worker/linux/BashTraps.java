@@ -17,6 +17,9 @@ public final class BashTraps {
   private static final int AT_ENTRY = 9;
   private static final int SIGNALS = 64;
 
+  /** In subshell_environment: the table still lists the parent's traps, though none is in force. */
+  private static final int SUBSHELL_RESETTRAP = 0x80;
+
   private BashTraps() {}
 
   /**
@@ -24,6 +27,9 @@ public final class BashTraps {
    * This waits for the storage that holds the shell.
    */
   public static Optional<Boolean> hasTrap(int pid, Signal signal) {
+    if (!Processes.isBash(pid)) {
+      return Optional.empty();
+    }
     Path process = Path.of("/proc/" + pid);
     return Self.asOwnerOf(
         process.toString(),
@@ -38,16 +44,17 @@ public final class BashTraps {
 
   private static Optional<Boolean> hasTrap(Path process, Signal signal) throws IOException {
     Path program = process.resolve("exe");
-    if (!Files.readSymbolicLink(program).endsWith("bash")) {
-      return Optional.empty();
-    }
     Elf.Variable table = Elf.variable(program, "trap_list").orElse(null);
-    if (table == null || table.bytes() < SIGNALS * Long.BYTES) {
+    Elf.Variable subshell = Elf.variable(program, "subshell_environment").orElse(null);
+    if (table == null || subshell == null || table.bytes() < SIGNALS * Long.BYTES) {
       return Optional.empty();
     }
     try (var memory = new RandomAccessFile(process.resolve("mem").toFile(), "r")) {
-      memory.seek(entry(process) + table.fromEntry() + (long) signal.number() * Long.BYTES);
-      return Optional.of(memory.readLong() != 0);
+      long entry = entry(process);
+      memory.seek(entry + subshell.fromEntry());
+      boolean isStale = (memory.readUnsignedByte() & SUBSHELL_RESETTRAP) != 0;
+      memory.seek(entry + table.fromEntry() + (long) signal.number() * Long.BYTES);
+      return Optional.of(!isStale && memory.readLong() != 0);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.StringTokenizer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -103,18 +104,51 @@ public final class Processes {
    * for the storage that holds the script.
    */
   public static String shellScript(int pid) {
-    String process = "/proc/" + pid;
+    Integer descriptor = SCRIPT_DESCRIPTORS.get(shellName(pid));
     return Self.asOwnerOf(
-        process,
+        "/proc/" + pid,
         () -> {
           try {
-            Path program = Files.readSymbolicLink(Path.of(process, "exe"));
-            Integer descriptor = SCRIPT_DESCRIPTORS.get(String.valueOf(program.getFileName()));
             return descriptor == null ? "" : shellScript(pid, descriptor);
           } catch (IOException _) {
             return "";
           }
         });
+  }
+
+  public static boolean isShell(int pid) {
+    return SCRIPT_DESCRIPTORS.containsKey(shellName(pid));
+  }
+
+  public static boolean isBash(int pid) {
+    return shellName(pid).equals("bash");
+  }
+
+  /** Its file may have a version in its name, or have been replaced by an upgrade. */
+  private static String shellName(int pid) {
+    return programName(pid).replaceFirst("(-?[0-9][0-9.]*|-static)?( \\(deleted\\))?$", "");
+  }
+
+  /** The name of the file that it runs, or "". */
+  public static String programName(int pid) {
+    String process = "/proc/" + pid;
+    return Self.asOwnerOf(
+        process,
+        () -> {
+          try {
+            return String.valueOf(Files.readSymbolicLink(Path.of(process, "exe")).getFileName());
+          } catch (IOException _) {
+            return "";
+          }
+        });
+  }
+
+  /** Its parent, if it is a copy of that, as a subshell is. */
+  public static OptionalInt original(int pid) {
+    String arguments = read("/proc/" + pid + "/cmdline");
+    int parent = (int) number(read("/proc/" + pid + "/status"), "PPid:");
+    boolean isCopy = !arguments.isEmpty() && arguments.equals(read("/proc/" + parent + "/cmdline"));
+    return isCopy ? OptionalInt.of(parent) : OptionalInt.empty();
   }
 
   /** A subshell has closed the script, which the shell that it is a copy of still has open. */
@@ -127,9 +161,8 @@ public final class Processes {
     if (Files.isRegularFile(script)) {
       return Files.size(script) <= LONGEST_SCRIPT ? read(script.toString()) : "";
     }
-    int parent = (int) number(read("/proc/" + pid + "/status"), "PPid:");
-    boolean isCopy = !arguments.isEmpty() && arguments.equals(read("/proc/" + parent + "/cmdline"));
-    return isCopy ? shellScript(parent, descriptor) : "";
+    OptionalInt parent = original(pid);
+    return parent.isPresent() ? shellScript(parent.getAsInt(), descriptor) : "";
   }
 
   /** What {@code dirname "$0"} gives in a shell, if its first argument is its script. */

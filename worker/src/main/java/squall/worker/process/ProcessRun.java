@@ -126,7 +126,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
           interrupt(Outcome.OUTCOME_RELEASED);
           hasExitTrap =
               running.members().stream()
-                  .anyMatch(pid -> ExitTraps.mayOnlySeemToHandle(pid, Signal.TERM));
+                  .anyMatch(pid -> ExitTraps.catchesUnasked(pid, Signal.TERM));
           running.signalHandlers(
               signal,
               Limits.saveTimeMs(spec),

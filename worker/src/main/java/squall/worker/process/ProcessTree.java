@@ -195,11 +195,16 @@ final class ProcessTree {
       return;
     }
     supervisor.ask(
-        () -> handlers.stream().filter(pid -> ExitTraps.wouldOnlyDie(pid, signal)).toList(),
+        () -> Recipients.among(handlers, signal),
         Math.min(READ_SCRIPTS_MS, saveTimeMs / 2),
-        List.<Integer>of(),
-        spared ->
-            send.accept(handlers(signal).stream().filter(pid -> !spared.contains(pid)).toList()));
+        handlers,
+        // A shell that has begun meanwhile has not been judged.
+        chosen ->
+            send.accept(
+                handlers(signal).stream()
+                    .filter(
+                        pid -> chosen.contains(pid) || !ExitTraps.mayOnlySeemToHandle(pid, signal))
+                    .toList()));
   }
 
   private List<Integer> handlers(Signal signal) {

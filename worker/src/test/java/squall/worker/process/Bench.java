@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -115,6 +117,17 @@ abstract class Bench {
     } finally {
       resumed.complete(true);
     }
+  }
+
+  /** A bash that does not export its table of traps, so that its script must be read. */
+  String closedBash() throws IOException {
+    Path bash = dir.resolve("bash");
+    if (!Files.exists(bash)) {
+      String program = Files.readString(Path.of("/bin/bash"), ISO_8859_1);
+      Files.writeString(bash, program.replace("trap_list\0", "trap_lost\0"), ISO_8859_1);
+      assertThat(bash.toFile().setExecutable(true)).isTrue();
+    }
+    return bash.toString();
   }
 
   String read(String name) throws IOException {

@@ -1,15 +1,12 @@
 package squall.worker.process;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.api.Outcome.OUTCOME_CHECKPOINT_TOO_LARGE;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -362,17 +359,6 @@ class CheckpointFileTest extends Bench {
     String output = outputWithLibrary(closedBash(), ". $DIR/library", "BOARD=a");
     assertThatThrownBy(() -> assertThat(output).as("the wrapper's output").contains("finished"))
         .hasMessageContaining("the wrapper's output");
-  }
-
-  /** A bash that does not export its table of traps, so that its script must be read. */
-  private String closedBash() throws IOException {
-    Path bash = dir.resolve("bash");
-    if (!Files.exists(bash)) {
-      String program = Files.readString(Path.of("/bin/bash"), ISO_8859_1);
-      Files.writeString(bash, program.replace("trap_list\0", "trap_lost\0"), ISO_8859_1);
-      assertThat(bash.toFile().setExecutable(true)).isTrue();
-    }
-    return bash.toString();
   }
 
   private String outputWithLibrary(String bash, String preamble, String library) throws Exception {
