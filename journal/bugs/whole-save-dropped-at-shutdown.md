@@ -20,3 +20,12 @@ and the times that it copies may fall in the same tick as its own writes.
 
 **The first save is open, and cannot be mended.** We tried to count it as later ones are. That made `aFirstSaveThatIsRenamedBeforeItsClose…` keep its save, and `halfOfSuchASaveIsDroppedToo` keep half a file, since the worker sees
 the same events of both jobs. A dropped save costs work, and half of one can cost the verdict, so the attempt was undone.
+To drop it keeps the last accepted checkpoint, which half a file would replace for good.
+
+Both cases turn on whether the process that closed the file had been killed, and the kernel has no means by which every worker could learn that:
+
+| Means | Why not |
+|---|---|
+| inotify | It names no process, and gives a close by death the same event |
+| fanotify | It names the process only to root outside a container. That may be a shell, which closes the file of a program that died |
+| The kernel's feed of process exits | Containers do not get it. It does not say who had the file open, and at a shutdown other processes die too |

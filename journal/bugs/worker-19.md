@@ -17,6 +17,7 @@ job's output now says what to do, and `faults/test_worker_saves.py` has the fail
 | Way | Why not |
 |---|---|
 | A `TMPDIR` inside the job's folder | Jobs that share a board through a lock file in the temporary folder would silently stop sharing it. That gives wrong verdicts, where this fails loudly at the first save. |
+| That `TMPDIR` only for the attempt after such a failure | The same loss of a shared lock, and it does nothing for a literal `/tmp`. |
 | Cover each neighbour and leave the job's own path bare | Tried with `unshare` and `mount`. The rename worked. But the job then read the secret of a neighbour that started later, and of one whose folder was removed and made again. |
 
 A rename needs a path to the job's folder that crosses no mount. Each folder on that path is then the real one, and shows whatever is made in it later. Only folders that are all made in advance, and shared by
