@@ -29,12 +29,13 @@ A rerun lives in one partition if its sweep is not spread, and three servers los
 What is left is exactly the state of a cluster in which the test never failed.
 
 **Fix.** A partition that may have given up entries passes no sweep from before, until somebody runs `waive --loss`. A count with reruns that would pass gets 409, which stops older clients too.
-Dependants wait, since a cancel could not be taken back. The term tells a leader of the loss, so no message or file can be missed: see `LossTerms`. A restore counts as a loss.
+Dependants wait, since a cancel could not be taken back. The term tells a leader of the loss, so no message or file can be missed: see `LossTerms`.
 A leader answers reads before its first entry commits, so those go by its term as well.
 
 To write each rerun to a second partition was rejected: it does not help when all go back. A gate without reruns is left alone, since each pass that it counts did happen.
+To count a restore as a loss was tried and undone: it stopped every pipeline of the new cluster, which the simulation caught in 7 seeds of 300. A backup answers as of its instant, as an export does.
 
 **Tests.** `LostRerunTest`, `OldDisksTest` and `faults/test_lost_reruns.py`.
 
-**Cost.** The entry format 6, a verb and a flag. The waiver is needed even if the survivor had everything, which nobody can know, and after every restore. A gate that passes takes one more read.
+**Cost.** The entry format 6, a verb and a flag. The waiver is needed even if the survivor had everything, which nobody can know. A gate that passes takes one more read.
 A group's 100,000th election looks like a loss. Most disks put back from old copies after a reboot still go unnoticed, and so does a loss that an earlier release went on from.

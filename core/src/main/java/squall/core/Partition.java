@@ -129,13 +129,12 @@ public final class Partition {
 
   /**
    * Queues every running job, as of the last entry and this time. It is for a state from a backup,
-   * before any replica runs on it. All that came after the backup counts as lost.
+   * before any replica runs on it.
    */
   public void endLeases(long wallMs) {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
     state.beginEntry(state.now.index(), ByteString.EMPTY, new Entry(Entry.FORMAT, nothing, 0));
     leases.endAll();
-    Branches.noteLoss(state.now);
     state.policies.sendPermits();
     state.endEntry();
   }

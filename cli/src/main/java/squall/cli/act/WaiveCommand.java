@@ -31,7 +31,7 @@ final class WaiveCommand extends ActCommand {
   @Option(
       names = "--loss",
       description =
-          "Waive no failure, but accept that a lost server or a restore may have taken reruns or"
+          "Waive no failure, but accept that a lost server or disk may have taken reruns or"
               + " results of a sweep or queue.")
   private boolean loss;
 

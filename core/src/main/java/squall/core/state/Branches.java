@@ -31,13 +31,14 @@ public final class Branches {
   private Branches() {}
 
   public static void hear(RollCall call, State state) {
-    if (isNewLoss(call.getLossTerm(), state.now.branch)) {
-      noteLoss(state.now);
-    }
     Branch before = state.now.branch;
-    boolean afterLoss = before.getLastLoss() > before.getNumber();
+    boolean afterLoss = isNewLoss(call.getLossTerm(), before);
     if (call.hasSeed() && (afterLoss || !hasRunUnbroken(before, call, state.now.format))) {
       begin(call.getSeed(), state);
+    }
+    if (afterLoss) {
+      Branch begun = state.now.branch;
+      state.now.branch = begun.toBuilder().setLastLoss(begun.getNumber()).build();
     }
     if (call.hasSeed() && state.now.format >= 5) {
       state.now.branch = state.now.branch.toBuilder().setCalledInTerm(call.getTerm()).build();
@@ -50,11 +51,6 @@ public final class Branches {
   /** Whether a leader knows of a loss that the log has yet to record. */
   static boolean isNewLoss(long lossTerm, Branch branch) {
     return lossTerm > branch.getCalledInTerm();
-  }
-
-  /** Entries may have been given up. The next leader's roll call begins a branch. */
-  public static void noteLoss(Now now) {
-    now.branch = now.branch.toBuilder().setLastLoss(now.branch.getNumber() + 1).build();
   }
 
   /** Answers another partition's new branch. That one may have lost this one's greeting. */
@@ -166,7 +162,7 @@ public final class Branches {
   private static void begin(long seed, State state) {
     Now now = state.now;
     boolean first = now.branch.getVotersCount() == 0;
-    int number = first ? now.branch.getLastLoss() : now.branch.getNumber() + 1;
+    int number = first ? 0 : now.branch.getNumber() + 1;
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
     state.outbox.skipAhead();
