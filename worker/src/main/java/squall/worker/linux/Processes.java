@@ -143,10 +143,14 @@ public final class Processes {
         });
   }
 
+  public static int parent(int pid) {
+    return (int) number(read("/proc/" + pid + "/status"), "PPid:");
+  }
+
   /** Its parent, if it is a copy of that, as a subshell is. */
   public static OptionalInt original(int pid) {
     String arguments = read("/proc/" + pid + "/cmdline");
-    int parent = (int) number(read("/proc/" + pid + "/status"), "PPid:");
+    int parent = parent(pid);
     boolean isCopy = !arguments.isEmpty() && arguments.equals(read("/proc/" + parent + "/cmdline"));
     return isCopy ? OptionalInt.of(parent) : OptionalInt.empty();
   }

@@ -203,8 +203,11 @@ final class CheckpointFile {
     killed = true;
   }
 
-  /** Passes on a last save, once the job's processes are gone. */
+  /** Passes on a last save, and takes no more. */
   void finish() {
+    if (finished) {
+      return;
+    }
     dying = true;
     events.catchUp();
     settle();

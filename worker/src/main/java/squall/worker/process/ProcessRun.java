@@ -512,6 +512,14 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     @Override
+    public void onSavesEnd() {
+      if (checkpoint != null) {
+        checkpoint.dropDoubtful();
+        checkpoint.finish();
+      }
+    }
+
+    @Override
     public void onAsking() {
       suspectSaves.release();
       requireNonNull(checkpoint).onAsking();

@@ -87,6 +87,9 @@ final class ProcessTree {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
+    /** A program that still runs is about to see its children killed, and may save that. */
+    default void onSavesEnd() {}
+
     /** The signal to save is about to be sent. */
     default void onAsking() {}
 
@@ -165,10 +168,7 @@ final class ProcessTree {
     }
     stopping = true;
     listener.onDying();
-    for (int pid : members()) {
-      Signal.TERM.sendTo(pid);
-      Signal.CONT.sendTo(pid);
-    }
+    Termination.begin(loop, this::members, supervisor.grace.toMillis() / 2, listener::onSavesEnd);
     timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
   }
 
