@@ -9,6 +9,8 @@ and no clock does. Exports have it as the result's `failedAfter`. A rule that no
 
 **Tests.** `GateTest.aFailureCountsIfItComesAfterTheResultOfALaterRerun` and `OneJobTest`. `aRunThatHasNotEndedIsWaitedForThoughALaterOnePassed` had asserted the old rule.
 At first exports lacked the new field, and passed what the cluster failed. A tester, a model, found that; `JsonLayoutTest` shows it.
+A command from before the field still drops it, and its file passed too. If no result of an export has the field, the ends of the attempts now give the order: see `OlderExportsTest`.
+So an export of an earlier release may fail what its cluster wrongly passed. The older command itself still reads such a file wrongly.
 
 **Cost.** The entry format 5; failures from before it keep their old order. A job that hangs, is rerun with success and then times out now fails the gate: cancel it, or rerun it again.
 A pass that comes late still does not clear the failure of a newer rerun.

@@ -53,6 +53,7 @@ final class Excerpt implements ExportFile.Visitor {
   private @Nullable Set<String> family;
   private long madeMs;
   private long unfinished;
+  private boolean lacksFailedAfter;
 
   Excerpt(Selector asked, Spool spool) {
     this.asked = asked;
@@ -91,6 +92,11 @@ final class Excerpt implements ExportFile.Visitor {
       }
       unfinished += JobCounts.hasEnded(job) ? 0 : 1;
     }
+  }
+
+  @Override
+  public void lacksFailedAfter() {
+    lacksFailedAfter = true;
   }
 
   private boolean isInAskedQueue(JobSpec spec) {
@@ -206,7 +212,7 @@ final class Excerpt implements ExportFile.Visitor {
         runs.add(spool.get((int) member[at]));
       }
     }
-    return runs;
+    return lacksFailedAfter ? FailureOrder.byTime(runs) : runs;
   }
 
   private long[] sortedPlaces(String sweep) {

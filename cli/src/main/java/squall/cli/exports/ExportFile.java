@@ -34,6 +34,9 @@ public final class ExportFile {
     default void sweep(Sweep sweep) {}
 
     void job(Job job) throws IOException;
+
+    /** After the last job, if no result had {@code failedAfter}. */
+    default void lacksFailedAfter() {}
   }
 
   private final Path file;
@@ -84,6 +87,9 @@ public final class ExportFile {
       }
     }
     readEnd();
+    if (!messages.metFailedAfter()) {
+      visitor.lacksFailedAfter();
+    }
   }
 
   private void readHeader() throws IOException {

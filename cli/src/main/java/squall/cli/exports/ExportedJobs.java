@@ -159,10 +159,15 @@ public final class ExportedJobs implements JobSource, Closeable {
 
   private void checkPass(Selector asked) {
     if (asked.getWithReruns()
-        && line(asked.getId()).getMayLackRuns()
+        && mayLackRuns(line(asked.getId()))
         && JobCounts.allSucceeded(count(asked))) {
       throw CliException.usage("%s Then export it again.", Fold.whyNoPass(asked.getId()));
     }
+  }
+
+  /** An older command drops the field, but keeps the note. */
+  private static boolean mayLackRuns(Sweep sweep) {
+    return sweep.getMayLackRuns() || sweep.getNotesList().contains(Fold.whyNoPass(sweep.getId()));
   }
 
   private void checkCovers(Selector asked) {

@@ -26,8 +26,15 @@ final class JsonMessages {
   private final JsonParser json;
   private final Map<Descriptor, Map<String, FieldDescriptor>> fields = new HashMap<>();
 
+  private boolean metFailedAfter;
+
   JsonMessages(JsonParser json) {
     this.json = json;
+  }
+
+  /** Whether any result has had that field, even empty. */
+  boolean metFailedAfter() {
+    return metFailedAfter;
   }
 
   /** Reads the object that begins at the current token. */
@@ -55,6 +62,7 @@ final class JsonMessages {
       readMap(message, field);
     } else if (field.isRepeated()) {
       expect(json.isExpectedStartArrayToken(), "a list");
+      metFailedAfter |= name.equals("failedAfter");
       while (json.nextToken() != JsonToken.END_ARRAY) {
         message.addRepeatedField(field, value(message, field));
       }

@@ -29,7 +29,7 @@ public final class Fold {
 
   private Fold() {}
 
-  /** Why a sweep that may lack runs passes no gate, and what to do. */
+  /** Why a sweep that may lack runs passes no gate. Exports have these very words too. */
   public static String whyNoPass(String sweep) {
     return ("A rerun or a result of %s may have been lost, since the cluster has gone on from an"
             + " older copy of its data. So it passes no gate with its reruns, and what comes after"

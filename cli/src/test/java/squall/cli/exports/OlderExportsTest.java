@@ -1,0 +1,63 @@
+package squall.cli.exports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import squall.api.Counts;
+import squall.api.Selector;
+import squall.core.filter.Fold;
+
+/** An older command drops the fields that it does not know, which must not let a gate pass. */
+class OlderExportsTest {
+  private final Path file;
+
+  OlderExportsTest(@TempDir Path dir) {
+    file = dir.resolve("record.jsonl");
+  }
+
+  @Test
+  void aFailureStandsOverAPassThatEndedBeforeIt() throws IOException {
+    assertThat(gate("", "", 3000).getFailed()).isEqualTo(1);
+    assertThat(gate("", "", 1000).getSucceeded()).isEqualTo(1);
+  }
+
+  @Test
+  void clocksDecideNothingInAFileThatHasTheOrder() throws IOException {
+    assertThat(gate("", ",\"failedAfter\":[]", 3000).getSucceeded()).isEqualTo(1);
+  }
+
+  @Test
+  void aSweepThatMayLackRunsIsKnownByItsFieldOrItsNote() throws IOException {
+    String note = ",\"notes\":[\"" + Fold.whyNoPass("s4qo") + "\"]";
+
+    assertThatThrownBy(() -> gate(",\"mayLackRuns\":true", "", 1000))
+        .hasMessageContaining("--loss");
+    assertThatThrownBy(() -> gate(note, "", 1000)).hasMessageContaining("--loss");
+    assertThat(gate(note, "", 3000).getFailed()).isEqualTo(1);
+  }
+
+  private Counts gate(String inSweep, String inFailure, long failedMs) throws IOException {
+    String export =
+        """
+        {"export":{"format":1,"id":"s4qo"}}
+        {"sweep":{"id":"s4qo","total":1,"reruns":["s7wg"]%s}}
+        {"job":{"id":"s4qo:1","index":1,"state":"JOB_STATE_FAILED","result":{"exitCode":1%s},\
+        "attempts":[{"endedMs":%d}]}}
+        {"sweep":{"id":"s7wg","total":1,"rerunOf":"s4qo"}}
+        {"job":{"id":"s7wg:1","index":1,"state":"JOB_STATE_SUCCEEDED","result":{},\
+        "attempts":[{"endedMs":2000}]}}
+        {"end":{"jobs":2}}
+        """
+            .formatted(inSweep, inFailure, failedMs);
+    Files.writeString(file, export);
+    Selector selector = Selector.newBuilder().setId("s4qo").setWithReruns(true).build();
+    try (ExportedJobs jobs = ExportedJobs.read(file, selector)) {
+      return jobs.count(selector);
+    }
+  }
+}
