@@ -1,9 +1,11 @@
 package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,24 @@ class MembershipTest {
     Node left = cluster.running().getFirst().node();
     assertThat(cluster.<Answer>await(done -> left.refreshSettings(2000, cluster.clients, done)))
         .isInstanceOf(Answer.Value.class);
+  }
+
+  /** See journal/bugs/directory-in-one-zone.md. */
+  @Test
+  @Tag("known-issue")
+  void itAlsoOutlastsAnyTwoOfFiveServersInSuchZones() {
+    var cluster = new SimCluster(1, List.of("x", "y", "z", "x", "x"), 4, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+
+    List.of(cluster.box("b"), cluster.box("c")).forEach(Box::losePower);
+    cluster.world.runFor(3000);
+
+    Node left = cluster.box("a").node();
+    Answer answer = cluster.await(done -> left.refreshSettings(2000, cluster.clients, done));
+    assertThatThrownBy(
+            () -> assertThat(answer).as("the directory").isInstanceOf(Answer.Value.class))
+        .hasMessageContaining("the directory");
   }
 
   @Test
