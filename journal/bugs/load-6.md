@@ -22,3 +22,7 @@ One that is larger even so, and finds its stream backed up, is handed back. `Slo
 The bound was first an eighth. A reviewer, a model, showed that too much where eight event loops divide the room and the busy workers share one. The test now has that case's buffer.
 
 **Its cost.** A line's first grants are of at most 64 KiB. When its leases suddenly grow, some jobs show an attempt that was handed back.
+
+Grants that wait for a hung leader count towards both bounds, of bytes and of jobs. If they fill one, that server grants nothing from other partitions until the leader changes or their entries time out, after 3 s.
+A tester, a model, suspected it, and `HungLeaderTest` shows it and its end. It takes a whole bound's worth of grants before the partition counts as stalled, at 400 ms. To leave them out of the count was rejected:
+when all partitions are slow, their late answers would pass the room that the bound protects.
