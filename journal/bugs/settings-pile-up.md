@@ -9,7 +9,9 @@ Found by a tester, a model, in a run of the audit. It was not tried on 0.2.0.
 **Fix.** Partition 0 counts the policies that have yet to reach every partition, and refuses a setting while there are 32. The caller gets 429 with a hint. The bound is in the partition, and not in the server that takes the call,
 so that it holds across servers, outlasts callers that have left, and comes after the look-up of the key: a repeat of a setting that was saved is never refused.
 
-A hold, a release and the brake are always taken, since they are how an operator stops trouble. Repeats of those with no key can still gather.
+A hold, a release and the brake are always taken, since they are how an operator stops trouble. At first repeats of those with no key still took a parcel each, and holds counted towards the 32,
+so they kept settings out. Nobody needs a figure back from them, so up to 256 now share a parcel, and they are not counted. To drop a repeat that changes nothing would not have helped against
+holds of many queues, or a brake that is turned on and off. That needs the entry format 6.
 
 **Tests.** `MemoryShortageTest.aSettingIsAnsweredBehindManyRepeatsWithNoKey`, which failed, and `SettingsUnderWayTest`.
 

@@ -109,7 +109,7 @@ public final class Outbox {
     return queues.totals().getOutbox();
   }
 
-  /** Policies that some partition has yet to get. Each takes a trip to every partition. */
+  /** Policies that some partition has yet to get, and that take a trip each. */
   int policies() {
     return policies;
   }
@@ -137,7 +137,7 @@ public final class Outbox {
     Notice notice = draft.setFrom(now.partition).setSequence(++last).build();
     store.put(Keys.notice(last), notice.toByteArray());
     enqueue(notice);
-    policies += notice.hasPolicy() && now.format >= 5 ? 1 : 0;
+    policies += isSetting(notice) && now.format >= 5 ? 1 : 0;
     var totals = queues.changeTotals();
     totals.setOutbox(totals.getOutbox() + 1);
     return last;
@@ -164,7 +164,7 @@ public final class Outbox {
           store.delete(Keys.notice(notice.getSequence()));
           var totals = queues.changeTotals();
           totals.setOutbox(totals.getOutbox() - 1);
-          policies = Math.max(0, policies - (notice.hasPolicy() ? 1 : 0));
+          policies = Math.max(0, policies - (isSetting(notice) ? 1 : 0));
           complete = notice.hasTo() ? complete : notice;
         }
       }
@@ -244,7 +244,7 @@ public final class Outbox {
       Notice notice = notice(sequence);
       parcel.addNotices(notice);
       bytes += notice.getSerializedSize();
-      if (!notice.hasTo()
+      if (endsParcel(notice)
           || parcel.getNoticesCount() == NOTICES_IN_PARCEL
           || bytes > PARCEL_BYTES) {
         break;
@@ -266,6 +266,15 @@ public final class Outbox {
     if (newAddressee) {
       noteAddressees();
     }
+  }
+
+  private static boolean isSetting(Notice notice) {
+    return notice.hasPolicy() && !notice.getOnlyHeld();
+  }
+
+  /** A parcel brings back the figure of its last notice. Holds and the brake need none. */
+  private static boolean endsParcel(Notice notice) {
+    return !notice.hasTo() && !notice.getOnlyHeld() && !notice.hasBraked();
   }
 
   private static boolean isGreeting(Notice notice) {

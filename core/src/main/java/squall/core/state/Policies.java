@@ -31,7 +31,8 @@ public final class Policies {
 
   /**
    * Every later setting, and every action on a queue, waits for the policies that are under way. A
-   * hold or a release is always taken, since it may be what stops the trouble.
+   * hold or a release is always taken, since it may be what stops the trouble. Hundreds of those
+   * share a trip, so they do not count.
    */
   public boolean mustWait(SetPolicy change) {
     return !change.hasHeld() && outbox.policies() >= MOST_UNDER_WAY;
@@ -52,7 +53,12 @@ public final class Policies {
       policy.setMaxRunning(settings.getMaxRunning()).setGeneration(outbox.nextSequence());
     }
     adopt(policy.build());
-    return outbox.post(Notice.newBuilder().setPolicy(policy).setActions(actions));
+    boolean onlyHeld = now.format >= 6 && !settings.hasWeight() && !settings.hasMaxRunning();
+    return outbox.post(
+        Notice.newBuilder()
+            .setPolicy(policy)
+            .setActions(actions)
+            .setOnlyHeld(onlyHeld && change.hasHeld()));
   }
 
   /** The first few queues and pools after a name that have a policy here. */

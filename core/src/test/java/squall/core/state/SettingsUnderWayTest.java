@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 import squall.api.SetQueueRequest;
 import squall.core.Shard;
 import squall.core.model.Entry;
+import squall.core.proto.Hints;
+import squall.core.proto.HintsQuery;
 import squall.core.proto.Order;
+import squall.core.proto.Query;
 import squall.core.proto.Ruling;
 import squall.core.proto.SetPolicy;
 
@@ -38,6 +41,25 @@ class SettingsUnderWayTest {
     assertThat(cap(5)).isEqualTo(RULING_ACCEPTED);
     assertThat(ruling(Order.newBuilder().setSetPolicy(hold))).isEqualTo(RULING_ACCEPTED);
     assertThat(ruling(Order.newBuilder().setSetBraked(true))).isEqualTo(RULING_ACCEPTED);
+  }
+
+  @Test
+  void holdsAndBrakesWithNoKeyNeitherKeepASettingOutNorTakeATripEach() {
+    for (int copy = 0; copy < 500; copy++) {
+      SetPolicy.Builder hold = SetPolicy.newBuilder().setSettings(queue(copy % 50)).setHeld(true);
+      ruling(Order.newBuilder().setSetPolicy(hold));
+      ruling(Order.newBuilder().setSetBraked(copy % 2 == 1));
+    }
+
+    assertThat(cap(0)).isEqualTo(RULING_ACCEPTED);
+
+    IntStream.range(0, 4).forEach(_ -> home.deliverParcel(other));
+    assertThat(home.deliverParcel(other)).isNull();
+    Hints hints = other.query(Query.newBuilder().setHints(HintsQuery.newBuilder())).getHints();
+    assertThat(hints.getTotals().getBraked()).isTrue();
+    assertThat(hints.getQueuesList()).hasSize(50).allMatch(queue -> queue.getPolicy().getHeld());
+    assertThat(IntStream.range(1, 33).mapToObj(this::cap)).containsOnly(RULING_ACCEPTED);
+    assertThat(cap(33)).isEqualTo(RULING_SETTINGS_BEHIND);
   }
 
   @Test
