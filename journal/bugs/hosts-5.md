@@ -19,6 +19,7 @@ when both actions are on one queue. See `ListedActionsTest`. It costs the entry 
 
 The first case exports a sweep that has not ended, so since [gates-1](gates-1.md) it needs `--allow-unfinished`. With that it holds.
 
-**Still open.** A tester, a model, saw by reading that only the home's order counts. A spread sweep that is submitted while an action on its queue is under way may come after it at its home, and before it in another
-partition. That part's jobs are changed, and counted rightly, but the action is not listed. `ListedActionsTest.alsoForASpreadSweep…` is expected to fail. A fix would have every part keep a figure of its own,
-and a list ask them all; it has not been tried.
+A tester, a model, saw by reading that only the home's order counted. A spread sweep that is submitted while an action on its queue is under way may come after it at its home, and before it in another
+partition. That part's jobs were changed, but the action was not listed. A part that arrives now raises its partition's figure to its home's, so such an action is out of turn there and is noted like the others.
+The part takes a serial number to mark its place among those, and a list asks every partition. A figure for each part would have listed an action that failed for sweeps that it never touched.
+See `ListedActionsTest.alsoForASpreadSweep…`. It costs the entry format 6 and 11 bytes for each part.

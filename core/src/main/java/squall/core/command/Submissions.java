@@ -110,7 +110,8 @@ final class Submissions {
   }
 
   /** The same, with all its jobs cancelled if there is a reason. */
-  Batch install(long id, BatchHeader header, @Nullable String cancelReason) {
+  Batch install(long id, BatchHeader given, @Nullable String cancelReason) {
+    BatchHeader header = now.isHomeOf(id) || now.format() < 6 ? given : state.noteArrival(given);
     SweepDefinition sweep = header.getSweep();
     if (sweep.getSpread() && sweep.getIndexes().isEmpty() && now.format() >= 4) {
       state.batches.keepIndexes(id, sweep.getIndexBitmap());

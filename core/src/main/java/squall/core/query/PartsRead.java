@@ -73,9 +73,7 @@ final class PartsRead extends Read {
       part.setHeader(batch.header());
     }
     if (query.getLateActions() > 0) {
-      state.scanLateActions(
-          id,
-          position -> part.addLateActions(position).getLateActionsCount() < query.getLateActions());
+      addLateActions(batch, part);
     }
     part.addAllReruns(batch.reruns());
     UsageHistograms usage = query.getDetail() ? batch.usage() : null;
@@ -88,6 +86,15 @@ final class PartsRead extends Read {
           batch.buckets().stream()
               .mapToLong(bucket -> bucket.kind().slots() * bucket.jobs().getLongCardinality())
               .sum());
+    }
+  }
+
+  private void addLateActions(Batch batch, Part.Builder part) {
+    long place = state.now().isHomeOf(batch.id) ? batch.id : batch.header().getArrival();
+    if (place != 0) {
+      state.scanLateActions(
+          place,
+          position -> part.addLateActions(position).getLateActionsCount() < query.getLateActions());
     }
   }
 

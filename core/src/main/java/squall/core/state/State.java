@@ -7,6 +7,7 @@ import squall.core.model.Codecs;
 import squall.core.model.Entry;
 import squall.core.model.Footprints;
 import squall.core.model.Store;
+import squall.core.proto.BatchHeader;
 import squall.core.proto.Image;
 
 /**
@@ -160,6 +161,15 @@ public final class State {
       long nextBatch = BatchIds.of(lastBatch + 1, 0, false, false);
       store.put(Keys.lateAction(nextBatch, count - 1), new byte[0]);
     }
+  }
+
+  /**
+   * A part of another partition's sweep arrives. The actions that its header counts as earlier are
+   * out of turn if they come here after it.
+   */
+  public BatchHeader noteArrival(BatchHeader header) {
+    actionsReached = Math.max(actionsReached, header.getActionsBefore());
+    return header.toBuilder().setArrival(nextBatchId(false, false)).build();
   }
 
   public long actionsReached() {

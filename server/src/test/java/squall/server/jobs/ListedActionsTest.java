@@ -1,7 +1,6 @@
 package squall.server.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -10,7 +9,6 @@ import static squall.server.jobs.Desk.queue;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,25 +50,38 @@ final class ListedActionsTest {
     assertThat(sweeps()).allSatisfy(sweep -> assertThat(listed(sweep)).isEmpty());
   }
 
-  /** See journal/bugs/hosts-5.md. */
   @Test
-  @Tag("known-issue")
   void alsoForASpreadSweepThatOvertookItInOnePartition() {
     var cancel = ActRequest.newBuilder().setVerb(Verb.VERB_CANCEL).setSelector(queue("q"));
     desk.cluster.partition(3).setCommitMs(2_000);
     var slow = desk.start(JobsService::act, cancel.build());
     desk.cluster.advance(100);
     desk.cluster.partition(3).setCommitMs(0);
-    List<String> spread =
-        Stream.generate(() -> desk.submit(array("1-1100").setJob(job("test").setQueue("q"))))
-            .limit(12)
-            .toList();
+    List<String> spread = spreadSweeps();
     desk.cluster.await(slow);
 
     assertThat(spread).allMatch(sweep -> desk.count(id(sweep).putWhere("state", "cancelled")) > 0);
-    assertThatThrownBy(
-            () -> assertThat(spread).as("the lists").noneMatch(sweep -> listed(sweep).isEmpty()))
-        .hasMessageContaining("the lists");
+    assertThat(spread).allSatisfy(sweep -> assertThat(listed(sweep)).containsExactly("cancel"));
+    assertThat(spreadSweeps()).allSatisfy(sweep -> assertThat(listed(sweep)).isEmpty());
+  }
+
+  @Test
+  void butNotForOneThatFollowedItInEveryPartition() {
+    var cancel = ActRequest.newBuilder().setVerb(Verb.VERB_CANCEL).setSelector(queue("q"));
+    desk.cluster.partition(3).setCommitMs(2_000);
+    var slow = desk.start(JobsService::act, cancel.build());
+    desk.cluster.advance(100);
+    desk.cluster.partition(3).setCommitMs(0);
+    desk.act(Verb.VERB_CANCEL, queue("other"));
+    desk.cluster.await(slow);
+
+    assertThat(spreadSweeps()).allSatisfy(sweep -> assertThat(listed(sweep)).isEmpty());
+  }
+
+  private List<String> spreadSweeps() {
+    return Stream.generate(() -> desk.submit(array("1-1100").setJob(job("test").setQueue("q"))))
+        .limit(12)
+        .toList();
   }
 
   /** Enough to have several homes. */

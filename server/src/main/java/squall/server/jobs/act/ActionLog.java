@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -20,6 +21,7 @@ import squall.core.model.BatchIds;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.PartsQuery;
 import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
 import squall.server.jobs.find.Finder;
@@ -115,13 +117,23 @@ public record ActionLog(Finder finder) {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** A spread sweep may have overtaken an action on the way to any of its partitions. */
   private CompletableFuture<Predicate<Long>> cameLate(long batch) {
     PartsQuery.Builder parts = PartsQuery.newBuilder().addBatches(batch).setLateActions(MOST_LATE);
-    return finder
-        .partitions()
-        .query(BatchIds.home(batch), Query.newBuilder().setParts(parts).build())
-        .thenApply(reply -> reply.getParts(0).getLateActionsList())
-        .thenApply(late -> late.size() < MOST_LATE ? Set.copyOf(late)::contains : _ -> true);
+    Query query = Query.newBuilder().setParts(parts).build();
+    List<Integer> holders = Target.holders(batch, finder.partitionCount());
+    return Calls.all(holders.stream().map(p -> finder.partitions().query(p, query)).toList())
+        .thenApply(
+            replies -> {
+              Set<Long> late = new HashSet<>();
+              for (QueryReply reply : replies) {
+                if (reply.getParts(0).getLateActionsCount() >= MOST_LATE) {
+                  return _ -> true;
+                }
+                late.addAll(reply.getParts(0).getLateActionsList());
+              }
+              return late::contains;
+            });
   }
 
   /** Whether an ID is the target's own, its sweep's, or that of one of its jobs. */
