@@ -20,6 +20,10 @@ Another tester, a model, showed two more on real processes.
 A reviewer, a model, also saw that a failure in doubt was forgotten if its lease was lost before the hand-back, so that a pass on that machine was not flaky.
 The worker now hands it back under the job's next lease, without running it.
 
+A fixer, a model, traced two more on a host with a load near 100. The fleet's count left out a machine whose renewal was 2 s late, so the broken one took itself to be alone, and failed 64 of 100.
+`Fleet.late_machines` now shows that, and the worker asks again (`NetworkLinkTest`, `FleetsServiceTest.aMachineThatMissesARenewal…`). The other is not mended: the 5 s of a quick failure
+include the wait for its process to start, and with 32 starting at once on that host they ran out.
+
 **Tests.** `BadMachineTest.aBrokenMachine…`, `aSecondOpinion…` and `aPassIsFlakyThoughTheLease…`. `workersThatShareAName…` guards against two workers that each wait for the other.
 
 **Cost.** A save in a job's first second reaches the servers up to 1.3 s later. True failures wait for as long as every other machine is full ([leases-5](leases-5.md)), and run again every five minutes. A fleet's only machine may pause for 30 s

@@ -42,7 +42,7 @@ public interface Witness {
   /**
    * The fleet, the asker included.
    *
-   * @param whole every server has counted its machines
+   * @param whole every server has counted its machines, and none was left out for being late
    */
   record Census(long machines, long busySlots, boolean whole) {
     public static final Census UNKNOWN = new Census(0, 0, false);

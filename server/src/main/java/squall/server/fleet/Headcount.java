@@ -56,6 +56,7 @@ final class Headcount {
     }
     return fleet(total.build(), byLabel, machines, request)
         .putAllByVersion(commonest(byVersion))
+        .setLateMachines(sessions.countLate())
         .setUnaccounted(sessions.mayMiss(hello -> matches(hello, request.getLabelsMap())))
         .build();
   }
@@ -77,6 +78,7 @@ final class Headcount {
     }
     return fleet(total.build(), byLabel, machines, request)
         .putAllByVersion(commonest(byVersion))
+        .setLateMachines(parts.stream().mapToInt(Fleet::getLateMachines).sum())
         .setUnaccounted(parts.stream().anyMatch(Fleet::getUnaccounted));
   }
 

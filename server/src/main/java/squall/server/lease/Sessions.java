@@ -200,6 +200,11 @@ public final class Sessions {
     open.values().forEach(session -> session.order(Order.ORDER_MOVE));
   }
 
+  /** How many are connected, but not {@link #alive}. */
+  public int countLate() {
+    return open.size() - (int) alive().count();
+  }
+
   /** Those that have not missed a renewal. */
   public Stream<Session> alive() {
     long now = loop.nowMs();

@@ -74,6 +74,19 @@ class FleetsServiceTest {
   }
 
   @Test
+  void aMachineThatMissesARenewalIsCountedAsLateUntilItsStreamIsClosed() {
+    fleet.add(3, 4);
+    assertThat(look().getLateMachines()).isZero();
+    fleet.machines.getFirst().vanish();
+    cluster.advance(10_000);
+
+    assertThat(look().getTotal().getMachines()).isEqualTo(2);
+    assertThat(look().getLateMachines()).isEqualTo(1);
+    cluster.advance(60_000);
+    assertThat(look().getLateMachines()).isZero();
+  }
+
+  @Test
   void aJobThatFitsNowhereIsToldWhatIsLacking() {
     fleet.add(3, 4);
 

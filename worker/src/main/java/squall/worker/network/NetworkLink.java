@@ -118,10 +118,12 @@ public final class NetworkLink implements Link, Witness {
         reply -> answer.accept(reply.map(NetworkLink::census).orElse(Census.UNKNOWN)));
   }
 
-  private static Census census(Fleet fleet) {
+  static Census census(Fleet fleet) {
     FleetCounts total = fleet.getTotal();
     return new Census(
-        total.getMachines(), total.getBusySlots(), fleet.getSilentServersCount() == 0);
+        total.getMachines(),
+        total.getBusySlots(),
+        fleet.getSilentServersCount() == 0 && fleet.getLateMachines() == 0);
   }
 
   @Override
