@@ -1,7 +1,14 @@
 package squall.replication.directory;
 
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.Sets;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Report;
@@ -13,7 +20,8 @@ final class Room {
 
   private final Roster roster;
   private final Map<Integer, Long> sizes = new HashMap<>();
-  private final Map<String, Long> promised = new HashMap<>();
+  private final Map<String, Set<Integer>> promised = new HashMap<>();
+  private final Map<String, Map<Integer, Long>> copies = new HashMap<>();
 
   Room(Roster roster) {
     this.roster = roster;
@@ -27,14 +35,49 @@ final class Room {
   boolean fits(int group, String server) {
     return roster.report(server, group).getHoldsData()
         || (!heldBack(roster.leaderReport(group), server)
-            && promised.getOrDefault(server, 0L) + size(group)
-                < roster.pulse(server).getRoomBytes());
+            && hasRoom(server, Sets.union(promised.getOrDefault(server, Set.of()), Set.of(group))));
+  }
+
+  private boolean hasRoom(String server, Set<Integer> groups) {
+    List<Map<Integer, Long>> others =
+        roster.names().stream().filter(roster::reachable).map(this::copiesAt).toList();
+    long estimate = groups.stream().mapToLong(this::size).sum();
+    return Math.min(estimate, mostToAdd(copiesAt(server), groups, others))
+        < roster.pulse(server).getRoomBytes();
+  }
+
+  /**
+   * A store knows its whole size, but may charge one replica with another's large values. So a
+   * server that is to hold only what another holds needs no more than that one has in all.
+   */
+  static long mostToAdd(
+      Map<Integer, Long> held, Set<Integer> groups, List<Map<Integer, Long>> others) {
+    return others.stream()
+        .filter(other -> other.keySet().containsAll(Sets.union(groups, held.keySet())))
+        .mapToLong(other -> Math.max(0, (long) (MARGIN * sum(other)) - sum(held)))
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static long sum(Map<Integer, Long> sizes) {
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private Map<Integer, Long> copiesAt(String server) {
+    return copies.computeIfAbsent(
+        server,
+        _ ->
+            IntStream.rangeClosed(0, roster.directory().getPartitions())
+                .filter(group -> roster.report(server, group).getHoldsData())
+                .boxed()
+                .collect(
+                    toMap(group -> group, group -> roster.report(server, group).getStoredBytes())));
   }
 
   /** Sets room aside for a copy, unless the server has it already. */
   void promise(int group, String server) {
     if (!roster.report(server, group).getHoldsData()) {
-      promised.merge(server, size(group), Long::sum);
+      promised.computeIfAbsent(server, _ -> new HashSet<>()).add(group);
     }
   }
 

@@ -1,0 +1,17 @@
+# A server with room for all the data was refused one partition
+
+Found by a tester, a model, in the fix that places a replica only where it fits.
+
+**How it showed.** A replacement took 11 of 12 partitions, and had 288 MiB above its reserve. The last, of about 40 MiB, stayed at two copies, and the status blamed the disk.
+
+**Cause.** RocksDB shares out a store's large values by each range's share of the small ones. So the partition with most records was charged with nearly the whole store.
+
+**Fix.** The whole store's size is right. A server that is to hold only what another holds now needs at most that one's size and an eighth, less its own. That covers every cluster with as many servers as replicas.
+A size that is too low is caught at the reserve, as before.
+
+**Tests.** `MisjudgedSizesTest`, and the tester's case on real processes.
+
+**Cost.** None.
+
+**Open.** Where servers hold different partitions there is no such bound, and a server may need room for up to a whole store more. The true size takes a read of every large value, which was not built.
+`StoredSizesTest` is expected to fail.
