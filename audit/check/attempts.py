@@ -4,7 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.check.history import History, Job, epoch_of
+from audit.api import state_of
+from audit.check.history import History, Job, epoch_of, epoch_that_ran
 from audit.check.outages import Span, until_recovery
 from audit.record import Json
 
@@ -31,7 +32,8 @@ def attempts(history: History) -> Iterator[str]:
             if attempt and attempt.get("worker") != call.body.get("worker"):
                 yield f"{job.id} shows {attempt}, but see {call}"
         for attempt in shown.values():
-            if not (_as_run if job.on_real_workers else _as_reported)(job, attempt):
+            real = job.on_real_workers
+            if not (_as_run(job, view, attempt) if real else _as_reported(job, attempt)):
                 yield f"{job.id} shows {attempt}, which is not what its holder reported"
 
 
@@ -49,11 +51,21 @@ def _real_starts(history: History) -> dict[str, list[int]]:
     return epochs
 
 
+def _may_be_cut(view: Json) -> bool:
+    """The last place is for the attempt that ends a job. One cancelled while queued has none."""
+    attempts = view.get("attempts", [])
+    return len(attempts) == _SHOWN or (
+        len(attempts) == _SHOWN - 1
+        and state_of(view) == "cancelled"
+        and attempts[-1].get("outcome") != "OUTCOME_CANCELLED"
+    )
+
+
 def _are_all(view: Json, job: Job, lapses: list[Span], starts: list[int]) -> bool:
     """Epochs rise by one. Those of a job that lived through a lapse may skip, but not `attempt`."""
     shown = [epoch_of(attempt) for attempt in view.get("attempts", [])]
     grants = {epoch_of(lease): (call, lease) for call, lease in job.grants}
-    epochs = shown if len(shown) == _SHOWN else [0, *shown]
+    epochs = shown if _may_be_cut(view) else [0, *shown]
 
     def follows(earlier: int, later: int) -> bool:
         seen, _ = grants.get(later, job.endings[0])
@@ -68,16 +80,16 @@ def _are_all(view: Json, job: Job, lapses: list[Span], starts: list[int]) -> boo
         and epochs[-1] == epoch_of(view)
         and all(follows(*pair) for pair in pairwise(epochs))
         and all(epoch in shown for epoch in (*grants, *starts) if epochs[0] < epoch <= epochs[-1])
-        and (len(hidden) <= 1 if len(shown) == _SHOWN else hidden <= {0})
+        and (len(hidden) <= 1 if _may_be_cut(view) else hidden <= {0})
     )
 
 
-def _as_run(job: Job, attempt: Json) -> bool:
+def _as_run(job: Job, view: Json, attempt: Json) -> bool:
     """A real worker's reports are not in the record, but the command's exit code is known."""
     outcome, epoch = attempt.get("outcome", "").removeprefix("OUTCOME_"), epoch_of(attempt)
     if outcome not in ("SUCCEEDED", "FAILED"):
         return outcome in ("LOST", "RELEASED") and epoch != job.winner
-    code = job.real_exit_code(epoch)
+    code = job.real_exit_code(epoch_that_ran(view, epoch))
     agrees = attempt.get("exitCode", 0) == code and (code == 0) == (outcome == "SUCCEEDED")
     return agrees and (code != 0 or epoch == job.winner)
 
@@ -104,7 +116,7 @@ def _as_reported(job: Job, attempt: Json) -> bool:
 def retries(history: History) -> Iterator[str]:
     """A job fails with its last retry, no sooner or later, and is flaky after a real failure."""
     for job, view in _ended(history):
-        if epoch_of(view) > _SHOWN and len(view.get("attempts", [])) == _SHOWN:
+        if _may_be_cut(view) and epoch_of(view) > len(view["attempts"]):
             continue
         failed = [one for one in view.get("attempts", []) if one.get("outcome") == "OUTCOME_FAILED"]
         failures = job.real_failures([one["exitCode"] for one in failed])

@@ -124,6 +124,17 @@ def epoch_of(fields: Json) -> int:
     return int(fields.get("epoch", 0))
 
 
+def epoch_that_ran(view: Json, epoch: int) -> int:
+    """An attempt records, without running, the failure that a lost one before it had left."""
+    ran = epoch
+    for attempt in reversed([one for one in view.get("attempts", []) if epoch_of(one) < epoch]):
+        if attempt.get("outcome") not in ("OUTCOME_LOST", "OUTCOME_RELEASED"):
+            break
+        if attempt.get("outcome") == "OUTCOME_LOST" and attempt.get("exitCode", 0):
+            ran = epoch_of(attempt)
+    return ran
+
+
 def sequence_of(fields: Json) -> int:
     return int(fields.get("sequence", 0))
 

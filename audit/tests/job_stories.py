@@ -50,6 +50,22 @@ def ran(*endings: str | int, fails_until: int = 0, story: Story | None = None) -
     return story.census(job | {"flaky": 3 in endings and endings[-1] == 0})
 
 
+def left_by_the_lost(code: int, ran_at: int = 2) -> Story:
+    """The second attempt is lost with an exit code, and the third records a failure."""
+    story = ran(3, "lost", 3, fails_until=2)
+    job = story.record.calls[-1].reply["jobs"][0]
+    job["attempts"][1]["exitCode"] = code
+    job["result"]["output"] = f"first {ran_at}\n"
+    return story
+
+
+def cancelled_while_queued(grants: int, shown: int) -> Story:
+    story = Story().submit(job=spec(require={"kind": "real"}))
+    job = view("cancelled", grants, attempts=attempts(*["released"] * grants)[-shown:])
+    job["spec"] = spec(require={"kind": "real"})
+    return story.cancel(job).census(job)
+
+
 def lost_by_the_unharmed(lease_s: int, slow: bool = False) -> Story:
     story = ran("lost", 0, story=begun(lease_s, slow))
     story.record.calls[-1].reply["jobs"][0]["attempts"][0]["worker"] = "steady"
@@ -145,6 +161,8 @@ PLANTED: dict[str, dict[str, Story]] = {
         "nobody reported": held().read(success(1)),
         "nobody cancelled": held().read(view("cancelled", 1)),
         "a refused result stands": held().complete(1, 409).read(success(1)),
+        "a failure is of an attempt that left none": left_by_the_lost(0),
+        "or of another than the one that left it": left_by_the_lost(3, ran_at=1),
         "a repeat wins": held().complete(1).complete(1, output="2").read(success(1, "2")),
     },
     "verdicts": {
@@ -169,6 +187,7 @@ PLANTED: dict[str, dict[str, Story]] = {
         ),
         "an epoch skips after a clean removal": skipped(story=queued().note("gone", servers=[0])),
         "a real worker's attempt is left out": without_attempt(ran("lost", 0), 0),
+        "a cancelled job shows too few attempts": cancelled_while_queued(25, 18),
         "a real worker's success is dropped": ran(0, 0),
         "a real command fails that cannot": ran(3, 0),
         "an epoch skips after a restart": skipped(rebooted=False),
@@ -238,6 +257,8 @@ LAWFUL: dict[str, Story] = {
     "slow servers requeue a short lease late": lost_at(34, lease_s=5, slow=True),
     "slow servers cost a healthy worker a short lease": lost_by_the_unharmed(5, slow=True),
     "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
+    "the next holder records a lost one's failure": left_by_the_lost(3),
+    "a job is cancelled after many attempts": cancelled_while_queued(25, 19),
     "an epoch skips after a reboot": skipped(),
     "a zombie is refused": moved()
     .renew(1, lost=True)
