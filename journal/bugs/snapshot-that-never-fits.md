@@ -1,14 +1,14 @@
 # A replica that did not fit was sent again every 30 s
 
-Suspected by a tester, a model, who read the fix of [t4-operator-1](t4-operator-1.md), and then shown in the simulation.
+Suspected by a tester, a model, who read the fix of [t4-operator-1](t4-operator-1.md), and then shown in the simulation and by another on real servers.
 
 **How it showed.** One of four servers died, and the others had less room than the estimate had promised. All three were then below their reserves for nearly all the time, where submissions are refused.
 
 **Cause.** The leader stopped the snapshot at the reserve. Half a minute later the learner dropped what it had received, which gave it the same room as before, and the leader began anew.
 
-**Fix.** The leader sends it again once the server has an eighth more room than at the last try, or after a wait that doubles from two minutes to an hour. Meanwhile its pulses name the server,
+**Fix.** The leader sends it again once the server has an eighth more room than at the last try, or after a wait that doubles from five minutes to an hour. Meanwhile its pulses name the server,
 so that the steward looks for another and the status says that room is lacking. See `Crowding`. More room alone would not do as the rule: other files may have taken the room for a while, and given it back.
 
-**Test.** `RoomTest.aReplicaThatDidNotFit…`. A server is at its reserve for 180 of the first 600 s, and less after that.
+**Test.** `RoomTest.aReplicaThatDidNotFit…`.
 
-**Cost.** A replica whose room was taken only for a while comes two minutes later. The wait is kept in memory, so each new leader tries once for itself. A pulse gains a field, within peer protocol 6.
+**Cost.** A replica whose room was taken only for a while comes five minutes later. The wait is kept in memory, so each new leader tries once for itself. A pulse gains a field, within peer protocol 6.

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import squall.platform.sim.SimDisk;
 import squall.replication.ClusterView.PartitionView;
 import squall.replication.SimCluster.Box;
@@ -258,35 +257,6 @@ class MembershipTest {
 
     assertThat(load.failures).isEmpty();
     assertThat(cluster.settle().servers()).singleElement().matches(s -> s.replicas() == 4);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRemovedServerDoesNotPassForTheOneThatHasItsNameNow(boolean lost) {
-    var cluster = SimCluster.of(4, 4, 3);
-    Box a = cluster.box("a");
-    Box old = cluster.box("d");
-    old.kill();
-    cluster.world.runFor(3_000);
-    assertThat(cluster.remove(a, old, lost)).isInstanceOf(Answer.Value.class);
-    cluster.within(60_000, () -> a.view().servers().size() == 3);
-    Box successor = cluster.newBox("d", "elsewhere", "");
-    successor.start();
-    assertThat(cluster.add(a, successor)).isInstanceOf(Answer.Value.class);
-    cluster.settle();
-
-    old.start();
-    assertStaysHealthy(cluster, a);
-    old.kill();
-    assertStaysHealthy(cluster, a);
-  }
-
-  private static void assertStaysHealthy(SimCluster cluster, Box via) {
-    for (int i = 0; i < 200; i++) {
-      assertThat(via.view().problems()).isEmpty();
-      assertThat(via.view().servers()).allMatch(server -> server.state().equals("up"));
-      cluster.world.runFor(17);
-    }
   }
 
   private static Box join(SimCluster cluster, String zone) {

@@ -1,5 +1,6 @@
 package squall.replication.peers;
 
+import static java.util.Objects.requireNonNull;
 import static squall.replication.Tuning.PULSE_MS;
 
 import com.google.protobuf.ByteString;
@@ -103,7 +104,13 @@ public final class Gossip {
       meetMisfit(address, frame);
       return;
     } else if (roster.fromNamesake(address, frame)) {
-      compareDirectories(from, address, pulse.getDirectoryVersion());
+      meetNamesake(address, frame);
+      return;
+    } else if (frame.hasListedAs() && replacedBy(frame.getListedAs())) {
+      owner.misconfigured(
+          ("Server %s was removed from the cluster, and its name now belongs to the server at %s."
+                  + " Do not start this one again on its data folder.")
+              .formatted(roster.self(), frame.getListedAs().getPeerAddress()));
       return;
     }
     if (frame.hasDirectory() && !roster.lostDespite(from, frame.getDirectory())) {
@@ -141,6 +148,25 @@ public final class Gossip {
     } else if (itsVersion == 0) {
       compareDirectories(frame.getFrom(), address, itsVersion);
     }
+  }
+
+  /** It is not sent the directory, by which it would pass for the listed server. */
+  private void meetNamesake(String address, Frame frame) {
+    Listing listing = requireNonNull(roster.listing(frame.getFrom()));
+    network.send(address, Traffic.CONTROL, describe().setListedAs(listing).build().toByteString());
+    compareDirectories(frame.getFrom(), address, frame.getPulse().getDirectoryVersion());
+  }
+
+  /**
+   * One that only spells its address otherwise has the same listing, or none. An unlisted one knows
+   * that it is out.
+   */
+  private boolean replacedBy(Listing later) {
+    Listing own = roster.listing(roster.self());
+    return roster.directory().getVersion() > 0
+        && later.getName().equals(roster.self())
+        && own != null
+        && !own.getPeerAddress().equals(later.getPeerAddress());
   }
 
   /** Sends the directory to a server that is behind, or shows a stranger that this one is. */

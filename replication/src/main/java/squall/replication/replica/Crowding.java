@@ -11,7 +11,7 @@ import squall.replication.wire.Report;
  * other files may have been the cause.
  */
 final class Crowding {
-  private static final long FIRST_WAIT_MS = 120_000;
+  private static final long FIRST_WAIT_MS = 300_000;
   private static final long LONGEST_WAIT_MS = 3_600_000;
   private static final double GROWTH = 1.125;
 
