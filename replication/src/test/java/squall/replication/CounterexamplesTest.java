@@ -436,6 +436,43 @@ class CounterexamplesTest {
   }
 
   @Test
+  void aTrustedReplicaLearnsThatAnAbsentMemberHasRunElsewhere() {
+    Runnable rollBack = moveAway(b);
+    b.start();
+    cluster.settle();
+    b.kill();
+    c.losePower();
+    c.start();
+    cluster.world.runFor(3000);
+    cluster.trust(c, c);
+    cluster.within(10_000, () -> !cluster.leaders(0).isEmpty());
+
+    a.losePower();
+    rollBack.run();
+
+    assertSilentAndWaitingFor(b, a, a::start);
+  }
+
+  @Test
+  void aTrustSparesNoMarkOnTheWordOfAServerThatMissedAnElection() {
+    Runnable rollBack = moveAwayAndTrustWithout(a);
+    b.kill();
+    c.losePower();
+    cluster.world.network().heal();
+    wires.block(Sent::isRaft);
+    c.start();
+    cluster.world.runFor(3000);
+    cluster.trust(c, c);
+    cluster.world.runFor(1000);
+
+    a.losePower();
+    wires.open();
+    rollBack.run();
+
+    assertSilentAndWaitingFor(b, a, a::start);
+  }
+
+  @Test
   void aDiskThatHasRunElsewhereVouchesForNoOldMark() {
     Runnable rollBack = moveAway(b);
     c.kill();

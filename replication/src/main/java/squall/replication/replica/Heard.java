@@ -48,14 +48,19 @@ record Heard(String server, long start, int term, PollAnswer answer) {
     return incarnationOf(other.server) == other.incarnation();
   }
 
-  /** Whether another takes part already, or else this one knows no other incarnation of it. */
+  /**
+   * Whether another takes part already, or else this one knows no incarnation of it that may be
+   * later. Their order alone cannot tell, since it may repeat after all have rebooted.
+   */
   boolean accepts(Heard other) {
+    long known = incarnationOf(other.server);
     return other.answer.getJoined()
         || knows(other)
-        || incarnationOf(other.server) == Incarnations.NONE;
+        || known == other.answer.getSucceeded()
+        || known == Incarnations.NONE;
   }
 
-  private long incarnationOf(String name) {
+  long incarnationOf(String name) {
     return answer.getIncarnationsOrDefault(name, Incarnations.NONE);
   }
 

@@ -91,6 +91,11 @@ final class Mark {
     return known.getByServerMap();
   }
 
+  /** The incarnation that others knew of this replica when it drew its own. */
+  long succeeded() {
+    return known.getSucceeded();
+  }
+
   /** A mark with more incarnations than fit is stored as not valid. */
   boolean overflows() {
     return knownBytes.length > MAX_KNOWN_BYTES;
@@ -127,15 +132,17 @@ final class Mark {
   }
 
   void setIncarnations(Map<String, Long> next) {
-    known = KnownIncarnations.newBuilder().putAllByServer(next).build();
-    knownBytes = known.toByteArray();
-    write();
+    setKnown(known.toBuilder().clearByServer().putAllByServer(next).build());
+  }
+
+  void setSucceeded(long incarnation) {
+    setKnown(known.toBuilder().setSucceeded(incarnation).build());
   }
 
   /** Leaves only what shows a disk to be old. */
   void drop() {
     valid = false;
-    setIncarnations(Map.of());
+    setKnown(KnownIncarnations.getDefaultInstance());
   }
 
   /** The replica is about to delete its copy. */
@@ -143,6 +150,12 @@ final class Mark {
     drop();
     continuity = 0;
     follow(0, Rank.NONE, Rank.NONE);
+  }
+
+  private void setKnown(KnownIncarnations next) {
+    known = next;
+    knownBytes = known.toByteArray();
+    write();
   }
 
   private void write() {
