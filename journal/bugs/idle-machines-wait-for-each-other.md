@@ -36,3 +36,6 @@ An excuse also left the count of pauses as it was, and none followed the fifth p
 **Cost.** Beside a busy machine that fits, two that fail a sweep give its verdicts only from the fifth pause, about six minutes in, and then for a minute at a time. Two broken machines do the same to a sound sweep.
 That was so already if they shared a server, and now is wherever they are. A machine in doubt may take jobs from another server's partitions, which costs a hop. Every question about the fleet now includes a `Fit`.
 Servers of an earlier release do not steer, so upgrade them before the workers.
+
+**Still open.** A reviewer, a model, measured that wait on simulated time: beside a full third, two machines took 72 minutes for 3,000 failing jobs, or 9 minutes of work. `twoMachinesKeepUp…` is expected to fail.
+A longer excuse would be quicker, and would let two broken machines fail more.

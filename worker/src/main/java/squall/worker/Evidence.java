@@ -78,8 +78,9 @@ record Evidence(
       return queued + running == 0 && passed + failed.size() + mute > 0;
     }
 
-    boolean severalFailed() {
-      return failed.size() >= QUORUM;
+    /** Failures come sooner than passes, so it waits for those that run. */
+    boolean failAlike() {
+      return failed.size() >= QUORUM && passed < QUORUM && running == 0;
     }
 
     private static long count(List<Job> jobs, JobState state) {

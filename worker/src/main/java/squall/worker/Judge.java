@@ -432,7 +432,7 @@ final class Judge {
     boolean beingTried = fate.running() > 0 || (fate.passed() > 0 && fate.queued() > 0);
     if (fate.mostlyPassed()) {
       quarantine(fate.passed());
-    } else if (fate.severalFailed()) {
+    } else if (fate.failAlike()) {
       excuse(victims.stream().filter(it -> fate.failed().contains(it.claim().jobId())).toList());
       enter(State.WORKING);
     } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {

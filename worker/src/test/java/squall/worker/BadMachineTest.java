@@ -208,6 +208,39 @@ class BadMachineTest {
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
+  /** See journal/bugs/idle-machines-wait-for-each-other.md. */
+  @Test
+  @Tag("known-issue")
+  void twoMachinesKeepUpWithALargeFailingSweepBesideAFullThird() {
+    fillAMachineFor(14_400_000);
+    cluster.sticky = true;
+    start(2);
+    List<FakeJob> jobs = failing(3_000);
+    jobs.forEach(job -> job.runMs = 1_400);
+    time.advance(1_200_000);
+    boolean soon = jobs.stream().allMatch(job -> job.state == JOB_STATE_FAILED);
+    time.advance(3_600_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+    assertThatThrownBy(() -> assertThat(soon).as("all ended in 20 minutes").isTrue())
+        .hasMessageContaining("all ended in 20 minutes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void trueFailuresAmongSlowPassesDoNotExcuseABrokenMachine(int every) {
+    start(2).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(200, 6_000);
+    for (int i = 0; i < jobs.size(); i += every) {
+      jobs.get(i).exitCode = 1;
+      jobs.get(i).runMs = 10;
+    }
+    time.advance(600_000);
+
+    assertThat(jobs)
+        .allMatch(job -> job.state == (job.exitCode == 0 ? JOB_STATE_SUCCEEDED : JOB_STATE_FAILED));
+  }
+
   @Test
   void aSweepThatNoOtherMachineCouldRunWaitsOutFivePausesOnceAndNotForEach24Jobs() {
     fillAMachineFor(14_400_000);
