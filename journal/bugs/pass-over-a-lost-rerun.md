@@ -38,4 +38,9 @@ To count a restore as a loss was tried and undone: it stopped every pipeline of 
 **Tests.** `LostRerunTest`, `OldDisksTest` and `faults/test_lost_reruns.py`.
 
 **Cost.** The entry format 6, a verb and a flag. The waiver is needed even if the survivor had everything, which nobody can know. A gate that passes takes one more read.
-A group's 100,000th election looks like a loss. Most disks put back from old copies after a reboot still go unnoticed, and so does a loss that an earlier release went on from.
+A group's 100,000th election looks like a loss. Most disks put back from old copies after a reboot still go unnoticed, and so does a loss that b9309d5a went on from.
+Data of 0.2.0 cannot tell an old era from one that begins at the upgrade, so there all its sweeps need the waiver. Jobs that are only to wait for a sweep's end wait for that too.
+
+**What that missed.** A tester, a model, killed the last full copy while a replaced disk was catching up. That disk gave up its floor in a later poll, which skipped no terms, and the gate passed.
+A floor that is given up while a voter is lost now counts as a loss, though its entries may never have been committed.
+The tester also saw new spread sweeps marked after each later reboot, since a part counted as old until its home had welcomed the branch. A part now notes the last loss as it arrives: all its results come after that one.

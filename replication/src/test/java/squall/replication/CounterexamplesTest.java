@@ -220,6 +220,32 @@ class CounterexamplesTest {
     cluster.settle();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFloorThatIsGivenUpWithALostServerIsALoss(boolean restarts) {
+    SimDisk.Backup old = b.host.disk().backup();
+    wires.block(sent -> sent.to(c) && sent.message().hasAppend());
+    cluster.write(a, 1);
+    wires.block(sent -> sent.message().hasAppend());
+    b.losePower();
+    b.host.disk().restore(old);
+    b.start();
+    cluster.world.runFor(300);
+    a.losePower();
+    wires.open();
+    if (restarts) {
+      b.kill();
+      b.start();
+    }
+    cluster.world.runFor(5000);
+    cluster.audits.forEach(Audit::forgiveLoss);
+
+    assertThat(cluster.remove(b, a, true)).isInstanceOf(Answer.Value.class);
+
+    cluster.write(cluster.leader(0), 1);
+    assertThat(cluster.audits.getFirst().knowsOfLoss()).isTrue();
+  }
+
   @Test
   void theBestLogIsElectedThoughItIsManyTermsBehind() {
     wires.block(sent -> sent.to(c) && sent.message().hasAppend());

@@ -160,7 +160,12 @@ final class Submissions {
             .build();
     int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
     // A parsed header shares the memory of its whole log entry, which it would keep alive.
-    byte[] bytes = header.toBuilder().setBranch(branch).build().toByteArray();
+    byte[] bytes =
+        header.toBuilder()
+            .setBranch(branch)
+            .setAfterLoss(now.branch().getLastLoss())
+            .build()
+            .toByteArray();
     BatchHeader own = Codecs.parse(BatchHeader.parser(), bytes);
     Batch batch = state.batches.create(id, own, progress);
     if (own.hasSweep() && now.isHomeOf(id)) {

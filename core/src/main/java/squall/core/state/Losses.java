@@ -20,7 +20,7 @@ public final class Losses {
 
   boolean mayLackRuns(Batch batch) {
     int loss = now.branch.getLastLoss();
-    if (loss == 0 || !BatchIds.isSweep(batch.id) || batch.header().getBranch() >= loss) {
+    if (loss == 0 || !BatchIds.isSweep(batch.id) || batch.header().getAfterLoss() >= loss) {
       return false;
     }
     byte[] waived = store.get(Keys.waivedLoss(batch.id));

@@ -299,7 +299,8 @@ public final class Replica {
   private void polledAgain(RestartPoll.Outcome outcome) {
     poll = null;
     if (outcome instanceof RestartPoll.Floor(int term, Rank rank) && rank.below(floor)) {
-      if (trusted && participant != null && term > log.term()) {
+      boolean afterLoss = LossTerms.firstOfBlock(term) > log.term();
+      if ((trusted || afterLoss) && participant != null && term > log.term()) {
         // No start may resume with the lower floor, unless its disk has the term.
         seat.mark.setValid(false);
         participant.moveToTerm(term);

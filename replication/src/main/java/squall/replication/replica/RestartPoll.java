@@ -375,7 +375,11 @@ final class RestartPoll {
         voters.stream()
             .filter(it -> roster.lost(it) || (round.containsKey(it) && heard(it).forgot(best)))
             .toList();
-    return starting && without.contains(roster.self()) && 2 * without.size() > voters.size();
+    // A disk that had yet to reach its floor may have lost any entry up to that.
+    boolean givesUpFloor =
+        best.rank().below(seat.mark.floor()) && voters.stream().anyMatch(roster::lost);
+    return givesUpFloor
+        || (starting && without.contains(roster.self()) && 2 * without.size() > voters.size());
   }
 
   private static boolean soleSurvivor(Membership membership) {

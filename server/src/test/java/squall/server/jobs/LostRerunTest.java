@@ -9,6 +9,7 @@ import static squall.server.jobs.Desk.queue;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +132,17 @@ final class LostRerunTest {
 
     assertThat(gate(later).getSucceeded()).isEqualTo(JOBS);
     assertPassesOnlyOnceWaived(sweep, id(sweep));
+  }
+
+  @Test
+  void norOneThatComesBeforeItsHomeHasHeardOfTheLoss() {
+    desk.run(_ -> 0);
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).survivingCopy().run());
+
+    List<String> later = Stream.generate(() -> desk.submit(array("1-" + JOBS))).limit(4).toList();
+    repair();
+
+    assertThat(later).noneMatch(id -> desk.sweep(id).getMayLackRuns());
   }
 
   @Test
