@@ -6,12 +6,16 @@ Found by a tester, a model, who sent TERM to a worker that ran Java suites, each
 
 **Cause.** TERM went to all of a job's processes at once. A JVM runs on for some milliseconds, saw its test die, and saved that as the result. The attempt gave no verdict, but its save carried one to the next.
 
-**Fix.** `Termination` gives a program that handles TERM a head start of half the grace period. Its children get TERM when it is gone. If it is still there then, saves end before they get it.
-To drop every save after TERM would lose those of handlers, which [a tester found before](whole-save-dropped-at-shutdown.md). To send the children no TERM would keep tests from freeing their devices.
+**What failed.** The first fix gave a program that handles TERM a head start over its children. A tester, a model, broke it five ways in a quarter of an hour. Processes below `make` got no TERM, a spared suite ran on
+against its dead simulator and passed falsely, and `timeout` signalled its whole group anyway. It was undone: any order of signals lets somebody see somebody else die.
+
+**Fix.** TERM goes to all at once, as before. If a program with threads handles it, and the job has a process that is neither that one nor its wrapper, saves end first, and the output says so if one is dropped.
+To drop every save after TERM would lose those of plain handlers, which [a tester found before](whole-save-dropped-at-shutdown.md).
 
 **Tests.** `TerminationTest`.
 
-**Cost.** Such a program's children stop up to 2.5 s later, and have that much less time before KILL. A save that it makes after that, with children left, is dropped.
+**Cost.** Such a job loses a sound save on TERM too, as with `java ... | tee`, or anything under `npm`: the worker cannot tell who wrote a file, or why. It resumes from the save before. With `--checkpoint-signal TERM` it keeps it.
+We kept the fix, as a false pass is worse.
 
-**Open.** Two ways remain, and in both the worker sees the same events as for a wanted save. A shell runs its trap only once its command is dead, so a trap that saves looks like one that lets the script go on and save
+**Open.** Two ways remain, and in both the worker sees the same events as for a wanted save. A handler without threads may let its program go on and save
 (`TerminationTest.norDoesAShell…` is expected to fail). And a shutdown that sends TERM to all processes kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.

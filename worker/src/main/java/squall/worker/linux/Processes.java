@@ -143,6 +143,17 @@ public final class Processes {
         });
   }
 
+  public static long threads(int pid) {
+    return number(read("/proc/" + pid + "/status"), "Threads:");
+  }
+
+  /** Though its parent may not have asked yet. */
+  public static boolean hasEnded(int pid) {
+    String status = read("/proc/" + pid + "/status");
+    return status.isEmpty()
+        || (field(status, "State:").equals("Z") && number(status, "Threads:") <= 1);
+  }
+
   public static int parent(int pid) {
     return (int) number(read("/proc/" + pid + "/status"), "PPid:");
   }

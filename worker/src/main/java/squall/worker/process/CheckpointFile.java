@@ -128,6 +128,8 @@ final class CheckpointFile {
   private long sweptUntilMs = Long.MIN_VALUE;
 
   private boolean saidDiskIsFull;
+  private boolean takesMore = true;
+  private boolean saidTooLate;
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
@@ -203,11 +205,20 @@ final class CheckpointFile {
     killed = true;
   }
 
-  /** Passes on a last save, and takes no more. */
+  /** Passes on what has been saved so far. A later save may hold what the job's end caused. */
+  void takeNoMore() {
+    passOnLast();
+    takesMore = false;
+  }
+
+  /** Passes on a last save, once the job's processes are gone. */
   void finish() {
-    if (finished) {
-      return;
-    }
+    passOnLast();
+    finished = true;
+    unwatch.run();
+  }
+
+  private void passOnLast() {
     dying = true;
     events.catchUp();
     settle();
@@ -215,8 +226,6 @@ final class CheckpointFile {
       held = read();
       settle();
     }
-    finished = true;
-    unwatch.run();
   }
 
   /** Rises whenever the job touches the file. */
@@ -382,7 +391,14 @@ final class CheckpointFile {
     if (save == null || !counts(save.kind())) {
       return;
     }
-    if (save.kind() != Save.WHOLE && isCutShort(save)) {
+    if (!takesMore) {
+      if (!saidTooLate) {
+        saidTooLate = true;
+        output.note(
+            "a checkpoint was dropped, as it came after a TERM that also stopped other processes of"
+                + " the job. To save on TERM, submit with --checkpoint-signal TERM.");
+      }
+    } else if (save.kind() != Save.WHOLE && isCutShort(save)) {
       output.note(
           "a checkpoint was dropped, as the output says that it may be incomplete. Write a new"
               + " file, close it, then rename it.");

@@ -514,8 +514,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     @Override
     public void onSavesEnd() {
       if (checkpoint != null) {
-        checkpoint.dropDoubtful();
-        checkpoint.finish();
+        checkpoint.takeNoMore();
       }
     }
 

@@ -87,7 +87,7 @@ final class ProcessTree {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
-    /** A program that still runs is about to see its children killed, and may save that. */
+    /** A program that outlives its TERM is about to see others die of it, and may save that. */
     default void onSavesEnd() {}
 
     /** The signal to save is about to be sent. */
@@ -168,7 +168,15 @@ final class ProcessTree {
     }
     stopping = true;
     listener.onDying();
-    Termination.begin(loop, this::members, supervisor.grace.toMillis() / 2, listener::onSavesEnd);
+    List<Integer> members = members();
+    if (Survivors.mayBeMisled(members)) {
+      listener.onSavesEnd();
+      members = members();
+    }
+    for (int pid : members) {
+      Signal.TERM.sendTo(pid);
+      Signal.CONT.sendTo(pid);
+    }
     timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
   }
 

@@ -6,6 +6,8 @@ import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suite that outlives its TERM must not save a test that was stopped as that test's result. */
 class TerminationTest extends Bench {
@@ -20,25 +22,55 @@ class TerminationTest extends Bench {
   private static final String TEST =
       "'sh', '-c', 'trap \"echo tidied; exit 143\" TERM; sleep 60 & echo ready; wait'";
 
-  private Job stopped(String perl) throws Exception {
-    Job job = start(command("perl", "-e", SAVE + perl)).saying("ready");
+  /** Perl exits if a signal reaches a thread that has no handler of its own. */
+  private static final String THREAD =
+      """
+      use POSIX; use threads; my $term = POSIX::SigSet->new(SIGTERM);
+      sigprocmask(SIG_BLOCK, $term); threads->create(sub { sleep 60 })->detach;
+      sigprocmask(SIG_UNBLOCK, $term);
+      """;
+
+  private static final String SAVES_ON_TERM =
+      "use POSIX; $| = 1; $SIG{TERM} = sub { save('last'); POSIX::_exit(0) }; ";
+
+  private Job stopped(String wrapper, String perl) throws Exception {
+    Job job = start(command("sh", "-c", wrapper, "perl", "-e", SAVE + perl)).saying("ready");
     job.run.stop(OUTCOME_RELEASED);
     return job;
   }
 
-  @Test
-  void aProgramThatOutlivesItsTermSavesNoKilledTestThoughTheTestStillGetsATerm() throws Exception {
-    Job job = stopped("$SIG{TERM} = sub {}; save('before'); system(%s); save($?)".formatted(TEST));
+  @ParameterizedTest
+  @ValueSource(strings = {"exec \"$0\" \"$@\"", "timeout 1h \"$0\" \"$@\""})
+  void aProgramWithThreadsSavesNoTestThatItsTermKilled(String wrapper) throws Exception {
+    String suite = "$SIG{TERM} = sub {}; save('before'); system(%s); save($?)".formatted(TEST);
+    Job job = stopped(wrapper, THREAD + suite);
 
-    assertThat(job.end().output()).contains("tidied");
+    assertThat(job.end().output()).contains("tidied", "--checkpoint-signal TERM");
     assertThat(job.saves).containsOnly("before");
   }
 
   @Test
-  void aSaveInItsHandlerCountsAndItsChildGetsATermOnceItIsGone() throws Exception {
-    Job job =
-        stopped(
-            "$SIG{TERM} = sub { save('last'); exit }; fork or exec(%s); sleep 60".formatted(TEST));
+  void norOneWhoseSimulatorItKilled() throws Exception {
+    String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
+    Job job = stopped("sleep 60 & \"$0\" \"$@\"; :", THREAD + suite);
+
+    assertThat(job.end().output()).contains("--checkpoint-signal TERM");
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void behindAWrapperAloneItsSaveCounts() throws Exception {
+    String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
+    Job job = stopped("\"$0\" \"$@\"; :", THREAD + suite);
+    job.end();
+
+    assertThat(job.saves).containsOnly("last");
+  }
+
+  @Test
+  void andSoDoesThatOfAHandlerWithoutThreads() throws Exception {
+    String suite = SAVES_ON_TERM + "fork or exec(%s); sleep 60".formatted(TEST);
+    Job job = stopped("exec \"$0\" \"$@\"", suite);
 
     assertThat(job.end().output()).contains("tidied");
     assertThat(job.saves).containsOnly("last");

@@ -1,0 +1,34 @@
+package squall.worker.process;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import squall.worker.linux.Processes;
+import squall.worker.linux.Signal;
+
+/**
+ * A program with threads may handle TERM on one of them, as every JVM does, while another sees its
+ * test or simulator die of the same TERM, and saves that as a result. One without threads runs its
+ * handler before it goes on.
+ */
+final class Survivors {
+  private Survivors() {}
+
+  /** Whether a TERM to these processes may mislead one of them. */
+  static boolean mayBeMisled(List<Integer> members) {
+    List<Integer> living = members.stream().filter(pid -> !Processes.hasEnded(pid)).toList();
+    return living.stream()
+        .filter(pid -> Processes.threads(pid) > 1 && Processes.hasHandler(pid, Signal.TERM))
+        .anyMatch(pid -> withWrappers(pid, living).size() < living.size());
+  }
+
+  /** Nothing depends on those. */
+  private static Set<Integer> withWrappers(int pid, List<Integer> living) {
+    Set<Integer> line = new HashSet<>();
+    int next = pid;
+    while (living.contains(next) && line.add(next)) {
+      next = Processes.parent(next);
+    }
+    return line;
+  }
+}
