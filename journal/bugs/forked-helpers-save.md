@@ -6,7 +6,7 @@ Found by a tester, a model, whose suite saved in its USR1 handler and used `mult
 
 **Cause.** The signal goes to each process that has a handler, and a fork inherits both the handler and the state of that moment. The last rename won.
 
-**Fix.** `save_checkpoint` does nothing in a handler that a child inherited, while its parent lives. The worker could have spared forked children, but it cannot tell an inherited handler from a child's own,
+**Fix.** `save_checkpoint` does nothing in a handler that a child inherited. At first that held only while the parent lived, and a tester, a model, lost saves when the parent answered TERM first. The worker could have spared forked children, but it cannot tell an inherited handler from a child's own,
 or one that saves from one that sets a flag, and those jobs work today.
 
 **Tests.** `test_forked_saves.py`.

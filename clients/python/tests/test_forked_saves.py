@@ -29,7 +29,8 @@ class ForkedSavesTest(unittest.TestCase):
             path = Path(folder, "checkpoint")
             variables = os.environ | {"SQUALL_CHECKPOINT": str(path)}
             program = PROGRAM.format(child=child)
-            subprocess.run([sys.executable, "-c", program], env=variables, check=True)
+            # Its output ends only when its last child has.
+            subprocess.check_output([sys.executable, "-c", program], env=variables)
             return path.read_bytes()
 
     def test_an_inherited_handler_does_not_save_over_the_parents_work(self) -> None:
@@ -37,6 +38,11 @@ class ForkedSavesTest(unittest.TestCase):
 
     def test_nor_does_a_grandchilds(self) -> None:
         self.assertEqual(self.saved(f"os.wait() if os.fork() else {SIGNAL}"), b"the parent's")
+
+    def test_nor_does_one_whose_parent_is_gone(self) -> None:
+        orphan = "me = os.getpid(); os.fork() and os._exit(0)"
+        wait = "any(os.getppid() != me for _ in iter(int, 1))"
+        self.assertEqual(self.saved(f"{orphan}; {wait}; {SIGNAL}"), b"the parent's")
 
     def test_a_childs_own_handler_saves(self) -> None:
         own = f"state = b'own'; signal.signal(signal.SIGUSR1, save); {SIGNAL}"

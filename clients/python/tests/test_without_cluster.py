@@ -80,10 +80,20 @@ class WithoutClusterTest(unittest.TestCase):
             (both, "boot,4.1\nflash,4.1\n", "first line is its header"),
             (both, "Release tests\ntest\nboot\n", "first line is its header"),
             (JobSpec(["sh", "-c", "run $SQUALL_PARAM_TEST"]), "boot\nflash\n", "its header"),
+            (JobSpec(["sh", "-c", 'run "{test}"']), "Release tests\ntest\nboot\n", "its header"),
+            (JobSpec(["run"], env={"T": "{test}"}), "boot,1\nflash,2\n", "its header"),
+            (both, "test,test\nboot,4.1\n", "twice"),
             (both, "test, fw\nboot, 4.1\n", "skipinitialspace"),
         ]:
             with self.subTest(text), self.assertRaisesRegex(ValueError, cause):
                 self.client.sweep(job, rows=csv.DictReader(io.StringIO(text)))
+
+    def test_a_shipped_script_says_which_columns_are_wanted(self) -> None:
+        files = [squall.File("suite.sh", b"run $SQUALL_PARAM_TEST")]
+        with self.assertRaisesRegex(ValueError, "its header"):
+            self.client.sweep(JOB, rows=[{"boot": "flash"}], files=iter(files))
+        job = JobSpec(["sh", "suite.sh", "--format={name}"])
+        self.assertEqual(list(_rows.checked(job, [{"test": "a"}], files)), [{"test": "a"}])
 
     def test_a_programs_own_braces_are_no_missing_column(self) -> None:
         for job in [
@@ -96,7 +106,7 @@ class WithoutClusterTest(unittest.TestCase):
                 self.assertEqual(list(_rows.checked(job, [{"test": "a"}])), [{"test": "a"}])
 
     def test_a_spreadsheets_empty_rows_are_no_jobs(self) -> None:
-        rows = csv.DictReader(io.StringIO("test,fw\nboot,\n,\n,\n"))
+        rows = csv.DictReader(io.StringIO("test,fw\nboot,\n,\n , \n"))
         self.assertEqual(list(_rows.checked(JOB, rows)), [{"test": "boot", "fw": ""}])
 
     def test_a_member_of_an_enum_of_strings_is_its_value_in_a_row(self) -> None:

@@ -3,25 +3,26 @@
 import re
 from collections.abc import Collection
 
-from .requests import JobSpec
+from .requests import File, JobSpec
 
 _PLACEHOLDER = re.compile(r"\{([^{}]+)}")
 _VARIABLE = re.compile(r"SQUALL_PARAM_\w+")
 
-# Braces are common in scripts, so only these, outside quotes, are taken for a missing column.
+# Braces are common in scripts, so only these, bare or alone in quotes, are taken for a column.
 _LIKELY_COLUMN = re.compile(r"(?<![$%])\{([^\W\d][\w -]*)}")
 _QUOTED = re.compile(r"'[^']*'|\"[^\"]*\"")
+_QUOTED_COLUMN = re.compile(r"(?<!f)(['\"])(\{(?!print\b)\w+})\1")
 _INTERPRETER = re.compile(r"(.*/)?([gmn]?awk|[jy]q)")
 
 
-def check(job: JobSpec, columns: Collection[str]) -> None:
+def check(job: JobSpec, files: Collection[File], columns: Collection[str]) -> None:
     """A misread file would give every job a literal "{test}", which many test runners pass."""
-    problem = _problem(job, columns)
+    problem = _problem(job, files, columns)
     if problem:
         raise ValueError(f"{problem} Nothing was submitted.")
 
 
-def _problem(job: JobSpec, columns: Collection[str]) -> str | None:
+def _problem(job: JobSpec, files: Collection[File], columns: Collection[str]) -> str | None:
     if any(column.startswith("\ufeff") for column in columns):
         return (
             "The first column's name starts with a byte-order mark."
@@ -29,7 +30,8 @@ def _problem(job: JobSpec, columns: Collection[str]) -> str | None:
         )
     texts = [*job.command, *(job.env or {}).values()]
     braces = {name.lower() for text in texts for name in _PLACEHOLDER.findall(text)}
-    variables = [name for text in [*texts, job.finally_script] for name in _VARIABLE.findall(text)]
+    scripts = [job.finally_script, *(file.data.decode(errors="replace") for file in files)]
+    variables = [name for text in texts + scripts for name in _VARIABLE.findall(text)]
 
     def is_used(column: str) -> bool:
         variable = "SQUALL_PARAM_" + re.sub(r"\W", "_", column.upper())
@@ -59,9 +61,8 @@ def _problem(job: JobSpec, columns: Collection[str]) -> str | None:
 
 
 def _likely_columns(job: JobSpec) -> list[str]:
-    if not job.command or _INTERPRETER.fullmatch(job.command[0]):
-        return []
-    names = (
-        name for text in job.command for name in _LIKELY_COLUMN.findall(_QUOTED.sub(" ", text))
-    )
+    is_script = not job.command or _INTERPRETER.fullmatch(job.command[0])
+    texts = [*(() if is_script else job.command), *(job.env or {}).values()]
+    bare = (_QUOTED.sub(" ", _QUOTED_COLUMN.sub(r"\2", text)) for text in texts)
+    names = (name for text in bare for name in _LIKELY_COLUMN.findall(text))
     return [f"{{{name}}}" for name in names if name.lower() != "index"]

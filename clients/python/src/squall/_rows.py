@@ -4,13 +4,13 @@ import csv
 import hashlib
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import IO
 
 from . import _header
 from ._json import Json, encode, spelling
 from ._past_runs import PastRuns
-from .requests import JobSpec
+from .requests import File, JobSpec
 
 Value = str | int | float
 Row = Mapping[str, Value]
@@ -19,13 +19,16 @@ _ROWS_IN_PAGE = 64
 _BYTES_IN_CALL = 512 << 10
 
 
-def checked(job: JobSpec, rows: Iterable[Row]) -> Iterator[Row]:
+def checked(job: JobSpec, rows: Iterable[Row], files: Collection[File] = ()) -> Iterator[Row]:
     """A caller's rows, without the lines of separators that a spreadsheet saves for empty ones."""
     if isinstance(rows, csv.DictReader):
-        rows = (row for row in rows if len(row) == 1 or any(row.values()))
+        names = rows.fieldnames or []
+        if len(set(names)) < len(names):
+            raise ValueError(f"The header {names} has a name twice. Nothing was submitted.")
+        rows = (row for row in rows if len(row) == 1 or "".join(map(str, row.values())).strip())
     for count, row in enumerate(rows):
         if count == 0:
-            _header.check(job, [str(column) for column in row if column is not None])
+            _header.check(job, files, [str(column) for column in row if column is not None])
         yield row
 
 

@@ -14,7 +14,6 @@ _Handler = Callable[[int, FrameType | None], object]
 
 # True while a forked child runs a signal handler that its parent runs too.
 _echoes_parent = ContextVar("echoes_parent", default=False)
-_forker: ContextVar[int] = ContextVar("forker")
 
 
 def load_checkpoint() -> bytes | None:
@@ -27,7 +26,7 @@ def save_checkpoint(data: bytes) -> None:
     """Replaces the checkpoint in one step. Does nothing if Squall did not start this process.
 
     The worker then uploads it. If the machine vanishes first, the job resumes from the one before.
-    A forked child saves nothing in a signal handler that it inherited, while its parent lives.
+    A forked child saves nothing in a signal handler that it inherited.
     """
     if len(data) > _LIMIT_BYTES:
         raise ValueError(
@@ -47,22 +46,18 @@ def _path() -> Path | None:
     return Path(path) if path else None
 
 
-def _note_forker() -> None:
-    _forker.set(os.getpid())
-
-
 def _mark_inherited_handlers() -> None:
     """A pool's helpers get the job's signals too, and hold only the state of their fork."""
     if _path():
         for number in signal.valid_signals():
             handler = signal.getsignal(number)
             if callable(handler) and handler is not signal.default_int_handler:
-                signal.signal(number, _inherited(handler, _forker.get()))
+                signal.signal(number, _inherited(handler))
 
 
-def _inherited(handler: _Handler, parent: int) -> _Handler:
+def _inherited(handler: _Handler) -> _Handler:
     def handle(number: int, frame: FrameType | None) -> object:
-        before = _echoes_parent.set(_echoes_parent.get() or os.getppid() == parent)
+        before = _echoes_parent.set(True)
         try:
             return handler(number, frame)
         finally:
@@ -72,4 +67,4 @@ def _inherited(handler: _Handler, parent: int) -> _Handler:
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_note_forker, after_in_child=_mark_inherited_handlers)
+    os.register_at_fork(after_in_child=_mark_inherited_handlers)

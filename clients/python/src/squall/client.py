@@ -101,11 +101,12 @@ class Client:
         """Saves a job for each index, each row or each combination, and returns the sweep's ID."""
         if sum(source is not None for source in (array, rows, product)) != 1:
             raise ValueError("Give exactly one of array, rows and product.")
+        files = list(files)
         request = _submission(key, files)
         options = options or SweepOptions()
         request |= {"job": job.to_json(), "options": options.to_json()}
         if rows is not None:
-            rows = _rows.checked(job, rows)
+            rows = _rows.checked(job, rows, files)
         if product is not None:
             request["product"] = [_axis(name, values) for name, values in product.items()]
             if options.needs_rows():
