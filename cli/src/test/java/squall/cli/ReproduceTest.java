@@ -48,6 +48,12 @@ class ReproduceTest {
   }
 
   @Test
+  void itGetsTheUsersOptionsForJava() throws Exception {
+    assertThat(reproduce(script("env"), "export JAVA_TOOL_OPTIONS=-Da=b; REPRODUCE").ok())
+        .contains("\nJAVA_TOOL_OPTIONS=-Da=b\n");
+  }
+
+  @Test
   void noFolderOfTheUsersCdpathIsTouched() throws Exception {
     Path projects = dir.resolve("projects");
     Path setup = Files.createDirectories(projects.resolve("setup"));

@@ -72,6 +72,7 @@ final class ReproduceCommand extends ClientCommand {
     ProcessBuilder shell = new ProcessBuilder("sh", script.toString()).inheritIO();
     // The launcher's own variables, such as the value of --token, are not the job's.
     shell.environment().keySet().retainAll(terminal.environment().keySet());
+    terminal.environment().forEach(shell.environment()::putIfAbsent);
     int exitCode = shell.start().waitFor();
     boolean skipped =
         spec.getSkipOnList().contains(exitCode)
