@@ -19,6 +19,12 @@ public interface KeyValueStore extends OrderedReads, AutoCloseable {
   /** About how much of the disk the keys in [from, to) take. Unflushed writes may be left out. */
   long bytesIn(byte[] from, byte[] to);
 
+  /**
+   * Gives back the disk space of what has been deleted, even where that means copying much for
+   * little. It returns at once, and runs {@code done} on any thread when it has done what it can.
+   */
+  void reclaim(Runnable done);
+
   /** A view that later writes do not change. */
   Snapshot snapshot();
 

@@ -150,6 +150,11 @@ public final class RocksStore implements KeyValueStore {
     return call("read", () -> reclaimer.bytesIn(new DeleteRange(from, to)));
   }
 
+  @Override
+  public void reclaim(Runnable done) {
+    reclaimer.urge(done);
+  }
+
   /** The size of the files that hold keys and values. */
   public long diskBytes() {
     return call(

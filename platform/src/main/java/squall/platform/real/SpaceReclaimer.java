@@ -11,11 +11,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -32,7 +34,8 @@ import squall.platform.KeyValueStore.DeleteRange;
  *
  * <p>RocksDB's own collection of blob garbage copies the oldest quarter of the values at every
  * compaction, whether or not any has died. Ours are mostly written once, so it is switched on only
- * while a good share of them is dead, or a smaller one if the disk is below its reserve.
+ * while a good share of them is dead, or a smaller one if the disk is below its reserve or the room
+ * is asked for.
  */
 final class SpaceReclaimer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);
@@ -56,7 +59,10 @@ final class SpaceReclaimer implements AutoCloseable {
   /** The disk has been below its reserve since there was last too little to collect. */
   private boolean pressed;
 
-  private final CountDownLatch closed = new CountDownLatch(1);
+  /** Who waits for room. Each asks again only once it is answered. */
+  private final BlockingQueue<Runnable> urges = new LinkedBlockingQueue<>();
+
+  private volatile boolean closed;
   private final Thread thread;
 
   SpaceReclaimer(RocksDB db, Path folder, BooleanSupplier noSnapshots, LongSupplier reserveBytes) {
@@ -83,24 +89,53 @@ final class SpaceReclaimer implements AutoCloseable {
     if (noSnapshots.getAsBoolean()) {
       compactLargeDeletedRanges();
       compactAfterManyDeletions();
-      collectDeadValues();
+      collectDeadValues(false);
     }
+  }
+
+  /** Has it do all that it can with no pause, and then run a task. */
+  void urge(Runnable done) {
+    urges.add(done);
   }
 
   @Override
   public void close() {
-    closed.countDown();
+    closed = true;
+    urge(() -> {});
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
   private void run() {
-    while (!Uninterruptibles.awaitUninterruptibly(closed, PERIOD)) {
+    for (Runnable urge = nextUrge(); !closed; urge = nextUrge()) {
       try {
         reclaim();
+        if (urge != null) {
+          collectAllDeadValues();
+        }
       } catch (RocksDBException e) {
         // A full or damaged disk also fails the next write, whose caller can act on it.
         LOG.debug("Could not reclaim disk space", e);
       }
+      if (urge != null && !closed) {
+        urge.run();
+      }
+    }
+  }
+
+  private @Nullable Runnable nextUrge() {
+    try {
+      return closed ? null : urges.poll(PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      return null;
+    }
+  }
+
+  /** It goes through the files at most once, since values go on dying. */
+  private synchronized void collectAllDeadValues() throws RocksDBException {
+    int left = blobFiles().size();
+    while (left > 0 && !closed && noSnapshots.getAsBoolean()) {
+      int taken = collectDeadValues(true);
+      left = taken == 0 ? 0 : left - taken;
     }
   }
 
@@ -133,23 +168,27 @@ final class SpaceReclaimer implements AutoCloseable {
     }
   }
 
-  /** A pass rewrites the whole tree of keys, so it must stand to gain more than that. */
-  private void collectDeadValues() throws RocksDBException {
+  /**
+   * A pass rewrites the whole tree of keys, so it must stand to gain more than that. Returns how
+   * many files it took.
+   */
+  private int collectDeadValues(boolean urged) throws RocksDBException {
     long values = db.getLongProperty("rocksdb.live-blob-file-size");
     long dead = db.getLongProperty("rocksdb.live-blob-file-garbage-size");
     long tree = db.getLongProperty("rocksdb.live-sst-files-size");
     long free = folder.toFile().getUsableSpace();
     // Copying much for a small gain must not take the last room that running jobs have.
     pressed = (pressed || free < reserveBytes.getAsLong()) && free >= 2 * BLOB_FILE_BYTES + tree;
-    if (dead < LARGE_BYTES || dead < values / (pressed ? 32 : 3) || dead < tree) {
+    if (dead < LARGE_BYTES || dead < values / (pressed || urged ? 32 : 3) || dead < tree) {
       pressed = false;
-      return;
+      return 0;
     }
     List<BlobFile> files = blobFiles();
     int taken = filesInAPass(files, free);
     if (taken > 0) {
       collectOldest(Math.min(1, (taken + 0.01) / files.size()));
     }
+    return taken;
   }
 
   record BlobFile(long bytes, long liveBytes) {}

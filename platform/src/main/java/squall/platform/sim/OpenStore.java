@@ -67,6 +67,11 @@ final class OpenStore implements KeyValueStore {
   }
 
   @Override
+  public void reclaim(Runnable done) {
+    done.run();
+  }
+
+  @Override
   public Snapshot snapshot() {
     return new View(contents().snapshot());
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,27 @@ class SpaceReclaimerTest {
       reclaimer.reclaim();
 
       assertThat(large).hasSize(8).filteredOn(Files::exists).hasSizeBetween(4, 7);
+    }
+  }
+
+  @Test
+  void whenUrgedItGoesOnUntilEvenASmallShareOfDeadValuesIsGone() throws Exception {
+    try (Options options = RocksSettings.options().setCreateIfMissing(true);
+        RocksDB db = RocksDB.open(options, folder.toString());
+        SpaceReclaimer reclaimer = new SpaceReclaimer(db, folder, () -> true, () -> 0)) {
+      for (int file = 0; file < 6; file++) {
+        writeFile(db, file, 40 * 64);
+      }
+      db.deleteRange(Ints.toByteArray(0), Ints.toByteArray(640 << 8));
+      db.compactRange();
+      reclaimer.reclaim();
+      assertThat(db.getLongProperty("rocksdb.live-blob-file-size") / MIB).isGreaterThan(239);
+
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      reclaimer.urge(() -> done.complete(true));
+      done.join();
+
+      assertThat(db.getLongProperty("rocksdb.live-blob-file-size") / MIB).isLessThan(180 + 16);
     }
   }
 
