@@ -41,6 +41,12 @@ public interface Cluster {
   /** The servers of the cluster, this one included, as last heard. */
   List<Member> members();
 
+  /**
+   * The voters that are down to half their reserve of disk, if the partition has no majority within
+   * reach without them. Otherwise none.
+   */
+  List<String> crampedDisks(int partition);
+
   /** Sends a request, at most once, to a service of one server, which may be this one. */
   void call(
       String server,

@@ -41,6 +41,7 @@ import squall.replication.store.IdentityFile;
 import squall.replication.store.Storage;
 import squall.replication.wire.Identity;
 import squall.replication.wire.Pulse;
+import squall.replication.wire.Report;
 
 /** One server's part in the cluster. Any thread may call. It runs until its platform stops. */
 public final class Node implements Cluster {
@@ -82,7 +83,15 @@ public final class Node implements Cluster {
     // The control loop has run nothing yet, so its generator is free.
     marks = new Marks(platform, storage, config.partitions() + 1, control.random());
     Loop reader = platform.newBackgroundLoop("snapshots");
-    site = new Site(config.tuning(), roster, storage, marks, reader, withDirectory(machines));
+    site =
+        new Site(
+            config.tuning(),
+            roster,
+            storage,
+            platform.disk(),
+            marks,
+            reader,
+            withDirectory(machines));
     groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
     Loop calls = platform.newLoop("services");
     services = new Services(calls, network, roster);
@@ -168,6 +177,7 @@ public final class Node implements Cluster {
   /** With less free disk than this, it takes no new replica, and leaves leading to others. */
   public void setDiskReserve(long bytes) {
     reserveBytes = bytes;
+    site.snapshotRoom.setReserve(bytes);
   }
 
   /** As measured in the last second. */
@@ -284,6 +294,18 @@ public final class Node implements Cluster {
   }
 
   @Override
+  public List<String> crampedDisks(int partition) {
+    Report leader = roster.leaderReport(partition);
+    List<String> voters =
+        leader == null
+            ? roster.placement(partition).getServersList()
+            : leader.getMembership().getVotersList();
+    List<String> up = voters.stream().filter(roster::reachable).toList();
+    List<String> cramped = up.stream().filter(s -> roster.pulse(s).getBelowHalfReserve()).toList();
+    return 2 * (up.size() - cramped.size()) > voters.size() ? List.of() : cramped;
+  }
+
+  @Override
   public List<Member> members() {
     return roster.directory().getServersList().stream()
         .filter(s -> !roster.lost(s.getName()))
@@ -378,13 +400,16 @@ public final class Node implements Cluster {
       if (copies.update()) {
         rosterChanged();
       }
-      boolean needsRoom = diskFull() || freeDiskBytes() < reserveBytes;
+      Pulse.Builder pulse = Pulse.newBuilder();
+      site.snapshotRoom.describe(pulse);
+      boolean needsRoom =
+          diskFull() || pulse.getLackingBytes() > 0 || freeDiskBytes() < reserveBytes;
       if (storage.holdsSetAside() && copies.mayHaveGivenUp()) {
         storage.keepSetAside();
       } else if (storage.holdsSetAside() && (caughtUp || needsRoom) && copies.allHeld()) {
         storage.deleteSetAside();
       }
-      return Pulse.newBuilder()
+      return pulse
           .addAllReports(groups.reports())
           .setFit(site.fitToTakeOver(control.nowMs()))
           .setCaughtUp(caughtUp)
@@ -394,6 +419,7 @@ public final class Node implements Cluster {
           .setLogFailing(site.logFailing())
           .setDiskFault(diskFault().orElse(""))
           .setBelowReserve(freeDiskBytes() < reserveBytes)
+          .setBelowHalfReserve(freeDiskBytes() < reserveBytes / 2)
           .setRoomBytes(retention.roomBytes(reserveBytes))
           .setFreeDiskBytes(freeDiskBytes());
     }

@@ -14,6 +14,7 @@ import squall.replication.backup.BackupReader;
 import squall.replication.backup.Restore;
 import squall.server.chores.Courier;
 import squall.server.chores.PermitBroker;
+import squall.server.fleet.Disks;
 import squall.server.fleet.FleetsService;
 import squall.server.fleet.Heaps;
 import squall.server.fleet.Machines;
@@ -50,6 +51,7 @@ public final class Front {
     new PermitBroker(parts, courier, sessions.dispatcher()).start();
     new Shepherd(parts, sessions).start();
     new Heaps(parts).start();
+    new Disks(parts).start();
     new Preemptions(parts, sessions).start();
     Machines machines = new SurveyedMachines(parts, sessions);
     jobs = new JobsService(parts, courier, machines);

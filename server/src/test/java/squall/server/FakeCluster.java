@@ -70,6 +70,11 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
+  public List<String> crampedDisks(int partition) {
+    return List.of();
+  }
+
+  @Override
   public List<Member> members() {
     return all.servers.stream()
         .map(

@@ -188,6 +188,8 @@ public final class Health {
       } else if (roster.pulse(name).getDiskFull()) {
         problems.add(
             "The disk of server %s is full. It carries on once there is room.".formatted(name));
+      } else if (roster.pulse(name).getLackingBytes() > 0) {
+        problems.add(describeLack(name));
       }
     }
     for (Listing server : roster.directory().getServersList()) {
@@ -244,6 +246,14 @@ public final class Health {
       problems.add("There is no leader for %s.".formatted(describe(leaderless)));
     }
     return problems;
+  }
+
+  private String describeLack(String name) {
+    BitSet groups = new BitSet();
+    roster.pulse(name).getAwaitingRoomList().forEach(groups::set);
+    return "Server %s has too little disk to catch up on %s: a new copy must fit beside the old one. Free or add about %d MiB there, or delete finished work. It then carries on."
+        .formatted(
+            name, describe(groups), Math.ceilDiv(roster.pulse(name).getLackingBytes(), 1 << 20));
   }
 
   private String describeWait(String absent, BitSet groups) {

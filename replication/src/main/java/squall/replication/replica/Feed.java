@@ -111,6 +111,7 @@ final class Feed {
         && snapshot == null
         && seat.site.roster.prompt(server)
         && !lacksRoom()
+        && !awaitsRoom()
         && !seat.dissent.outvoted()) {
       seat.crowding.begins(server);
       snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
@@ -127,10 +128,12 @@ final class Feed {
   void tick() {
     Report report = seat.reportOf(server);
     boolean reachable = seat.site.roster.reachable(server);
-    afterSnapshot &= reachable && !report.getKeepingUp();
+    afterSnapshot &= reachable && !awaitsRoom() && !report.getKeepingUp();
     if (snapshot != null && lacksRoom()) {
       seat.crowding.ranOut(server);
       endSnapshot(limit());
+    } else if (awaitsRoom()) {
+      close();
     } else if (snapshot != null
         && (!reachable || report.getPolling() || seat.dissent.outvoted() || !snapshot.tick())) {
       endSnapshot(limit());
@@ -164,6 +167,11 @@ final class Feed {
   private boolean lacksRoom() {
     return !Memberships.votes(log.membership(), server)
         && (seat.site.roster.pulse(server).getBelowReserve() || seat.crowding.holdsBack(server));
+  }
+
+  /** A snapshot that it would drop would only keep this server's store from giving space back. */
+  private boolean awaitsRoom() {
+    return seat.site.roster.pulse(server).getAwaitingRoomList().contains(seat.group);
   }
 
   private void acknowledged(Ack ack) {

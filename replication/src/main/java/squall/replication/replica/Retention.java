@@ -58,12 +58,11 @@ public final class Retention {
 
   /** What new replicas may take above a reserve, as the log gives way. Any thread may call. */
   public long roomBytes(long reserveBytes) {
-    long trimmable = Math.max(0, site.log.bytes() - tuning.logFloorBytes());
-    return freeBytes < reserveBytes ? 0 : freeBytes - reserveBytes + trimmable;
+    return freeBytes < reserveBytes ? 0 : freeBytes - reserveBytes + site.trimmableBytes();
   }
 
   public void tick() {
-    freeBytes = disk.freeBytes();
+    freeBytes = site.snapshotRoom.measure();
     turn = (turn + 1) % CHECKS_IN_A_SURVEY;
     for (int group = turn; group < replicas.size(); group += CHECKS_IN_A_SURVEY) {
       replicas.get(group).measure();

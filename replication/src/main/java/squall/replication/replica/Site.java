@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import squall.platform.Disk;
 import squall.platform.Loop;
 import squall.replication.Machine;
 import squall.replication.Tuning;
@@ -36,6 +37,7 @@ public final class Site {
   public final LongAdder snapshotBytesSent = new LongAdder();
   public final LongAdder snapshotsInstalled = new LongAdder();
   public final AtomicBoolean stopping = new AtomicBoolean();
+  public final SnapshotRoom snapshotRoom;
 
   final AtomicInteger groupsLed = new AtomicInteger();
   final AtomicInteger snapshotsBeingSent = new AtomicInteger();
@@ -65,6 +67,7 @@ public final class Site {
       Tuning tuning,
       Roster roster,
       Storage storage,
+      Disk disk,
       Marks marks,
       Loop snapshotReader,
       Machine.Factory machines) {
@@ -79,6 +82,7 @@ public final class Site {
     this.machines = machines;
     this.marks = marks;
     this.replay = new ReplayBudget(store, roster.directory().getPartitions() + 1);
+    this.snapshotRoom = new SnapshotRoom(this, disk);
   }
 
   public boolean logFailing() {
@@ -122,6 +126,11 @@ public final class Site {
       steadyFromMs = nowMs + STEADY_MS;
     }
     return fit() && nowMs >= steadyFromMs;
+  }
+
+  /** What the log gives up as the disk fills. */
+  long trimmableBytes() {
+    return Math.max(0, log.bytes() - tuning.logFloorBytes());
   }
 
   /** Whether more entries would only gather on the heap. */

@@ -20,6 +20,7 @@ final class SnapshotReceiver {
 
   private final Seat seat;
   private final Participant.Owner replica;
+  private final SnapshotRoom room;
   private final Pieces pieces = new Pieces();
 
   // The newest transfer seen, and whether it is still being received.
@@ -32,17 +33,21 @@ final class SnapshotReceiver {
   SnapshotReceiver(Seat seat, Participant.Owner replica) {
     this.seat = seat;
     this.replica = replica;
+    this.room = seat.site.snapshotRoom;
   }
 
   /** The sender leads in the current term. */
   void receive(String from, Envelope message) {
-    if (seat.site.storeStopped()) {
-      // The leader sends it again, or begins anew.
+    if (room.waits(seat.group) || (receiving && seat.site.storeStopped())) {
+      // The leader sends it again, or learns from a pulse that it must wait.
       return;
     }
     Chunk chunk = message.getChunk();
     if (chunk.getSequence() == 0 && (message.getTerm() > term || chunk.getTransfer() > transfer)) {
       abandon();
+      if (!room.begin(seat.group)) {
+        return;
+      }
       term = message.getTerm();
       transfer = chunk.getTransfer();
       receiving = true;
@@ -54,6 +59,10 @@ final class SnapshotReceiver {
     if (!receiving || message.getTerm() != term || chunk.getTransfer() != transfer) {
       ack.setOver(true);
       answer.run();
+      return;
+    }
+    if (room.ranOut(seat.group)) {
+      abandon();
       return;
     }
     idleMs = 0;
@@ -74,7 +83,7 @@ final class SnapshotReceiver {
 
   void tick() {
     idleMs += PULSE_MS;
-    if (idleMs > GIVE_UP_MS) {
+    if (receiving && (idleMs > GIVE_UP_MS || room.ranOut(seat.group))) {
       abandon();
     }
   }
@@ -85,6 +94,7 @@ final class SnapshotReceiver {
       pieces.clear();
       Change delete = replica.staging().deleteAll();
       seat.site.store.write(() -> List.of(delete));
+      room.end(seat.group);
     }
   }
 
@@ -100,6 +110,7 @@ final class SnapshotReceiver {
           }
           return puts;
         });
+    room.staged(seat.group, chunk.getSerializedSize());
   }
 
   /** A log that has reached the snapshot meanwhile may hold later entries that it acknowledged. */
@@ -115,6 +126,7 @@ final class SnapshotReceiver {
     } else {
       receiving = false;
       replica.install(snapshot, answer);
+      room.end(seat.group);
     }
   }
 }

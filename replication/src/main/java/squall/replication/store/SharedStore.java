@@ -93,6 +93,11 @@ public final class SharedStore implements OrderedReads {
     enqueue(store::flush);
   }
 
+  /** See {@link KeyValueStore#reclaim}. It covers the writes asked for so far. */
+  public void reclaim(Runnable done) {
+    enqueue(() -> store.reclaim(() -> loop.execute(done)));
+  }
+
   /** Runs a task once the writes and flushes asked for so far are made. */
   public void then(Executor on, Runnable task) {
     enqueue(() -> on.execute(task));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class Board implements HintListener {
   private Consumer<Line> workListener = _ -> {};
   private Consumer<QueueView> cappedListener = _ -> {};
 
+  private @Nullable String diskShortage;
   private long lastLine;
   private long grants;
 
@@ -205,6 +207,25 @@ public final class Board implements HintListener {
   /** Whether the partition's leader is down to its reserve of disk. */
   public boolean diskShort(int partition) {
     return partitions.get(partition).diskShort;
+  }
+
+  /** Stops grants in just these partitions. The cause is null if there are none. */
+  public void stopForDisks(BitSet stopped, @Nullable String cause) {
+    diskShortage = cause;
+    for (PartitionView view : partitions) {
+      boolean granted = view.grants();
+      view.cramped = stopped.get(view.number);
+      rerankIfTurned(view, granted);
+    }
+  }
+
+  /** Why some partitions grant nothing for want of disk, or null if none is stopped so. */
+  public @Nullable String diskShortage() {
+    return diskShortage;
+  }
+
+  public boolean allStoppedForDisks() {
+    return partitions.stream().allMatch(partition -> partition.cramped);
   }
 
   public boolean isStalled(int partition) {

@@ -26,6 +26,7 @@ final class PartitionView {
   boolean diskShort;
   boolean stalled;
   boolean paused;
+  boolean cramped;
   MemoryUse memory = MemoryUse.getDefaultInstance();
 
   PartitionView(int number) {
@@ -35,6 +36,6 @@ final class PartitionView {
 
   /** Whether it is worth asking for jobs. */
   boolean grants() {
-    return !stalled && !paused && !totals.getBraked();
+    return !stalled && !paused && !cramped && !totals.getBraked();
   }
 }

@@ -79,6 +79,7 @@ final class Consolidator {
             && !board.hasWork()
             && !board.anyStalled()
             && !board.braked()
+            && board.diskShortage() == null
             && Stream.concat(board.queues().stream(), board.pools().stream())
                 .noneMatch(QueueView::isOverItsLimit)
             && parts.memory().startedShortage() == null;

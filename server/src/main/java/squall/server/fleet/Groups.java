@@ -54,7 +54,10 @@ final class Groups {
 
   private CompletableFuture<Group> describe(String name, boolean heardAll) {
     return demand
-        .apply(!parts.board().braked() && parts.memory().startedShortage() == null)
+        .apply(
+            !parts.board().braked()
+                && !parts.board().allStoppedForDisks()
+                && parts.memory().startedShortage() == null)
         .thenCompose(
             waiting -> {
               List<String> keys =

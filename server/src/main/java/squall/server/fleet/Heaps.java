@@ -23,7 +23,7 @@ import squall.server.proto.Heap;
  * what room for lanes that leaves. The front's loop owns it.
  */
 public final class Heaps {
-  /** A service that answers with a line for each shortage of memory in the cluster. */
+  /** A service that answers with a line for each shortage of memory or disk in the cluster. */
   public static final String SHORTAGES = "memory-shortages";
 
   private static final int ROUND_MS = 2_000;
@@ -90,6 +90,7 @@ public final class Heaps {
   private ByteString shortages() {
     return ByteString.copyFromUtf8(
         Stream.of(
+                parts.board().diskShortage(),
                 parts.memory().startedShortage(),
                 parts.memory().lanesShortage(0, MemoryBudget.FOR_MANY_LANES))
             .filter(Objects::nonNull)

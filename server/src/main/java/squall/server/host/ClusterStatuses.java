@@ -68,7 +68,7 @@ final class ClusterStatuses {
                     answers));
   }
 
-  /** Of memory, as this server's front sees them. */
+  /** Of memory and disk, as this server's front sees them. */
   private CompletableFuture<List<String>> shortages() {
     return Calls.<Answer>ask(
             done ->

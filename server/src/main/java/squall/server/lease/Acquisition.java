@@ -88,6 +88,9 @@ final class Acquisition implements Pull.Taker {
   @Override
   public void settled() {
     String shortage = parts.memory().startedShortage();
+    if (shortage == null) {
+      shortage = parts.board().diskShortage();
+    }
     if (leases.getLeasesCount() == 0 && waitIsOver && shortage != null) {
       reply.completeExceptionally(parts.memory().refusal(shortage));
     }

@@ -141,6 +141,10 @@ public record Obstacles(FrontParts parts, Machines machines) {
     if (shortage != null) {
       found.add(because("server_memory", shortage));
     }
+    String diskShortage = parts.board().diskShortage();
+    if (diskShortage != null) {
+      found.add(because("server_disk", diskShortage));
+    }
     if (parts.board().braked()) {
       found.add(
           because(

@@ -83,6 +83,11 @@ final class SettingsOnlyCluster implements Cluster {
   }
 
   @Override
+  public List<String> crampedDisks(int partition) {
+    return List.of();
+  }
+
+  @Override
   public List<Member> members() {
     return List.of(member("a", true), member("b", hearsOthers), member("c", hearsOthers));
   }
