@@ -130,7 +130,9 @@ def epoch_that_ran(view: Json, epoch: int) -> int:
     for attempt in reversed([one for one in view.get("attempts", []) if epoch_of(one) < epoch]):
         if attempt.get("outcome") not in ("OUTCOME_LOST", "OUTCOME_RELEASED"):
             break
-        if attempt.get("outcome") == "OUTCOME_LOST" and attempt.get("exitCode", 0):
+        if attempt.get("outcome") == "OUTCOME_LOST" and "command had failed" in attempt.get(
+            "detail", ""
+        ):
             ran = epoch_of(attempt)
     return ran
 

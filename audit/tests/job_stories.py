@@ -50,11 +50,11 @@ def ran(*endings: str | int, fails_until: int = 0, story: Story | None = None) -
     return story.census(job | {"flaky": 3 in endings and endings[-1] == 0})
 
 
-def left_by_the_lost(code: int, ran_at: int = 2) -> Story:
-    """The second attempt is lost with an exit code, and the third records a failure."""
+def left_by_the_lost(says_so: bool = True, ran_at: int = 2) -> Story:
+    """The second attempt is lost after its command failed, and the third records that."""
     story = ran(3, "lost", 3, fails_until=2)
     job = story.record.calls[-1].reply["jobs"][0]
-    job["attempts"][1]["exitCode"] = code
+    job["attempts"][1]["detail"] = "The command had failed with exit code 3." if says_so else ""
     job["result"]["output"] = f"first {ran_at}\n"
     return story
 
@@ -161,8 +161,8 @@ PLANTED: dict[str, dict[str, Story]] = {
         "nobody reported": held().read(success(1)),
         "nobody cancelled": held().read(view("cancelled", 1)),
         "a refused result stands": held().complete(1, 409).read(success(1)),
-        "a failure is of an attempt that left none": left_by_the_lost(0),
-        "or of another than the one that left it": left_by_the_lost(3, ran_at=1),
+        "a failure is of an attempt that left none": left_by_the_lost(says_so=False),
+        "or of another than the one that left it": left_by_the_lost(ran_at=1),
         "a repeat wins": held().complete(1).complete(1, output="2").read(success(1, "2")),
     },
     "verdicts": {
@@ -257,7 +257,7 @@ LAWFUL: dict[str, Story] = {
     "slow servers requeue a short lease late": lost_at(34, lease_s=5, slow=True),
     "slow servers cost a healthy worker a short lease": lost_by_the_unharmed(5, slow=True),
     "a real job passes on its retry": ran(3, "lost", 0, fails_until=1),
-    "the next holder records a lost one's failure": left_by_the_lost(3),
+    "the next holder records a lost one's failure": left_by_the_lost(),
     "a job is cancelled after many attempts": cancelled_while_queued(25, 19),
     "an epoch skips after a reboot": skipped(),
     "a zombie is refused": moved()
