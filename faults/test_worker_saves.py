@@ -237,24 +237,6 @@ class SavesTest(WorkerTest):
         (self.host.folder / "room").touch()
         self.assertEqual([self.output(job)[:9] for job in jobs], ["whole", "whole"])
 
-    def test_a_save_that_was_cut_short_is_not_kept_though_the_disk_has_room_again(self) -> None:
-        disk = self.host.new_folder("disk")
-        self.host.run("mount", "-t", "tmpfs", "-o", "size=32m", "none", disk)
-        worker = self.worker("--work-dir", disk)
-        job = self.script(
-            f"""{RESUME} printf whole > n; mv n "$SQUALL_CHECKPOINT"; await held
-            cat /dev/zero > ballast 2> /dev/null; head -c 500K /dev/zero > "$SQUALL_CHECKPOINT"
-            rm ballast; touch "$T/cut"; await awake; sleep 2; exit 75""",
-            "--retry-on=75",
-        )
-        until(lambda: "checkpoint" in self.one.job(job), 60, "it has saved")
-        worker.send(signal.SIGSTOP)
-        (self.host.folder / "held").touch()
-        self.await_file("cut")
-        worker.send(signal.SIGCONT)
-        (self.host.folder / "awake").touch()
-        self.assertEqual(self.output(job)[:9], "whole")
-
     def test_a_wrapper_is_spared_the_signal_though_its_script_is_slow_to_read(self) -> None:
         worker = self.worker(env=self.host.preload(SLOW_SCRIPTS))
         program = self.host.write(

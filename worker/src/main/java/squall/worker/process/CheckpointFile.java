@@ -86,7 +86,6 @@ final class CheckpointFile {
   private final Output output;
   private final Listener listener;
   private final Runnable unwatch;
-  private final long beganMs;
 
   /** The save that the file holds, if that has not been read. */
   private @Nullable Save unread;
@@ -142,7 +141,6 @@ final class CheckpointFile {
     health = machine.health();
     this.output = output;
     this.listener = listener;
-    beganMs = supervisor.loop.nowMs();
     known = FileVersion.of(path);
     unwatch = events.watch(path, this::onEvent);
   }
@@ -408,10 +406,7 @@ final class CheckpointFile {
   }
 
   private boolean isCutShort(Held save) {
-    return CutSaves.writeFailed(
-        save.data().size(),
-        output.since(save.outputBefore()),
-        () -> health.mayHaveBeenFullSince(beganMs));
+    return CutSaves.writeFailed(save.data().size(), output.since(save.outputBefore()));
   }
 
   private Timing timing(Held save) {

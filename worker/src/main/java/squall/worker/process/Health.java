@@ -19,9 +19,6 @@ final class Health {
   /** A disk with less than 1/32 free is full, unless that is this much. Ext4 keeps back 2%. */
   private static final long AMPLE_BYTES = 64 << 20;
 
-  /** More than is freed between a write that fails and our look at the disk. */
-  static final long PLENTY_BYTES = 1 << 30;
-
   private static final long AMPLE_INODES = 64;
 
   /** The folder that filled a disk may be gone before the jobs that this failed have ended. */
@@ -61,7 +58,6 @@ final class Health {
   private final Set<String> fillers = new HashSet<>();
 
   private long freeBytes;
-  private long lackedPlentyAtMs = Long.MIN_VALUE;
   private String lastDiskTrouble = "";
   private long lastDiskTroubleAtMs = Long.MIN_VALUE;
   private long outOfMemoryKills;
@@ -90,17 +86,6 @@ final class Health {
         && (disk.readOnly() || disk.freeBytes() < 2L * Limits.CHECKPOINT_BYTES);
   }
 
-  /** Shared storage may be full in one part, or for one user, while it shows room. */
-  boolean mayHaveBeenFullSince(long sinceMs) {
-    return isDiskInTrouble()
-        || Math.max(lackedPlentyAtMs, lastDiskTroubleAtMs) >= sinceMs - REMEMBER_MS
-        || Disk.isShared(workDir);
-  }
-
-  static boolean saysNoSpace(String words) {
-    return SAYS_NO_SPACE.matcher(words).find();
-  }
-
   static boolean saysKilled(String lastWords) {
     return SAYS_KILLED.matcher(lastWords).find();
   }
@@ -120,7 +105,7 @@ final class Health {
       return new Trouble(
           lastDiskTrouble, !before.diskInTrouble() || fillers.contains(before.jobId()));
     }
-    if (saysNoSpace(lastWords) && (isLow(workDir) || isLow(tmpDir))) {
+    if (SAYS_NO_SPACE.matcher(lastWords).find() && (isLow(workDir) || isLow(tmpDir))) {
       return new Trouble("a disk ran out of space", true);
     }
     if (failure.outcome() == Outcome.OUTCOME_UNSPECIFIED
@@ -142,16 +127,13 @@ final class Health {
   /** Whether a script that has just failed might not have, had so many more bytes been free. */
   boolean mayHaveLackedSpace(String output, long moreBytes) {
     return isDiskInTrouble()
-        || saysNoSpace(Texts.detail(output))
+        || SAYS_NO_SPACE.matcher(Texts.detail(output)).find()
         || Disk.of(workDir, jobsAreRoot).freeBytes() < moreBytes;
   }
 
   boolean isDiskInTrouble() {
     Disk disk = Disk.of(workDir, jobsAreRoot);
     freeBytes = disk.freeBytes();
-    if (freeBytes < PLENTY_BYTES) {
-      lackedPlentyAtMs = loop.nowMs();
-    }
     String trouble;
     if (disk.readOnly()) {
       trouble = "is read-only";

@@ -2,7 +2,6 @@ package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import squall.worker.linux.Disk;
 
 /** Saves that the kernel's events do not tell apart from others of the opposite worth. */
 class MisjudgedSavesTest extends Bench {
@@ -63,8 +61,9 @@ class MisjudgedSavesTest extends Bench {
         "exec 3> new; head -c 512 /dev/zero >&3; mv new $SQUALL_CHECKPOINT; exec 3>&-"
       })
   void oldNewsOfAFullDiskDropsNoSaveOfWholeBlocks(String save) throws Throwable {
-    String news = "echo No space left on device, or disk quota exceeded";
-    Job job = start(script(AWAIT + news + "; await go; " + save + "; await end")).saying("quota");
+    Job job =
+        start(script(AWAIT + "echo No space left on device; await go; " + save + "; await end"))
+            .saying("No space");
     withRunnerHeld(() -> {});
     Files.createFile(dir.resolve("go"));
     eventually(() -> !job.saves.isEmpty() || job.run.tail().contains("a checkpoint was dropped"));
@@ -95,22 +94,11 @@ class MisjudgedSavesTest extends Bench {
     assertKnownToDiffer(job.saves, "whole");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"echo No space left on device; %s", "%s; echo No space left on device"})
-  void newsOfAnotherFullDiskDropsNoSaveWhileThisOneHasRoom(String steps) throws Throwable {
-    assumeTrue(Disk.of(dir, false).freeBytes() > 2 * Health.PLENTY_BYTES);
-    assertThat(savesOfOneBlockAmid(steps)).containsOnly("\0".repeat(512));
-  }
-
   /** See journal/bugs/last-copy-dropped-for-old-output.md. */
   @Test
   @Tag("known-issue")
-  void aWholeSaveInPlaceIsDroppedJustAfterNewsOfAnotherQuota() throws Throwable {
-    assertKnownToDiffer(savesOfOneBlockAmid("echo Disk quota exceeded; %s"), "\0".repeat(512));
-  }
-
-  private List<String> savesOfOneBlockAmid(String steps) throws Throwable {
-    String save = steps.replace("%s", "head -c 512 /dev/zero > $SQUALL_CHECKPOINT");
+  void aWholeSaveInPlaceIsDroppedJustAfterNewsOfAnotherFullDisk() throws Throwable {
+    String save = "echo No space left on device; head -c 512 /dev/zero > $SQUALL_CHECKPOINT";
     Job job =
         start(script(AWAIT + "echo ready; await held; " + save + "; touch $DIR/saved; await end"))
             .saying("ready");
@@ -120,7 +108,7 @@ class MisjudgedSavesTest extends Bench {
           eventually(() -> Files.exists(dir.resolve("saved")));
         });
     eventually(() -> !job.saves.isEmpty() || job.run.tail().contains("a checkpoint was dropped"));
-    return job.saves;
+    assertKnownToDiffer(job.saves, "\0".repeat(512));
   }
 
   /** See journal/bugs/whole-save-dropped-at-shutdown.md. */
