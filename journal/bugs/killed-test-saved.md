@@ -12,10 +12,13 @@ against its dead simulator and passed falsely, and `timeout` signalled its whole
 **Fix.** TERM goes to all at once, as before. If a program with threads handles it, and the job has a process that is neither that one nor its wrapper, saves end first, and the output says so if one is dropped.
 To drop every save after TERM would lose those of plain handlers, which [a tester found before](whole-save-dropped-at-shutdown.md).
 
+A second tester, a model, found that "at once" was one process at a time, so on busy cores a suite with no handler saved its simulator's death: up to 15 of 48 verdicts were wrong. All are now stopped first, then sent TERM, then continued.
+That tester also had a simulator start its own suite, so only shells, `timeout`, `make` and the like now count as wrappers.
+
 **Tests.** `TerminationTest`.
 
-**Cost.** Such a job loses a sound save on TERM too, as with `java ... | tee`, or anything under `npm`: the worker cannot tell who wrote a file, or why. It resumes from the save before. With `--checkpoint-signal TERM` it keeps it.
+**Cost.** Such a job loses a sound save on TERM too, as with `java ... | tee`, or anything under `npm`: the worker cannot tell who wrote a file, or why. It resumes from the save before. With `--checkpoint-signal USR1` it keeps it.
 We kept the fix, as a false pass is worse.
 
-**Open.** Two ways remain, and in both the worker sees the same events as for a wanted save. A handler without threads may let its program go on and save
-(`TerminationTest.norDoesAShell…` is expected to fail). And a shutdown that sends TERM to all processes kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.
+**Open.** Three ways remain, and in each the worker sees the same events as for a wanted save. A handler without threads may let its program go on and save
+(`TerminationTest.norDoesAShell…` is expected to fail). With `--checkpoint-signal TERM`, a test or a `timeout` that handles it dies of the request (`norOneWhoseTestDies…`). And a shutdown that sends TERM to all processes kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.

@@ -15,6 +15,7 @@ public enum Signal {
   ALRM(14),
   TERM(15),
   CONT(18),
+  STOP(19),
   TSTP(20),
   URG(23),
   XCPU(24),

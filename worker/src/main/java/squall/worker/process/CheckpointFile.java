@@ -394,7 +394,7 @@ final class CheckpointFile {
         saidTooLate = true;
         output.note(
             "a checkpoint was dropped, as it came after a TERM that also stopped other processes of"
-                + " the job. To save on TERM, submit with --checkpoint-signal TERM.");
+                + " the job. To save at the end, handle USR1 and use --checkpoint-signal USR1.");
       }
     } else if (save.kind() != Save.WHOLE && isCutShort(save)) {
       output.note(

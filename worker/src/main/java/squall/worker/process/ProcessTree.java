@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
@@ -168,15 +170,15 @@ final class ProcessTree {
     }
     stopping = true;
     listener.onDying();
-    List<Integer> members = members();
+    // None may run on to see another die before it has its own TERM.
+    Set<Integer> members = new LinkedHashSet<>(members());
+    members.forEach(Signal.STOP::sendTo);
+    members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
     if (Survivors.mayBeMisled(members)) {
       listener.onSavesEnd();
-      members = members();
     }
-    for (int pid : members) {
-      Signal.TERM.sendTo(pid);
-      Signal.CONT.sendTo(pid);
-    }
+    members.forEach(Signal.TERM::sendTo);
+    members.forEach(Signal.CONT::sendTo);
     timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
   }
 

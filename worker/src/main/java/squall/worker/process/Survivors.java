@@ -12,23 +12,29 @@ import squall.worker.linux.Signal;
  * handler before it goes on.
  */
 final class Survivors {
+  private static final Set<String> WRAPPERS = Set.of("timeout", "time", "make", "sudo", "busybox");
+
   private Survivors() {}
 
   /** Whether a TERM to these processes may mislead one of them. */
-  static boolean mayBeMisled(List<Integer> members) {
+  static boolean mayBeMisled(Set<Integer> members) {
     List<Integer> living = members.stream().filter(pid -> !Processes.hasEnded(pid)).toList();
     return living.stream()
         .filter(pid -> Processes.threads(pid) > 1 && Processes.hasHandler(pid, Signal.TERM))
         .anyMatch(pid -> withWrappers(pid, living).size() < living.size());
   }
 
-  /** Nothing depends on those. */
+  /** Any other ancestor may be a simulator that has started its own suite. */
   private static Set<Integer> withWrappers(int pid, List<Integer> living) {
-    Set<Integer> line = new HashSet<>();
-    int next = pid;
-    while (living.contains(next) && line.add(next)) {
+    Set<Integer> line = new HashSet<>(Set.of(pid));
+    int next = Processes.parent(pid);
+    while (living.contains(next) && isWrapper(next) && line.add(next)) {
       next = Processes.parent(next);
     }
     return line;
+  }
+
+  private static boolean isWrapper(int pid) {
+    return Processes.isShell(pid) || WRAPPERS.contains(Processes.programName(pid));
   }
 }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.JobSpec;
 
 /** A suite that outlives its TERM must not save a test that was stopped as that test's result. */
 class TerminationTest extends Bench {
@@ -45,7 +46,7 @@ class TerminationTest extends Bench {
     String suite = "$SIG{TERM} = sub {}; save('before'); system(%s); save($?)".formatted(TEST);
     Job job = stopped(wrapper, THREAD + suite);
 
-    assertThat(job.end().output()).contains("tidied", "--checkpoint-signal TERM");
+    assertThat(job.end().output()).contains("tidied", "--checkpoint-signal USR1");
     assertThat(job.saves).containsOnly("before");
   }
 
@@ -54,7 +55,27 @@ class TerminationTest extends Bench {
     String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
     Job job = stopped("sleep 60 & \"$0\" \"$@\"; :", THREAD + suite);
 
-    assertThat(job.end().output()).contains("--checkpoint-signal TERM");
+    assertThat(job.end().output()).contains("--checkpoint-signal USR1");
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void norOneThatItsSimulatorStarted() throws Exception {
+    String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
+    Job job = stopped("exec perl -e 'system @ARGV' \"$0\" \"$@\"", THREAD + suite);
+
+    assertThat(job.end().output()).contains("--checkpoint-signal USR1");
+    assertThat(job.saves).isEmpty();
+  }
+
+  /** The suite comes last, long after its simulator, and ends with no handler. */
+  @Test
+  void noProcessSeesAnotherDieBeforeItHasItsOwnTerm() throws Exception {
+    String suite = "$| = 1; open my $sim, '<', 'pipe'; print qq(ready\\n); <$sim>; save('lost')";
+    String others = "for i in $(seq 300); do sleep 60 & done; ";
+    Job job = stopped("mkfifo pipe; sleep 60 > pipe & " + others + "\"$0\" \"$@\"; :", suite);
+    job.end();
+
     assertThat(job.saves).isEmpty();
   }
 
@@ -93,6 +114,20 @@ class TerminationTest extends Bench {
     String suite = "trap : TERM; sh -c 'echo ready; exec sleep 60'; printf $? > new; ";
     Job job = start(script(suite + "mv new $SQUALL_CHECKPOINT")).saying("ready");
     job.run.stop(OUTCOME_RELEASED);
+    job.end();
+
+    assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
+        .hasMessageContaining("the saves");
+  }
+
+  /** See journal/bugs/killed-test-saved.md. */
+  @Test
+  @Tag("known-issue")
+  void norOneWhoseTestDiesOfItsCheckpointSignal() throws Exception {
+    String suite = "sh -c 'trap \"exit 1\" TERM; sleep 60 & echo ready; wait'; printf $? > new; ";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("TERM");
+    Job job = start(script(suite + "mv new $SQUALL_CHECKPOINT").setSpec(spec)).saying("ready");
+    job.run.askToSave();
     job.end();
 
     assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
