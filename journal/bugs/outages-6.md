@@ -13,7 +13,7 @@ In one run of the audit (seed 9101, on four shared cores), four restarts beside 
 900 s, before its record was judged. A later run of three such restarts, with the same seed on four cores, took at most 4.1 s, and all its checks held.
 
 Open on crowded cores. A tester, a model, saw 7 of 12 restarts take 10 to 15.5 s with TLS under the audit's load, on a machine with three times more work than cores. With no load they took 5.3 to 5.7 s.
-Another saw up to 37 s. `StarvedServerTest` in `faults/` has it, as a known issue that shows only sometimes; in one run on four shared cores it saw 10.8 s.
+Others saw up to 37 s, and up to 86 s with five clusters on eight cores. `StarvedServerTest` in `faults/` has it, as a known issue that shows only sometimes; in one run on four shared cores it saw 10.8 s.
 
 We then timed three restarts from the servers' logs (seed 2713, with TLS; the servers and the load on three cores of an overloaded machine; one run).
 
