@@ -18,7 +18,7 @@ That tester also had a simulator start its own suite, so only shells, `timeout`,
 **Tests.** `TerminationTest`.
 
 **Cost.** Such a job loses a sound save on TERM too, as with `java ... | tee`, or anything under `npm`: the worker cannot tell who wrote a file, or why. It resumes from the save before. With `--checkpoint-signal USR1` it keeps it.
-We kept the fix, as a false pass is worse.
+We kept the fix, as a false pass is worse. `aSoundSaveOnTerm…` is expected to fail.
 
 **Open.** Three ways remain, and in each the worker sees the same events as for a wanted save. A handler without threads may let its program go on and save
 (`TerminationTest.norDoesAShell…` is expected to fail). With `--checkpoint-signal TERM`, a test or a `timeout` that handles it dies of the request (`norOneWhoseTestDies…`). And a shutdown that sends TERM to all processes kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.

@@ -133,4 +133,16 @@ class TerminationTest extends Bench {
     assertThatThrownBy(() -> assertThat(job.saves).as("the saves").isEmpty())
         .hasMessageContaining("the saves");
   }
+
+  /** See journal/bugs/killed-test-saved.md. */
+  @Test
+  @Tag("known-issue")
+  void aSoundSaveOnTermCountsThoughTheOutputIsPiped() throws Exception {
+    String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
+    Job job = stopped("\"$0\" \"$@\" | cat", THREAD + suite);
+    job.end();
+
+    assertThatThrownBy(() -> assertThat(job.saves).as("the saves").containsOnly("last"))
+        .hasMessageContaining("the saves");
+  }
 }
