@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Entry;
+import squall.core.proto.Finish;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Keyspace;
@@ -88,6 +89,13 @@ public final class FakePartition {
   /** Makes all the values now in one table of its store unreadable. */
   public void spoilTable(char table) {
     memory.values.replaceAll((key, value) -> key[0] == table ? new byte[] {-1} : value);
+  }
+
+  /** The ends of attempts in its log. */
+  public List<Finish> finishes() {
+    return log.entries.stream()
+        .flatMap(entry -> Entry.decode(entry).commands().getFinishesList().stream())
+        .toList();
   }
 
   public int queries() {
