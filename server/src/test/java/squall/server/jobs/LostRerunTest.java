@@ -1,15 +1,19 @@
 package squall.server.jobs;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
+import static squall.server.jobs.Desk.request;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,6 +165,60 @@ final class LostRerunTest {
     assertThat(desk.lease(5)).hasSize(3);
   }
 
+  /** See journal/bugs/after-any-waits-for-a-waiver.md. */
+  @Test
+  @Tag("known-issue")
+  void whatNeedsOnlyAnEndStartsWithoutTheWaiver() {
+    desk.run(_ -> 0);
+    loseAll();
+    desk.submit(job("report").setAfter(sweep).setAfterAny(true));
+    repair();
+    List<Lease> unwaived = desk.lease(1);
+
+    waiveLoss(id(sweep));
+    repair();
+
+    assertThat(unwaived.size() + desk.lease(1).size()).isEqualTo(1);
+    assertThatThrownBy(() -> assertThat(unwaived).as("started with no waiver").hasSize(1))
+        .hasMessageContaining("started with no waiver");
+  }
+
+  @Test
+  void explainNamesTheLossThatADependantWaitsFor() {
+    desk.run(_ -> 0);
+    loseAll();
+    String later = desk.submit(array("1"));
+    String each = desk.submit(array("65").setJob(job("check").setAfterEach(sweep)));
+    List<String> dependants =
+        List.of(
+            desk.submit(job("report").setAfter(sweep).setAfterAny(true)),
+            desk.submit(job("ship").addAfterAll(later).addAfterAll(sweep + ":1")),
+            each,
+            each + ":65");
+    String behindLater = desk.submit(job("ship").addAfterAll(later).addAfterAll(sweep));
+    repair();
+
+    assertThat(dependants)
+        .map(this::explain)
+        .allSatisfy(
+            text ->
+                assertThat(text)
+                    .containsOnlyOnce("--loss")
+                    .contains("squall waive " + sweep + " --loss"));
+    waiveLoss(id(sweep));
+    assertThat(explain(behindLater)).contains(later).doesNotContain("--loss");
+  }
+
+  @Test
+  void explainDoesNotNeedEveryPartOfAPrerequisite() {
+    String ship = desk.submit(job("ship").setAfter(sweep));
+    int home = requireNonNull(JobId.parse(ship, PARTITIONS)).partition(PARTITIONS);
+
+    desk.cluster.partition((home + 1) % PARTITIONS).setDown(true);
+
+    assertThat(explain(ship)).contains("It waits for " + sweep).doesNotContain("--loss");
+  }
+
   @Test
   void aDeleteFreesNoDependant() {
     desk.run(_ -> 0);
@@ -201,6 +259,10 @@ final class LostRerunTest {
             .setVerb(Verb.VERB_WAIVE_LOSS)
             .setSelector(selector)
             .setReason("ok"));
+  }
+
+  private String explain(String id) {
+    return desk.call(JobsService::explain, request(id)).getText();
   }
 
   private void loseAll() {

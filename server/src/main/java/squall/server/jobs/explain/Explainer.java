@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import squall.api.After;
 import squall.api.Attempt;
 import squall.api.CountedThings;
 import squall.api.Counts;
@@ -21,6 +23,7 @@ import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Outcome;
+import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.model.Shapes;
@@ -31,6 +34,7 @@ import squall.core.proto.Shape;
 import squall.server.FrontParts;
 import squall.server.board.Line;
 import squall.server.board.QueueView;
+import squall.server.call.Calls;
 import squall.server.jobs.explain.Obstacles.Waiting;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Standing;
@@ -39,6 +43,7 @@ import squall.server.jobs.find.Target;
 
 /** Says in words why a job or a sweep waits, and what to do about it. */
 public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
+  private static final int PREREQUISITES_PATIENCE_MS = 1_000;
 
   /** Checks the ID, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ExplainReply>> explain(String id) {
@@ -111,7 +116,8 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                         place.getBlocked(),
                         place.getAwaiting() ? 1 : 0,
                         capped)))
-        .thenCompose(found -> found.isEmpty() ? unhindered(job, place) : together(found));
+        .thenCompose(
+            found -> found.isEmpty() ? unhindered(job, place) : hindered(job.getSpec(), found));
   }
 
   private CompletableFuture<ExplainReply> unhindered(Job job, Place place) {
@@ -165,7 +171,9 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     }
     return obstacles
         .of(sweep)
-        .thenCompose(found -> found.isEmpty() ? unhindered(sweep) : together(found));
+        .thenCompose(
+            found ->
+                found.isEmpty() ? unhindered(sweep) : hindered(sweep.header().getSpec(), found));
   }
 
   private CompletableFuture<ExplainReply> unhindered(Standing sweep) {
@@ -234,10 +242,32 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         + " Add workers, or move it up with `squall prioritize`.";
   }
 
-  private static CompletableFuture<ExplainReply> together(List<ExplainReply> obstacles) {
-    return completedFuture(
-        because(
-            obstacles.getFirst().getReason(),
-            obstacles.stream().map(ExplainReply::getText).collect(joining("\n"))));
+  private CompletableFuture<ExplainReply> hindered(JobSpec spec, List<ExplainReply> found) {
+    String text = found.stream().map(ExplainReply::getText).collect(joining("\n"));
+    boolean waitsForOthers = found.stream().anyMatch(it -> it.getReason().equals("after"));
+    return (waitsForOthers ? lossAmongPrerequisites(spec) : completedFuture(""))
+        .thenApply(loss -> because(found.getFirst().getReason(), text + loss));
+  }
+
+  /** A line on the first that may lack runs. It is empty too if their partitions do not answer. */
+  private CompletableFuture<String> lossAmongPrerequisites(JobSpec spec) {
+    List<Long> sweeps =
+        Stream.concat(After.of(spec).stream().map(After::id), Stream.of(spec.getAfterEach()))
+            .filter(id -> !id.isEmpty())
+            .map(id -> Target.of(id, finder.partitionCount()).batch())
+            .filter(BatchIds::isSweep)
+            .distinct()
+            .toList();
+    return Standings.COUNTS
+        .read(finder, sweeps)
+        .exceptionally(_ -> List.of())
+        .applyToEither(
+            Calls.after(parts.loop(), PREREQUISITES_PATIENCE_MS).thenApply(_ -> List.of()),
+            standings ->
+                standings.stream()
+                    .filter(Standing::mayLackRuns)
+                    .findFirst()
+                    .map(sweep -> "\n" + Fold.whyNoPass(BatchIds.sweepText(sweep.batch())))
+                    .orElse(""));
   }
 }
