@@ -67,7 +67,7 @@ There the cluster must serve. So [trust in a moved disk is refused](bugs/replica
 
 ## What is left
 
-- A server vouches only for the very incarnation that it knows, [for its successor](bugs/restart-rule-limits.md), or if it knows none. One that missed two reboots, and has heard nobody since,
+- A server vouches only for the very incarnation that it knows, or if it knows none. One that missed a reboot, and has heard nobody since,
   cannot vouch. Accepting any later incarnation would serve there, but safety would then rest on the order surviving every loss of power.
 - If a poll's result is voided by another's new term, that replica draws again when it hears so. A restart before then needs a full poll.
 - Should all reboot twice before any other disk has the new term, the order can repeat. An old mark would then also need a message that outlived its sender's reboot.

@@ -20,33 +20,35 @@ In one run a single server loses power and returns: it must recover by itself. I
 The copy is older than anything that growing could write, the reboot has cleared the mark, and no message comes. Any finite wait for callers, now 3 s, only sets how long the cut must last.
 The configured number of replicas does not tell them apart, since a single server may be configured for three and never grow.
 
-## Two servers wait for the third: mended, but for two missed starts
+## Two servers wait for the third: each fix that was tried can lose data
 
-Server c is away while b reboots and is trusted. Then a dies, and c returns. They waited for a, or for `cluster trust`. Two clauses stood in the way.
+Server c is away while b reboots and is trusted. Then a dies, and c returns. They wait for a, or for `cluster trust`. Two clauses stand in the way, and we took each out of [the model](../restart-rule.md).
+Random walks, 310,000 to 390,000 for each variant, broke neither. These traces, written by hand, end with a replica that resumes from a stale mark and so has forgotten what it acknowledged. The present rule refuses their last move.
 
-| Clause | What failed in its place | Now |
+| Clause | Tried in its place | What breaks it |
 |---|---|---|
-| The trust voided the mark of the absent c | To spare every mark that running members know. C's disk moves and is trusted while a is away, b reboots and is trusted while c is away, and both vouch for the copy that c left | It is spared only if those members have also missed no term. A trust skips terms, so b's disk shows that a has missed one |
-| If b's process had restarted too, c vouched only for the incarnation of b that it knew | To vouch for any later one. After all have rebooted twice the order can repeat, and an old mark pass for the latest | B's mark names the very incarnation that it succeeded, and c vouches if that is the one it knows |
+| The trust voids the mark of the absent c | Spare a mark of which enough members that take part know an incarnation | C's disk moves and is trusted while a is away. B reboots, and is trusted while c is away. The copy that c left starts, and both vouch for it |
+| If b's process has restarted too, c vouches only for the incarnation of b that it knows | Vouch for any later one | All reboot, and only b's disk gets the new terms. The others reboot again, and b begins empty on another machine, under a lower incarnation. Its old disk then starts where it was |
 
-Both rest on the same fact as the rest of the rule: a poll that ends without a trust is recorded by a member of every majority, which then knows neither the old incarnation nor the one before it.
+    play trusts=9 reboots=9 spareKnown=2 : C BACKUP, C RESTART #1, C TRUST A, B REBOOT, B TRUST C, C ROLLBACK #1, C HEAR A, C HEAR B, C RESUME
+    play reboots=9 acceptLater=true : A REBOOT, C REBOOT, B REBOOT, B SWEEP, B FINISH, B REBOOT, B SWEEP, B FINISH, B BACKUP, A REBOOT, C REBOOT, B RESTART #1, B WIPE, B SWEEP, B FINISH, C SWEEP, C FINISH, B ROLLBACK #1, B HEAR C, B RESUME
 
-**The model** has both clauses, and is in the history under `journal/restart-model`. In these searches of 30 s, the machine that a disk has left reboots before that disk is trusted, as `--moved` demands.
+This is no proof. The first trace needs an operator who gave `--moved` wrongly, and the second would fail if a mark listed the very incarnations that it succeeded.
+But that would be two more clauses, in a rule whose holes random searches miss, to end a wait that loses nothing and that the status explains.
+
+### A third attempt, which was undone
+
+Commit 7f08e35e added those two clauses. A trust spared an absent member's mark only if the running members that knew it had also missed no term, and a mark named the very incarnation that it succeeded.
+That ended the wait after one missed reboot, though not after two. Commit 6583ff87 has the model, with both clauses.
 
 | Search, with up to five reboots, eight restarts and four lost disks | Walks | Result |
 |---|---|---|
-| Three voters, four trusts, and every start on another machine | 318,695 | Safe |
+| Three voters, four trusts, and `--moved` given rightly | 318,695 | Safe |
 | Five voters | 213,441 | Safe |
 | With two spare servers and changes of members | 108,799 | Safe |
 | No trust, and messages that arrive at any later time | 241,356 | Safe |
-| No trust, checked for recovery, and that a restart stops no majority | 492,728 | Holds |
-| As a control, if a trust voids no mark at all | 10,198 | A stale mark is resumed |
-| If the machine does not reboot, and the copy is started there | 2,065 | A stale mark is resumed |
+| `--moved` is given wrongly, and the copy that was left starts | 2,065 | A stale mark is resumed |
 
-**Tests.** `ProcessRestartTest.oneOfThoseLeftWasAwayWhileTheOtherRebooted…`, and in `CounterexamplesTest` `aTrustSparesNoMark…` and `aTrustedReplicaLearns…`.
-
-**Cost.** A field in the mark and one in a poll's answer, within peer protocol 6. And the last row: a `--moved` that was given wrongly could always lose data, and now can in one more way.
-That takes a second trust, of another server, whose disk has nothing of the first one's term.
-
-**Still open.** If b starts twice without a mark while c is away, and b's process restarts again before c has heard it, they wait. A safe rule may exist, but b has forgotten what c knows,
-so every server would have to keep a list of every other's past incarnations.
+A reviewer, a model, pointed at the last row, which also takes a second trust, of another server. A wrong `--moved` could always lose data, but the present rule refuses this way.
+We undid the change, since it bought the end of a wait that loses nothing with one more way to lose data. The second clause seemed sound, but alone does not end the wait.
+`CounterexamplesTest` keeps the two cases that were written for it, `aTrustSparesNoMark…` and `aTrustedReplicaLearns…`.

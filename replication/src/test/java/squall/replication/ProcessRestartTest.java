@@ -101,25 +101,6 @@ class ProcessRestartTest {
     assertServes(b);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void oneOfThoseLeftWasAwayWhileTheOtherRebootedAndWasTrusted(boolean thatOneRestarts) {
-    c.kill();
-    reboot(b);
-    cluster.world.runFor(5_000);
-    assertThat(cluster.trust(b, b)).isInstanceOf(Answer.Value.class);
-    cluster.world.runFor(5_000);
-    cluster.write(b, 3);
-
-    a.losePower();
-    if (thatOneRestarts) {
-      restart(b);
-    }
-    c.start();
-
-    assertServes(b);
-  }
-
   /** Returns as the successor begins to poll, which b does not hear. */
   private Box beginToReplace(Box leaving) {
     Box heir = cluster.newBox("");

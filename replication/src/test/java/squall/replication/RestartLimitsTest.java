@@ -66,20 +66,18 @@ class RestartLimitsTest {
   }
 
   @Test
-  void aProcessRestartServesBesideAServerThatMissedItsLastTwoReboots() {
+  void aProcessRestartServesBesideAServerThatMissedItsLastReboot() {
     SimCluster cluster = SimCluster.of(3, 1, 3);
     Box a = cluster.box("a");
     Box b = cluster.box("b");
     Box c = cluster.box("c");
     c.kill();
-    for (int i = 0; i < 2; i++) {
-      b.losePower();
-      b.start();
-      cluster.world.runFor(4_000);
-      assertThat(cluster.trust(b, b)).isInstanceOf(Answer.Value.class);
-      cluster.world.runFor(4_000);
-      cluster.write(b, 3);
-    }
+    b.losePower();
+    b.start();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.trust(b, b)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(5_000);
+    cluster.write(b, 3);
 
     a.losePower();
     b.kill();

@@ -48,19 +48,14 @@ record Heard(String server, long start, int term, PollAnswer answer) {
     return incarnationOf(other.server) == other.incarnation();
   }
 
-  /**
-   * Whether another takes part already, or else this one knows no incarnation of it that may be
-   * later. Their order alone cannot tell, since it may repeat after all have rebooted.
-   */
+  /** Whether another takes part already, or else this one knows no other incarnation of it. */
   boolean accepts(Heard other) {
-    long known = incarnationOf(other.server);
     return other.answer.getJoined()
         || knows(other)
-        || known == other.answer.getSucceeded()
-        || known == Incarnations.NONE;
+        || incarnationOf(other.server) == Incarnations.NONE;
   }
 
-  long incarnationOf(String name) {
+  private long incarnationOf(String name) {
     return answer.getIncarnationsOrDefault(name, Incarnations.NONE);
   }
 

@@ -101,8 +101,6 @@ final class Incarnations {
     }
     if (!marked() && claimed != own() && !isLater(own(), claimed)) {
       drawAfter(claimed);
-      // The first of a term only voids others, and may be used again.
-      mark.setSucceeded(claimed == firstOfTerm(term()) ? NONE : claimed);
     }
     told.forEach(this::raise);
   }

@@ -91,11 +91,6 @@ final class Mark {
     return known.getByServerMap();
   }
 
-  /** The incarnation that others knew of this replica when it drew its own. */
-  long succeeded() {
-    return known.getSucceeded();
-  }
-
   /** A mark with more incarnations than fit is stored as not valid. */
   boolean overflows() {
     return knownBytes.length > MAX_KNOWN_BYTES;
@@ -132,17 +127,15 @@ final class Mark {
   }
 
   void setIncarnations(Map<String, Long> next) {
-    setKnown(known.toBuilder().clearByServer().putAllByServer(next).build());
-  }
-
-  void setSucceeded(long incarnation) {
-    setKnown(known.toBuilder().setSucceeded(incarnation).build());
+    known = KnownIncarnations.newBuilder().putAllByServer(next).build();
+    knownBytes = known.toByteArray();
+    write();
   }
 
   /** Leaves only what shows a disk to be old. */
   void drop() {
     valid = false;
-    setKnown(KnownIncarnations.getDefaultInstance());
+    setIncarnations(Map.of());
   }
 
   /** The replica is about to delete its copy. */
@@ -150,12 +143,6 @@ final class Mark {
     drop();
     continuity = 0;
     follow(0, Rank.NONE, Rank.NONE);
-  }
-
-  private void setKnown(KnownIncarnations next) {
-    known = next;
-    knownBytes = known.toByteArray();
-    write();
   }
 
   private void write() {

@@ -334,7 +334,7 @@ public final class Replica {
   private PollAnswer describe() {
     PollAnswer.Builder answer = PollAnswer.newBuilder().setStill(phase == Phase.POLLING);
     answer.setJoined(incarnations.joined()).setMarked(incarnations.marked());
-    answer.putAllIncarnations(seat.mark.incarnations()).setSucceeded(seat.mark.succeeded());
+    answer.putAllIncarnations(seat.mark.incarnations());
     answer.setLeads(leader() != null).setCommit(log.commit());
     answer.setHad(seat.shortfall.had().position());
     if (!log.blank()) {

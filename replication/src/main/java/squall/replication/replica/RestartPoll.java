@@ -44,8 +44,7 @@ import squall.replication.wire.Report;
  *       term as voted in, and the log as its floor. Both rounds must show its new incarnation, so
  *       that a member which goes back to an earlier mark hears of it from the others. If those that
  *       have joined are no majority, earlier incarnations may have been forgotten. It then draws
- *       its own in a new term, and voids all earlier ones of the members that have not joined, but
- *       for absent ones that are remembered.
+ *       its own in a new term, and voids all earlier ones of the members that have not joined.
  *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
  *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
  *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
@@ -289,29 +288,13 @@ final class RestartPoll {
     long first = Incarnations.firstOfTerm(term + 1);
     if (Incarnations.isLater(incarnations.own(), first)) {
       Memberships.members(best.answer().getMembershipsList()).stream()
-          .filter(member -> !joined.contains(member) && !remembered(member, best, term))
+          .filter(member -> !joined.contains(member))
           .forEach(member -> incarnations.raise(member, first));
       endOnAnswers(best, needed);
     } else {
       incarnations.drawAfter(first);
       begin();
     }
-  }
-
-  /**
-   * Whether an absent member's last incarnation is still known, since every poll that it has ended
-   * was recorded by one of those that take part. One that has missed a term may have missed a
-   * trust.
-   */
-  private boolean remembered(String member, Heard best, int term) {
-    List<String> knowing =
-        joined().stream()
-            .filter(one -> one.term() >= term && one.incarnationOf(member) != Incarnations.NONE)
-            .map(Heard::server)
-            .toList();
-    return excused(member)
-        && Memberships.isMajority(
-            Sets.union(Set.copyOf(knowing), Set.of(member)), best.answer().getMembershipsList());
   }
 
   /** Those that take part. One that has since begun a later incarnation may have forgotten all. */
