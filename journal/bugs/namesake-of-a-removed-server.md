@@ -9,7 +9,10 @@ Another tester let a lost server return from a cut. It heard nobody, advised `re
 
 **Fix.** A pulse is ignored if it comes from another address than the listed one, and shows an older directory. Comparing addresses alone was rejected: it would shut out a server whose settings spell
 its own address in another way. Such a server does get what is sent to the listed address, so its directory is soon current.
-The sender is also told where its name is listed now. If its own directory has another address for it, it stops and says why.
+The sender is also told where its name is listed now. If its own directory is older than the teller's, and has another address for it, it stops and says why.
+
+**What failed.** At first it did not compare the two directories. A tester, a model, found that a server with an old directory then stopped the *new* holder of the name:
+that one's first pulse shows no directory, and it had the current one by the time that the answer came.
 
 **Tests.** `NamesakeTest`.
 

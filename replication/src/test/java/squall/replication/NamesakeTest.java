@@ -43,6 +43,41 @@ class NamesakeTest {
   }
 
   @Test
+  void aServerWithAnOldDirectoryDoesNotStopTheOneThatHasTheNameNow() {
+    Box stale = cluster.box("b");
+    Box old = cluster.box("d");
+    old.kill();
+    cluster.within(
+        60_000,
+        () ->
+            a.view().partitions().stream()
+                .allMatch(p -> p.voters().size() == 3 && !p.voters().contains("d")));
+    SimNetwork network = cluster.world.network();
+    network.isolate(stale.host);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.remove(a, old, true)).isInstanceOf(Answer.Value.class);
+    cluster.within(60_000, () -> a.view().servers().size() == 3);
+    Box successor = cluster.newBox("d", "elsewhere", "");
+    assertThat(cluster.add(a, successor)).isInstanceOf(Answer.Value.class);
+    List<SimNetwork.Envelope> late = new ArrayList<>();
+    network.setFilter(
+        sent -> !(sent.from().equals("b") && sent.to().equals("elsewhere") && late.add(sent)));
+    List<World.Halt> halts = new ArrayList<>();
+    cluster.world.onHalt(halts::add);
+
+    successor.start();
+    cluster.world.runFor(1_000);
+    assertThat(late).isNotEmpty();
+    List.copyOf(late).forEach(network::deliver);
+    cluster.world.runFor(1_000);
+
+    assertThat(halts).isEmpty();
+    network.setFilter(_ -> true);
+    network.heal();
+    assertThat(cluster.settle().servers()).hasSize(4);
+  }
+
+  @Test
   void aServerThatIsListedUnderAnotherSpellingOfItsAddressTakesPart() {
     Box e = cluster.newBox("");
     SimNetwork network = cluster.world.network();

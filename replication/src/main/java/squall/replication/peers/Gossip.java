@@ -106,7 +106,7 @@ public final class Gossip {
     } else if (roster.fromNamesake(address, frame)) {
       meetNamesake(address, frame);
       return;
-    } else if (frame.hasListedAs() && replacedBy(frame.getListedAs())) {
+    } else if (frame.hasListedAs() && replacedBy(frame.getListedAs(), pulse)) {
       owner.misconfigured(
           ("Server %s was removed from the cluster, and its name now belongs to the server at %s."
                   + " Do not start this one again on its data folder.")
@@ -159,11 +159,12 @@ public final class Gossip {
 
   /**
    * One that only spells its address otherwise has the same listing, or none. An unlisted one knows
-   * that it is out.
+   * that it is out. A teller with no newer directory may list an earlier holder of the name.
    */
-  private boolean replacedBy(Listing later) {
+  private boolean replacedBy(Listing later, Pulse teller) {
     Listing own = roster.listing(roster.self());
     return roster.directory().getVersion() > 0
+        && teller.getDirectoryVersion() > roster.directory().getVersion()
         && later.getName().equals(roster.self())
         && own != null
         && !own.getPeerAddress().equals(later.getPeerAddress());
