@@ -242,7 +242,13 @@ class OldDisksTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aDiskFromBeforeTheClusterGrewCatchesUpThoughItsLinksComeUpLate(boolean rebooted) {
-    useOneServer();
+    for (int seed = 1; seed <= 30; seed++) {
+      useOneServer(seed);
+      catchUpOverLateLinks(rebooted);
+    }
+  }
+
+  private void catchUpOverLateLinks(boolean rebooted) {
     SimDisk.Backup alone = a.host.disk().backup();
     grow();
     cluster.write(a, 3);
@@ -258,6 +264,33 @@ class OldDisksTest {
 
     assertThat(cluster.world.runUntil(() -> a.node().leadsHere(0), rebooted ? 2000 : 20_000))
         .isFalse();
+    cluster.world.network().heal();
+    cluster.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskFromBeforeTheClusterGrewKeepsItsFloorThoughNoEntriesCome(boolean restarts) {
+    useOneServer();
+    SimDisk.Backup alone = a.host.disk().backup();
+    grow();
+    cluster.write(a, 3);
+    a.losePower();
+    a.host.disk().restore(alone);
+    cluster.world.runFor(3_000);
+    Wires wires = new Wires(cluster.world);
+    wires.block(sent -> sent.to(a) && (sent.message().hasAppend() || sent.message().hasChunk()));
+
+    a.start();
+    cluster.world.runFor(1_000);
+    cluster.world.network().isolate(a.host);
+    if (restarts) {
+      a.kill();
+      a.start();
+    }
+
+    assertThat(cluster.world.runUntil(() -> a.node().leadsHere(0), 20_000)).isFalse();
+    wires.open();
     cluster.world.network().heal();
     cluster.settle();
   }
@@ -346,8 +379,14 @@ class OldDisksTest {
   }
 
   private void useOneServer() {
-    cluster = SimCluster.of(1, 2, 3);
+    useOneServer(1);
+  }
+
+  private void useOneServer(long seed) {
+    cluster = new SimCluster(seed, List.of(""), 2, 3, Tuning.TINY);
     a = cluster.box("a");
+    a.start();
+    cluster.settle();
   }
 
   private void grow() {

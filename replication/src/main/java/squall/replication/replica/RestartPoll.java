@@ -196,7 +196,8 @@ final class RestartPoll {
         best.blank()
             || stranded
             || soleSurvivor(best.latest())
-            || (doubtsItIsAlone(best) && roster.directory().getReplicas() > 1);
+            || (doubtsItIsAlone(best)
+                && (belowFloor(best) || roster.directory().getReplicas() > 1));
     List<String> needed =
         (needsAll ? roster.names() : Memberships.members(best.answer().getMembershipsList()))
             .stream()
@@ -253,7 +254,7 @@ final class RestartPoll {
   private boolean vouchForEachOther(Set<Heard> all) {
     Heard best = Collections.max(all, BY_LOG);
     return !best.blank()
-        && !best.rank().below(seat.mark.floor())
+        && !belowFloor(best)
         && Memberships.isMajority(Heard.servers(all), List.of(best.latest()))
         && all.stream().allMatch(one -> all.stream().allMatch(one::accepts));
   }
@@ -359,8 +360,7 @@ final class RestartPoll {
             .filter(it -> roster.lost(it) || (round.containsKey(it) && heard(it).forgot(best)))
             .toList();
     // A disk that had yet to reach its floor may have lost any entry up to that.
-    boolean givesUpFloor =
-        best.rank().below(seat.mark.floor()) && voters.stream().anyMatch(roster::lost);
+    boolean givesUpFloor = belowFloor(best) && voters.stream().anyMatch(roster::lost);
     return givesUpFloor
         || (starting && without.contains(roster.self()) && 2 * without.size() > voters.size());
   }
@@ -374,10 +374,14 @@ final class RestartPoll {
    * Only other servers can tell, and its own directory may not list them.
    */
   private boolean doubtsItIsAlone(Heard best) {
-    return starting
-        && !beganMarked
+    return ((starting && !beganMarked) || belowFloor(best))
         && !best.blank()
         && best.latest().getVotersList().equals(List.of(roster.self()));
+  }
+
+  /** Such a log may name voters that have changed since. */
+  private boolean belowFloor(Heard one) {
+    return one.rank().below(seat.mark.floor());
   }
 
   private boolean listensForOthers(Heard best) {
