@@ -3,11 +3,13 @@ package squall.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import squall.platform.sim.Host.BootMemory;
 import squall.platform.sim.SimDisk;
+import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
 
 /** What the restart rule cannot tell apart. See journal/bugs/restart-rule-limits.md. */
@@ -87,5 +89,53 @@ class RestartLimitsTest {
     Answer answer = cluster.query(b, 0);
     assertThatThrownBy(() -> assertThat(answer).as("they serve").isInstanceOf(Answer.Value.class))
         .hasMessageContaining("they serve");
+  }
+
+  /** See journal/bugs/parted-histories.md. */
+  @Test
+  void onlyTheAbsentServerStopsThoughItsHistoryHadATrustToo() {
+    List<String> stopped = new ArrayList<>();
+    for (int seed = 1; seed <= 12; seed++) {
+      stopped.addAll(stoppedAfterARightTrustAndAWrongOne(seed));
+    }
+
+    assertThatThrownBy(() -> assertThat(stopped).as("those that served").doesNotContain("a", "b"))
+        .hasMessageContaining("those that served");
+  }
+
+  private static List<String> stoppedAfterARightTrustAndAWrongOne(long seed) {
+    SimCluster cluster = new SimCluster(seed, List.of("", "", ""), 1, 3, Tuning.TINY);
+    cluster.boxes().forEach(Box::start);
+    cluster.settle();
+    Box a = cluster.box("a");
+    Box b = cluster.box("b");
+    Box c = cluster.box("c");
+    SimDisk.Backup old = b.host.disk().backup();
+    cluster.world.network().isolate(a.host);
+    b.losePower();
+    startTrustAndWrite(cluster, b);
+    b.losePower();
+    b.host.disk().restore(old);
+    cluster.world.network().heal();
+    cluster.world.network().isolate(c.host);
+    cluster.audits.forEach(Audit::forgiveLoss);
+    startTrustAndWrite(cluster, b);
+    List<World.Halt> halts = new ArrayList<>();
+    cluster.world.onHalt(halts::add);
+
+    cluster.audits.forEach(Audit::forgiveLoss);
+    cluster.world.network().heal();
+    cluster.world.runUntil(() -> !halts.isEmpty(), 10_000);
+
+    assertThat(halts).isNotEmpty().allMatch(halt -> halt.reason().contains("lacks committed"));
+    return halts.stream().map(halt -> halt.host().address()).toList();
+  }
+
+  private static void startTrustAndWrite(SimCluster cluster, Box box) {
+    box.start();
+    cluster.world.runFor(5_000);
+    assertThat(cluster.trust(box, box)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(5_000);
+    cluster.write(box, 3);
   }
 }
