@@ -2,6 +2,7 @@ package squall.replication.directory;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,11 +53,19 @@ final class Room {
    */
   static long mostToAdd(
       Map<Integer, Long> held, Set<Integer> groups, List<Map<Integer, Long>> others) {
+    Set<Integer> filled = new HashSet<>(withData(held));
+    others.forEach(other -> filled.addAll(withData(other)));
     return others.stream()
         .filter(other -> other.keySet().containsAll(Sets.union(groups, held.keySet())))
+        // For a while after its start, a server reports 0 for replicas that have data.
+        .filter(other -> withData(other).containsAll(Sets.intersection(filled, other.keySet())))
         .mapToLong(other -> Math.max(0, (long) (MARGIN * sum(other)) - sum(held)))
         .max()
         .orElse(Long.MAX_VALUE);
+  }
+
+  private static Set<Integer> withData(Map<Integer, Long> sizes) {
+    return Maps.filterValues(sizes, bytes -> bytes > 0).keySet();
   }
 
   private static long sum(Map<Integer, Long> sizes) {
