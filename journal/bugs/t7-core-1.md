@@ -15,7 +15,7 @@ is given up well before the disk is full. If not even one fits, the status says 
 
 **Tests.** `CatchUpRoomTest`, `SpaceReclaimerTest.whenUrged…`.
 
-**Cost.** On a short disk, catching up may copy the store's values once for each partition. A snapshot whose estimate is too high may wait though it would have fitted. Pulses gain fields, which older servers ignore.
-RocksDB shares out the bytes of large values by a range's share of the keys, so a partition with far more keys than the others is overestimated.
+**Cost.** On a short disk, catching up may copy the store's values once for each partition. Pulses gain fields, which older servers ignore.
+RocksDB shares out the bytes of large values by a range's share of the keys, so a partition with far more keys than the others is overestimated. This fix believed that estimate, which caused [t8-repl-2](t8-repl-2.md).
 
 **Measured.** The first tester's case, with 800 MiB stored and 356 free, was healthy in 82 s and never had less than 216 MiB free.

@@ -55,6 +55,29 @@ class CatchUpRoomTest {
   }
 
   @Test
+  void anEstimateThatIsFarTooHighDoesNotKeepItWaiting() {
+    overestimate();
+    startWithFree(2 * REPLICA_BYTES);
+
+    withoutFilling(() -> a.view().healthy());
+
+    assertThat(cluster.settle().problems()).isEmpty();
+  }
+
+  @Test
+  void whatItTriedInVainItTriesAgainOnceThereIsMoreRoom() {
+    overestimate();
+    startWithFree(REPLICA_BYTES * 3 / 4);
+
+    withoutFilling(this::saysThatAllLackRoom);
+
+    assertThat(sentBytes()).isBetween(REPLICA_BYTES, PARTITIONS * REPLICA_BYTES);
+    assertNothingIsSent();
+    leaveFree(2 * REPLICA_BYTES);
+    withoutFilling(() -> a.view().healthy());
+  }
+
+  @Test
   void aSnapshotWhoseRoomGoesIsGivenUpBeforeTheDiskIsFull() {
     startWithFree(RESERVE_BYTES + REPLICA_BYTES * 5 / 4);
     cluster.within(20_000, () -> freeBytes() < RESERVE_BYTES + REPLICA_BYTES);
@@ -77,6 +100,11 @@ class CatchUpRoomTest {
 
     disk.setCapacity(1L << 40);
     assertThat(cluster.settle().problems()).isEmpty();
+  }
+
+  private void overestimate() {
+    cluster.others(c).forEach(box -> box.host.disk().setOverestimate(20));
+    cluster.world.runFor(20_000);
   }
 
   private boolean saysThatAllLackRoom() {

@@ -63,7 +63,7 @@ final class OpenStore implements KeyValueStore {
 
   @Override
   public long bytesIn(byte[] from, byte[] to) {
-    return contents().bytesIn(from, to);
+    return contents().bytesIn(from, to) * disk.overestimate();
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class SimDisk {
   private Map<String, StoreContents> aside = new TreeMap<>();
 
   private long capacity = 1L << 40;
+  private int overestimate = 1;
   private long minLatencyMicros = 200;
   private long maxLatencyMicros = 3_000;
   private boolean stalled;
@@ -88,6 +89,11 @@ public final class SimDisk {
 
   boolean failsSyncs() {
     return failsSyncs;
+  }
+
+  /** The store takes each range of keys for so many times its size. */
+  public void setOverestimate(int times) {
+    overestimate = times;
   }
 
   /** Writes that would take files and store together past this many bytes fail. */
@@ -218,6 +224,10 @@ public final class SimDisk {
 
   Folder files() {
     return files;
+  }
+
+  int overestimate() {
+    return overestimate;
   }
 
   StoreContents store() {

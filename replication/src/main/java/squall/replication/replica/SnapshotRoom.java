@@ -23,6 +23,9 @@ public final class SnapshotRoom {
   /** For how long a snapshot that outgrew its room counts for more than the estimates. */
   private static final long REMEMBER_MS = 60_000;
 
+  /** A snapshot that outgrew its room may shrink, though its estimate does not show it. */
+  private static final long TRY_AGAIN_MS = 30 * 60_000;
+
   private final Site site;
   private final Disk disk;
   private final Map<Integer, Transfer> transfers = new HashMap<>();
@@ -35,6 +38,10 @@ public final class SnapshotRoom {
   /** With less free, the transfers under way are given up. */
   private long stopBytes;
 
+  /** What each group's snapshot had taken of the disk when it was given up. */
+  private final Map<Integer, Long> provenBytes = new HashMap<>();
+
+  private long tryAgainAtMs;
   private long outgrownBytes;
   private long outgrownUntilMs = Long.MIN_VALUE;
 
@@ -63,6 +70,9 @@ public final class SnapshotRoom {
   /** Once a pulse. It lets at most one group stop waiting, since that may take all the room. */
   public synchronized void describe(Pulse.Builder pulse) {
     waiting.removeIf(group -> !stillNeeded(group));
+    if (nowMs() >= tryAgainAtMs) {
+      provenBytes.clear();
+    }
     Integer next = waiting.stream().filter(this::fits).findFirst().orElse(null);
     if (next != null) {
       waiting.remove(next);
@@ -129,6 +139,8 @@ public final class SnapshotRoom {
     // Other files may have taken the room, and the store compresses what it is given.
     outgrownBytes = Math.min(transfer.stagedBytes, transfer.freeAtFirstBytes - freeBytes);
     outgrownUntilMs = nowMs() + REMEMBER_MS;
+    provenBytes.merge(group, Math.max(0, outgrownBytes), Math::max);
+    tryAgainAtMs = nowMs() + TRY_AGAIN_MS;
     waitingSinceMs.put(group, nowMs());
     return true;
   }
@@ -161,8 +173,10 @@ public final class SnapshotRoom {
     return leader != null && leader.getMembership().getLearnersList().contains(site.self);
   }
 
+  /** An estimate may be many times too high, so above the floor only a failed try rules one out. */
   private boolean fitsAlone(int group) {
-    return size(group) <= room() - floor();
+    return size(group) <= room() - floor()
+        || provenBytes.getOrDefault(group, 0L) < freeBytes - fullFloor();
   }
 
   private long size(int group) {
