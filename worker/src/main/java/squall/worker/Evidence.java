@@ -119,7 +119,7 @@ record Evidence(
     boolean allWait = fit.getFitting() > 1 && fit.getInDoubt() == fit.getFitting();
     return new Evidence(
         others,
-        others ? fitting.isEmpty() : !fleet.whole(),
+        others ? fitting.isEmpty() || (!fleet.whole() && fit.getFitting() <= 1) : !fleet.whole(),
         fit.getFitting() > 1,
         fit.getInDoubt() > 0,
         fleet.busySlots() > ourSlots && !allWait,

@@ -14,10 +14,8 @@ import squall.api.Outcome;
  */
 record Failure(Claim claim, Background background, Ending ending, long ranMs) {
 
-  /** A sweep's jobs count as alike, though a row may change what one needs. */
   boolean needsTheSameAs(Failure other) {
-    return background.needs().equals(other.background().needs())
-        || (claim.jobId().contains(":") && claim.family.equals(other.claim().family));
+    return background.needs().equals(other.background().needs());
   }
 
   /**

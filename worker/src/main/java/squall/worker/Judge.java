@@ -7,9 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Report;
@@ -58,6 +61,17 @@ final class Judge {
     QUARANTINED
   }
 
+  /** Jobs whose failures stand at once: a whole family, or those of it that have these needs. */
+  private record Excuse(String family, @Nullable JobSpec needs) {
+    static Excuse ofFamily(Failure failure) {
+      return new Excuse(failure.background().family(), null);
+    }
+
+    static Excuse ofNeeds(Failure failure) {
+      return new Excuse(failure.background().family(), failure.background().needs());
+    }
+  }
+
   final Doubts doubts = new Doubts();
 
   private final Scheduler scheduler;
@@ -73,7 +87,7 @@ final class Judge {
   private final List<Failure> held = new ArrayList<>();
   private final List<Failure> victims = new ArrayList<>();
   private final Streak streak = new Streak(MANY);
-  private final Set<String> excused = new HashSet<>();
+  private final Set<Excuse> excused = new HashSet<>();
   private State state = State.WORKING;
   private String quarantine = "";
   private long provenUntilMs = Long.MIN_VALUE;
@@ -200,11 +214,16 @@ final class Judge {
 
   private boolean mayBeOurFault(Failure failure) {
     Failure.Background job = failure.background();
-    long nowMs = scheduler.nowMs();
     return isQuick(failure)
         && (!hasUsedUpDoubts(failure) || doubts.areAllOurs(failure))
         && !(job.doubts() > job.ourDoubts() && isProven())
-        && !(excused.contains(job.family()) && nowMs < excusedUntilMs);
+        && !isExcused(failure);
+  }
+
+  private boolean isExcused(Failure failure) {
+    return scheduler.nowMs() < excusedUntilMs
+        && (excused.contains(Excuse.ofFamily(failure))
+            || excused.contains(Excuse.ofNeeds(failure)));
   }
 
   private static boolean hasUsedUpDoubts(Failure failure) {
@@ -378,18 +397,22 @@ final class Judge {
     }
     Set<String> failElsewhere = othersDoBetter ? Set.of() : familiesDoubtedElsewhere();
     List<Failure> settled =
-        reportHeld(
-            it ->
-                !evidence.others()
-                    || failElsewhere.contains(it.background().family())
-                    || (waitedInVain && it.needsTheSameAs(subject)));
+        reportHeld(it -> !evidence.others() || failElsewhere.contains(it.background().family()));
     if (!settled.isEmpty() && (many || waitedInVain)) {
-      excuse(settled);
+      excuse(settled, Excuse::ofFamily);
+    }
+    if (waitedInVain) {
+      // Another machine may be able to run rows of the same sweep that need something else.
+      excuse(reportHeld(subject::needsTheSameAs), Excuse::ofNeeds);
     }
     if (held.isEmpty()) {
       enter(State.WORKING);
+      return;
+    }
+    provenUntilMs = many ? Long.MIN_VALUE : provenUntilMs;
+    if (waitedInVain && held.stream().anyMatch(this::cameBack)) {
+      gatherEvidence();
     } else {
-      provenUntilMs = many ? Long.MIN_VALUE : provenUntilMs;
       awaitsAnother = evidence.anotherFits();
       pause();
     }
@@ -433,7 +456,9 @@ final class Judge {
     if (fate.mostlyPassed()) {
       quarantine(fate.passed());
     } else if (fate.failAlike()) {
-      excuse(victims.stream().filter(it -> fate.failed().contains(it.claim().jobId())).toList());
+      excuse(
+          victims.stream().filter(it -> fate.failed().contains(it.claim().jobId())).toList(),
+          Excuse::ofFamily);
       enter(State.WORKING);
     } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
@@ -459,11 +484,11 @@ final class Judge {
     alarm.setIn(QUARANTINE_MS);
   }
 
-  private void excuse(List<Failure> failures) {
+  private void excuse(List<Failure> failures, Function<Failure, Excuse> reach) {
     if (scheduler.nowMs() >= excusedUntilMs || excused.size() > MANY * MANY) {
       excused.clear();
     }
-    failures.forEach(failure -> excused.add(failure.background().family()));
+    failures.stream().map(reach).forEach(excused::add);
     excusedUntilMs = scheduler.nowMs() + EXCUSE_MS;
     startAfresh();
   }

@@ -9,6 +9,7 @@ import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -179,6 +180,88 @@ class BadMachineTest {
 
     assertThat(its).allMatch(job -> job.state == JOB_STATE_FAILED);
     assertThat(shared).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 6", "0, 30", "10, 6"})
+  void rowsThatOnlyABrokenMachineCouldRunDoNotExcuseTheRestOfTheirSweep(int first, int count) {
+    fillAMachineFor(3_600_000);
+    startWith("broken", Map.of("board", "yes")).broken = true;
+    List<FakeJob> jobs = cluster.sweep(300, 500);
+    List<FakeJob> its = jobs.subList(first, first + count);
+    its.forEach(job -> job.spec.putRequire("board", "yes"));
+    time.advance(4_000_000);
+
+    assertThat(jobs)
+        .filteredOn(job -> !its.contains(job))
+        .allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void rowsThatEachNeedSomethingElseOfTheOnlyFitMachineAreSettledTogether() {
+    fillAMachineFor(14_400_000);
+    Map<String, String> boards = new HashMap<>();
+    IntStream.range(0, 20).forEach(i -> boards.put("board" + i, "yes"));
+    startWith("rig", boards);
+    List<FakeJob> jobs = failing(20);
+    IntStream.range(0, 20).forEach(i -> jobs.get(i).spec.putRequire("board" + i, "yes"));
+    time.advance(420_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED && job.executions <= 6);
+  }
+
+  @Test
+  void aBrokenMachineWaitsForALateOneThoughAThirdThatCannotRunTheJobsIsCounted() {
+    FakeMachine good = startWith("good", Map.of("rig", "a"));
+    startWith("broken", Map.of("rig", "a")).broken = true;
+    start(1);
+    good.session().late = true;
+    List<FakeJob> jobs = cluster.sweep(200, 500);
+    jobs.forEach(job -> job.spec.putRequire("rig", "a"));
+    time.advance(8_000);
+    good.session().late = false;
+    time.advance(200_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_SUCCEEDED);
+  }
+
+  @Test
+  void failuresThatNoOtherMachineCouldRunAreReportedThoughOneStaysLate() {
+    startWith("rig", Map.of("rig", "a"));
+    start(2).getFirst().session().late = true;
+    List<FakeJob> jobs = failing(200);
+    jobs.forEach(job -> job.spec.putRequire("rig", "a"));
+    time.advance(80_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  /** See journal/bugs/mostly-failing-sweep-excuses-a-broken-machine.md. */
+  @Test
+  @Tag("known-issue")
+  void trueFailuresThatASoundMachineHandsBackDoNotExcuseABrokenOne() {
+    var _ = new FakeMachine(cluster, 16);
+    new FakeMachine(cluster, 16).broken = true;
+    time.advance(100);
+    List<FakeJob> jobs = failing(200);
+    List<FakeJob> sound = IntStream.range(0, 50).mapToObj(i -> jobs.get(4 * i + 3)).toList();
+    sound.forEach(job -> job.exitCode = 0);
+    sound.forEach(job -> job.runMs = 6_000);
+    time.advance(600_000);
+
+    assertThatSoundJobsStillFail(sound, 0);
+  }
+
+  /** See journal/bugs/broken-machines-agree-under-a-cap.md. */
+  @Test
+  @Tag("known-issue")
+  void twoBrokenMachinesUnderACapDoNotConfirmEachOtherBesideABusySoundOne() {
+    start(3).stream().skip(1).forEach(machine -> machine.broken = true);
+    cluster.maxRunning = 6;
+    List<FakeJob> jobs = cluster.sweep(200, 30_000);
+    time.advance(3_600_000);
+
+    assertThatSoundJobsStillFail(jobs, 2 * 23);
   }
 
   @Test
@@ -413,10 +496,8 @@ class BadMachineTest {
     machine.broken = true;
     time.advance(1_200_000);
 
-    long failed = jobs.stream().filter(job -> job.state == JOB_STATE_FAILED).count();
-    assertThat(failed).isLessThan(24);
-    assertThatThrownBy(() -> assertThat(failed).as("sound jobs that failed").isZero())
-        .hasMessageContaining("sound jobs that failed");
+    assertThat(jobs).filteredOn(job -> job.state == JOB_STATE_FAILED).hasSizeLessThan(24);
+    assertThatSoundJobsStillFail(jobs, 0);
   }
 
   @ParameterizedTest
@@ -731,6 +812,13 @@ class BadMachineTest {
     List<FakeJob> jobs = cluster.sweep(count, 10);
     jobs.forEach(job -> job.exitCode = 1);
     return jobs;
+  }
+
+  private static void assertThatSoundJobsStillFail(List<FakeJob> sound, int allowed) {
+    long failed = sound.stream().filter(job -> job.state == JOB_STATE_FAILED).count();
+    assertThatThrownBy(
+            () -> assertThat(failed).as("sound jobs that failed").isLessThanOrEqualTo(allowed))
+        .hasMessageContaining("sound jobs that failed");
   }
 
   private static boolean isQuarantined(FakeMachine machine) {

@@ -126,18 +126,19 @@ final class FakeCluster implements Witness {
 
   @Override
   public void fleet(Consumer<Census> answer) {
-    List<Session> open = sessions.stream().filter(it -> it.open).toList();
+    List<Session> open = sessions.stream().filter(Session::isCounted).toList();
+    boolean whole = sessions.stream().noneMatch(it -> it.open && it.late);
     long busy = open.stream().mapToLong(it -> it.status.getBusySlots()).sum();
     if (time.nowMs() < censusFromMs) {
       time.after(3_000, () -> answer.accept(Census.UNKNOWN));
     } else {
-      time.after(2 * LATENCY_MS, () -> answer.accept(new Census(open.size(), busy, true)));
+      time.after(2 * LATENCY_MS, () -> answer.accept(new Census(open.size(), busy, whole)));
     }
   }
 
   @Override
   public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
-    List<Session> fit = sessions.stream().filter(it -> it.open && it.suits(needs)).toList();
+    List<Session> fit = sessions.stream().filter(it -> it.isCounted() && it.suits(needs)).toList();
     int inDoubt = (int) fit.stream().filter(it -> it.status.getInDoubt()).count();
     FitReply reply = FitReply.newBuilder().setFitting(fit.size()).setInDoubt(inDoubt).build();
     time.after(2 * LATENCY_MS, () -> answer.accept(Optional.of(reply)));
@@ -207,6 +208,10 @@ final class FakeCluster implements Witness {
     WorkerStatus status = WorkerStatus.getDefaultInstance();
     long replyDelayMs = LATENCY_MS;
     boolean open = true;
+
+    /** It is overdue with a renewal, so it gets no work and is left out of counts. */
+    boolean late;
+
     private final Scheduler worker;
     private final Link.Listener listener;
     private Offer offer = Offer.getDefaultInstance();
@@ -255,8 +260,12 @@ final class FakeCluster implements Witness {
       time.after(LATENCY_MS, () -> worker.execute(() -> listener.onBreak(why)));
     }
 
+    private boolean isCounted() {
+      return open && !late;
+    }
+
     private boolean wantsWork() {
-      return open
+      return isCounted()
           && health[server] == Health.WELL
           && offer.getSlots() > slotsGranted
           && time.nowMs() - renewedAtMs.getLast() < leaseMs / 3;
