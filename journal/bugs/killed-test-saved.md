@@ -12,7 +12,7 @@ against its dead simulator and passed falsely, and `timeout` signalled its whole
 **Fix.** TERM goes to all at once, as before. If a program with threads handles it, and the job has a process that is neither that one nor its wrapper, saves end first, and the output says so if one is dropped.
 To drop every save after TERM would lose those of plain handlers, which [a tester found before](whole-save-dropped-at-shutdown.md).
 
-A second tester, a model, found that "at once" was one process at a time, so on busy cores a suite with no handler saved its simulator's death: up to 15 of 48 verdicts were wrong. All are now stopped first, then sent TERM, then continued.
+A second tester, a model, found that "at once" was one process at a time, so on busy cores a suite with no handler saved its simulator's death: up to 15 of 48 verdicts were wrong. All are now stopped first, and then each is sent TERM and continued, children first. With parents first, a third tester, a model, lost 9 of 15 saves under `timeout` to the HUP that a stopped group gets when its parent dies.
 That tester also had a simulator start its own suite, so only shells, `timeout`, `make` and the like now count as wrappers.
 
 **Tests.** `TerminationTest`.

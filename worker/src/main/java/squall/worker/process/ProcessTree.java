@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
@@ -171,14 +171,17 @@ final class ProcessTree {
     stopping = true;
     listener.onDying();
     // None may run on to see another die before it has its own TERM.
-    Set<Integer> members = new LinkedHashSet<>(members());
+    SequencedSet<Integer> members = new LinkedHashSet<>(members());
     members.forEach(Signal.STOP::sendTo);
     members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
     if (Survivors.mayBeMisled(members)) {
       listener.onSavesEnd();
     }
-    members.forEach(Signal.TERM::sendTo);
-    members.forEach(Signal.CONT::sendTo);
+    // Children first, as the kernel sends HUP to a stopped group whose parent dies.
+    for (int pid : members.reversed()) {
+      Signal.TERM.sendTo(pid);
+      Signal.CONT.sendTo(pid);
+    }
     timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
   }
 

@@ -79,6 +79,16 @@ class TerminationTest extends Bench {
     assertThat(job.saves).isEmpty();
   }
 
+  /** The kernel sends HUP to a stopped group whose parent dies. */
+  @Test
+  void aProgramInAGroupOfItsOwnGetsItsTermBeforeItsWrapperDies() throws Exception {
+    String suite = SAVES_ON_TERM + "setpgrp; print qq(ready\\n); sleep 60";
+    Job job = stopped("for i in $(seq 300); do sleep 60 & done; \"$0\" \"$@\"; :", suite);
+    job.end();
+
+    assertThat(job.saves).containsOnly("last");
+  }
+
   @Test
   void behindAWrapperAloneItsSaveCounts() throws Exception {
     String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
