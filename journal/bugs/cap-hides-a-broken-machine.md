@@ -11,6 +11,9 @@ A machine on which other jobs get on well offers that fourth job once, and waits
 
 **Tests.** `BadMachineTest.aBrokenMachineIsCaughtThoughACap…`, `aBrokenMachineUnderACap…` and `someTrueFailuresAmongPasses…`.
 
+At first retries counted too, so a small sweep that failed everywhere ran more often than its `--retries` say. `WorkerProcessTest.aSmallFailingSweep…` caught that in one run of CI.
+Only a job that has not failed before now raises the doubt: `BadMachineTest.retriesThatCome…`.
+
 **Cost.** One of four true failures in a row may run twice. On a machine with no recent success, they wait for a full machine [as uncapped ones do](leases-5.md).
 
 **Still open.** The first three stand. If the machine had a recent success and no other takes the fourth during one pause, 23 do. `aMachineThatBreaksAfterGoodWork…` is expected to fail.

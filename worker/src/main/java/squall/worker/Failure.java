@@ -23,6 +23,7 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
    *
    * @param family the sweep, or for a lone job its program: jobs that tend to fail alike
    * @param needs what it asks of a machine
+   * @param retried an earlier attempt failed, and that stands
    * @param doubts how often machines that doubted themselves have handed it back
    * @param ourDoubts how often that was this machine
    * @param troubles how many of the doubts came of trouble that a machine could see
@@ -32,6 +33,7 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
   record Background(
       String family,
       JobSpec needs,
+      boolean retried,
       int doubts,
       int ourDoubts,
       int troubles,
@@ -49,6 +51,8 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
       return new Background(
           family(lease),
           needs(lease.getSpec()),
+          lease.getAttemptsList().stream()
+              .anyMatch(it -> it.getOutcome() == Outcome.OUTCOME_FAILED),
           doubts.size(),
           countOn(worker, doubts),
           troubles.size(),

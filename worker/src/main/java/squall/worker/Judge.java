@@ -302,7 +302,9 @@ final class Judge {
   /** Whether a sweep's jobs come so few at a time that holding verdicts gathers no evidence. */
   private boolean isTrickle() {
     long earlier = streak.othersBefore(held);
-    return earlier > 0 && earlier + held.size() >= FEW;
+    return earlier > 0
+        && earlier + held.size() >= FEW
+        && held.stream().anyMatch(it -> !it.background().retried());
   }
 
   /** It was handed back here, and has had no second opinion. */

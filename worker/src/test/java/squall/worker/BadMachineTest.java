@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Attempt;
 import squall.api.JobState;
+import squall.api.Outcome;
 
 class BadMachineTest {
   private final FakeCluster cluster = new FakeCluster(1);
@@ -607,6 +609,19 @@ class BadMachineTest {
     start(count);
     List<FakeJob> jobs = failing(jobCount);
     time.advance(1_000);
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED && job.executions == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void retriesThatComeAFewAtATimeAreNoReasonForDoubt(int cap) {
+    cluster.maxRunning = cap;
+    start(2);
+    List<FakeJob> jobs = failing(10);
+    Attempt failed = Attempt.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setExitCode(1).build();
+    jobs.subList(3, 10).forEach(job -> job.attempts.add(failed));
+    time.advance(60_000);
+
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED && job.executions == 1);
   }
 
