@@ -39,3 +39,12 @@ The same command, on another day:
 | `567169cb` | 221,975; 206,155; 240,869 |
 
 The median is 4% lower, which is within the spread.
+
+And on a third:
+
+| Commit | Lifecycles a second |
+|---|---|
+| `b9309d5a` | 208,492; 234,056; 255,551 |
+| `df04a98c` | 234,406; 223,249; 245,399 |
+
+The medians are the same.

@@ -14,3 +14,6 @@ The status, `explain` (`server_disk`) and the 429 to a pull give the cause. Gran
 
 **Cost.** Below half the reserve, queued jobs wait even if they would write almost nothing. While one disk of three is that short, the restart of another server pauses grants.
 Jobs that already run may still write more than half the reserve, so it should cover their outputs and checkpoints. No stored format changes.
+
+**Open.** A tester, a model, made two disks of five that short. Partitions with both accepted jobs, as their leaders had room, and started none, while no replica moved to the servers with room. 0.2.0 ran those jobs, until the disks filled.
+We kept the fix: nothing is lost, the status names the cause, and `delete` works. `DisksTest.aPartitionThatStartsNoJob…` is expected to fail. Moving replicas off a short disk was not tried.
