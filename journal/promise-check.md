@@ -9,16 +9,18 @@ The machine's load average was 70 to 155 on 32 cores, so the findings about time
 | `c76cfd65` | 5 judged, 1 not | 334,000 | The 10 s of a restart. The run that was not judged showed [settings-pile-up](bugs/settings-pile-up.md) |
 | `a1889290` | 15 | 776,000 | Only known issues: the three [limits of the restart rule](bugs/restart-rule-limits.md), now shown on real processes; restarts of up to 37 s; a starved server; a drain after two stalls; epochs that skip; and several of the worker's |
 | `ec41ec44`, `32bf886e` | 10 | 429,000 | The limits of the restart rule, restarts of up to 20 s, and a new [skip of epochs after a trust](bugs/trusted-disk-repeats-ids.md) |
+| `b9309d5a` | 11, of which 2 did not reach their end state | 583,000 | Only known issues, and restarts of up to 86 s with five clusters on eight cores. The audit gave [false breaches](bugs/audit-false-breaches.md) |
+| `023c62c0` | 21 | 480,000 | The 10 s of a restart, on four cores but not on eight. A server on a quarter of a core did not catch up |
 
 No run under load lost an acknowledged job, result, cancel or checkpoint, doubled a result, or passed a gate wrongly. The limits of the restart rule were shown by scripts aimed at them, and two of those give 404 for an acknowledged job.
 
 The third check ran all of the audit's faults, power cuts and a storm of requeues. The fourth did not judge five promises, about hot partitions, overload and starved servers among them. It judged eleven in part, and did not try the known issues of sixteen more.
-No product code has changed since `32bf886e`.
+The sixth had shorter lists of faults, and did not judge 25 promises, among them those of overload, tokens, confinement and most of the worker's. It did not try the known issues. No product code has changed since `023c62c0`.
 
-Eleven testers found about 60 bugs up to `a1889290`. Nine more then found over 30, of which about half were caused by fixes. The last two still found four, so more are likely.
+Eleven testers found about 60 bugs up to `a1889290`. Nine more then found over 30, of which about half were caused by fixes. The next nine found about 40, again about half in or beside fixes. The last of them still found three, so more are likely.
 
-Of 164 cases from the search of 0.2.0, 155 held at `c96963bf`. Two more hold with gRPC installed, and one since epochs were mended. Three need adapting, as their bugs' files say, and two are known issues.
-The last, a requeue beside a flood of named jobs, took 61 s on six crowded cores. It held on twelve of its own, and asks for ten.
+Of 164 cases from the search of 0.2.0, 156 held at `df04a98c`, on a crowded machine. Two need gRPC, which was not installed for that Python. Three need adapting, as their bugs' files say, and two are known issues.
+In the last, Java clients got 590 IDs a second after a rush, of 1,600. It needs five cores of its own, and held when it was run again on an idle machine, at `d4fff54f`.
 
 ## What the fixes cost in speed
 
