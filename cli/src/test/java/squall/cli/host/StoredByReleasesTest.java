@@ -51,7 +51,8 @@ class StoredByReleasesTest {
     "359f3ef, true",
     "25e4e1a, true",
     "a1889290, true",
-    "b9309d5a, true"
+    "b9309d5a, true",
+    "f32f5017, true"
   })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
