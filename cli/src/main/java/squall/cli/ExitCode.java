@@ -10,7 +10,7 @@ public final class ExitCode {
   /** Bad usage or input, or no such ID. */
   public static final int USAGE = 2;
 
-  /** The cluster could not be reached, or refused. */
+  /** The cluster could not be reached, or refused; or the ID of new jobs could not be printed. */
   public static final int UNAVAILABLE = 3;
 
   /** The time given with --timeout passed. */

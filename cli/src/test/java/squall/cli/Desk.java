@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Map;
 
@@ -18,11 +19,20 @@ public record Desk(Map<String, String> environment) {
 
   public Run feed(byte[] input, String... args) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
+    Run run = run(input, out, args);
+    return new Run(run.exitCode(), out.toString(UTF_8), run.err());
+  }
+
+  /** The results go to {@code out} alone. */
+  public Run runInto(OutputStream out, String... args) {
+    return run(new byte[0], out, args);
+  }
+
+  private Run run(byte[] input, OutputStream out, String... args) {
     ByteArrayOutputStream err = new ByteArrayOutputStream();
     PrintStream errors = new PrintStream(err, true, UTF_8);
     Terminal terminal =
         new Terminal(new ByteArrayInputStream(input), out, errors, environment, false, false);
-    int exitCode = Main.run(terminal, args);
-    return new Run(exitCode, out.toString(UTF_8), err.toString(UTF_8));
+    return new Run(Main.run(terminal, args), "", err.toString(UTF_8));
   }
 }

@@ -3,6 +3,7 @@ package squall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.cli.FakeCluster.job;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,16 @@ class SubmitTest {
     assertThat(job.getMemoryMib()).isEqualTo(1536);
     assertThat(job.getEnvMap()).isEqualTo(Map.of("A", "b=c"));
     assertThat(sent().getKey()).isNotEmpty();
+  }
+
+  @Test
+  void jobsWhoseIdCannotBePrintedAreNotCalledBadInput() throws IOException {
+    try (var full = new FileOutputStream("/dev/full")) {
+      Desk.Run run = desk.runInto(full, "submit", "--", "true");
+
+      assertThat(run.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+      assertThat(run.err()).contains("j1-0 was submitted", "--key " + sent().getKey());
+    }
   }
 
   @ParameterizedTest

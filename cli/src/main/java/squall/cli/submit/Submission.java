@@ -1,6 +1,8 @@
 package squall.cli.submit;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,19 +50,27 @@ public final class Submission {
       throw CliException.usage("--key is empty. Is a shell variable unset?");
     }
     String chosen = key != null ? key : Keys.random();
+    String id;
     try {
-      String id = sender.send(chosen);
-      json.print(terminal, JobRequest.newBuilder().setId(id).build(), () -> id);
-      return id;
+      id = sender.send(chosen);
     } catch (SquallException e) {
-      if (!e.isTemporary()) {
-        throw e;
-      }
-      throw new CliException(
-          ExitCode.UNAVAILABLE,
-          "%s\nRepeat the command with --key %s, and no job can be submitted twice."
-              .formatted(String.valueOf(e.getMessage()).strip(), Text.shell(chosen)));
+      throw e.isTemporary() ? repeatWith(chosen, String.valueOf(e.getMessage()).strip()) : e;
     }
+    try {
+      json.print(terminal, JobRequest.newBuilder().setId(id).build(), () -> id);
+    } catch (UncheckedIOException e) {
+      String why = Throwables.getRootCause(e).getMessage();
+      throw repeatWith(
+          chosen, "%s was submitted, but its ID was not printed: %s".formatted(id, why));
+    }
+    return id;
+  }
+
+  private static CliException repeatWith(String key, String trouble) {
+    return new CliException(
+        ExitCode.UNAVAILABLE,
+        "%s\nRepeat the command with --key %s, and no job can be submitted twice."
+            .formatted(trouble, Text.shell(key)));
   }
 
   /** Waits if that was asked for, and returns the exit code. */
