@@ -45,6 +45,8 @@ import squall.replication.wire.Report;
  *       that a member which goes back to an earlier mark hears of it from the others. If those that
  *       have joined are no majority, earlier incarnations may have been forgotten. It then draws
  *       its own in a new term, and voids all earlier ones of the members that have not joined.
+ *       While a voter is lost or has forgotten, and those that have joined are no majority, every
+ *       listed server must answer too.
  *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
  *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
  *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
@@ -205,6 +207,9 @@ final class RestartPoll {
                 .filter(server -> stranded || !excused(server))
                 .toList();
     waitsFor = unheard(needed);
+    if (waitsFor.isEmpty()) {
+      waitsFor = unheard(possibleHeirs(best)).stream().filter(it -> !excused(it)).toList();
+    }
     noCopy = waitsFor.isEmpty() && best.blank();
     forgetful =
         waitsFor.isEmpty() && !stranded && !noCopy ? forgetfulMajority(best, needed) : List.of();
@@ -221,6 +226,22 @@ final class RestartPoll {
         && !listensForOthers(best)) {
       heardEveryone(best, needed, stranded);
     }
+  }
+
+  /**
+   * Any server, if the group may have moved on and its former voters cannot be relied on to say so.
+   * Those that have left it may lose their disks at leisure, with no copy at stake.
+   */
+  private List<String> possibleHeirs(Heard best) {
+    boolean anyForgot =
+        best.answer().getMembershipsList().stream()
+            .flatMap(membership -> membership.getVotersList().stream())
+            .anyMatch(voter -> isLostOrForgot(voter, best));
+    return anyForgot && !best.isMajority(joined()) ? roster.names() : List.of();
+  }
+
+  private boolean isLostOrForgot(String server, Heard best) {
+    return roster.lost(server) || (round.containsKey(server) && heard(server).forgot(best));
   }
 
   private List<String> unheard(List<String> servers) {
@@ -348,17 +369,15 @@ final class RestartPoll {
 
   /** A majority that takes part has forgotten nothing, whatever the absent members hold. */
   private boolean restsOnTrust(Heard best) {
-    return Memberships.members(best.answer().getMembershipsList()).stream().anyMatch(this::excused)
-        && !(starting && best.isMajority(joined()));
+    return possibleHeirs(best).stream().filter(it -> !roster.lost(it)).anyMatch(this::excused)
+        || (Memberships.members(best.answer().getMembershipsList()).stream().anyMatch(this::excused)
+            && !(starting && best.isMajority(joined())));
   }
 
   /** Whether this replica, others that forgot and lost servers may have committed on their own. */
   private boolean forgotWhatLostVotersHeld(Heard best) {
     List<String> voters = best.latest().getVotersList();
-    List<String> without =
-        voters.stream()
-            .filter(it -> roster.lost(it) || (round.containsKey(it) && heard(it).forgot(best)))
-            .toList();
+    List<String> without = voters.stream().filter(it -> isLostOrForgot(it, best)).toList();
     // A disk that had yet to reach its floor may have lost any entry up to that.
     boolean givesUpFloor = belowFloor(best) && voters.stream().anyMatch(roster::lost);
     return givesUpFloor
