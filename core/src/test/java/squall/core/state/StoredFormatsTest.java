@@ -110,16 +110,16 @@ class StoredFormatsTest {
     submit(spec(), 1);
     shard.restless.restart(0);
 
-    assertThat(Codecs.parse(Image.parser(), stored(Keys.IMAGE)).getFormat()).isEqualTo(7);
+    assertThat(Codecs.parse(Image.parser(), stored(Keys.IMAGE)).getFormat()).isEqualTo(8);
   }
 
   @Test
   void aStoreOfALaterFormatIsRefusedByName() {
     MemoryStore later = new MemoryStore();
-    later.put(Keys.IMAGE, Image.newBuilder().setFormat(8).build().toByteArray());
+    later.put(Keys.IMAGE, Image.newBuilder().setFormat(9).build().toByteArray());
 
     assertThatThrownBy(() -> Partition.open(3, 4, later))
-        .hasMessageContaining("3 is stored in format 8");
+        .hasMessageContaining("3 is stored in format 9");
   }
 
   private List<Long> submit(JobSpec.Builder spec, int batches) {
