@@ -15,5 +15,11 @@ The status, `explain` (`server_disk`) and the 429 to a pull give the cause. Gran
 **Cost.** Below half the reserve, queued jobs wait even if they would write almost nothing. While one disk of three is that short, the restart of another server pauses grants.
 Jobs that already run may still write more than half the reserve, so it should cover their outputs and checkpoints. No stored format changes.
 
-**Open.** A tester, a model, made two disks of five that short. Partitions with both accepted jobs, as their leaders had room, and started none, while no replica moved to the servers with room. 0.2.0 ran those jobs, until the disks filled.
-We kept the fix: nothing is lost, the status names the cause, and `delete` works. `DisksTest.aPartitionThatStartsNoJob…` is expected to fail. Moving replicas off a short disk was not tried.
+**What that missed.** A tester, a model, made two disks of five that short. Partitions with both accepted jobs, as their leaders had room, and started none.
+Their older or more urgent jobs also kept the permits of a cap or a pool, so that jobs in sound partitions waited too.
+
+Such a partition now accepts nothing new. A submission with no key goes to another. One with a key has a fixed home, so it gets 429 with the cause, as does a spread sweep, which could not end.
+Its lanes claim no permits. `ShortDisksTest` and `DisksTest.aPartitionThatStartsNoJob…` test this. Urgent jobs with no cap or pool never held up others.
+
+The cost: while any partition is stopped so, no spread sweep is accepted, nor a rerun of one. With one short disk of three, that includes another server's restart.
+Jobs that were accepted before still wait for room, since no replica moves off a short disk by itself.

@@ -71,7 +71,7 @@ final class FakeCluster implements Cluster {
 
   @Override
   public List<String> crampedDisks(int partition) {
-    return List.of();
+    return all.cramped.get(partition) ? List.of("s0", "s1") : List.of();
   }
 
   @Override

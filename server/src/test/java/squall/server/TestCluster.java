@@ -6,6 +6,7 @@ import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class TestCluster {
   final List<FakePartition> partitions = new ArrayList<>();
   final Map<String, ByteString> settings = new HashMap<>();
   final Map<Long, Receipt> receipts = new HashMap<>();
+  final BitSet cramped = new BitSet();
   boolean directoryDown;
 
   private final World world;
@@ -103,6 +105,11 @@ public final class TestCluster {
   /** Only what the server says of its disk. The test takes down the partitions that would stop. */
   public void setDiskFull(int server, boolean diskFull) {
     servers.get(server).diskFull = diskFull;
+  }
+
+  /** Most of the partition's disks are below half their reserve. */
+  public void setCramped(int partition, boolean isCramped) {
+    cramped.set(partition, isCramped);
   }
 
   /** A deaf server ignores the other servers' calls, though it still reaches the partitions. */

@@ -224,6 +224,10 @@ public final class Board implements HintListener {
     return diskShortage;
   }
 
+  public boolean isStoppedForDisks(int partition) {
+    return partitions.get(partition).cramped;
+  }
+
   public boolean allStoppedForDisks() {
     return partitions.stream().allMatch(partition -> partition.cramped);
   }

@@ -133,7 +133,7 @@ public final class QueuePart {
    * permits in one partition. So the pool's go first, and the queue's follow them.
    */
   public long claim(LaneView lane) {
-    if (lane.line.isOutranked()) {
+    if (partition.cramped || lane.line.isOutranked()) {
       return 0;
     }
     long wanted = use == null ? lane.startable : Math.min(lane.startable, use.limit(lane));

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Limits;
 import squall.core.proto.Order;
 import squall.core.proto.OrderReply;
+import squall.core.proto.Submit;
 import squall.replication.Cluster.Member;
 import squall.server.FrontParts;
 import squall.server.board.MemoryBudget;
@@ -64,6 +65,7 @@ final class Admission {
   CompletableFuture<OrderReply> submit(int partition, Order order) {
     Checks.atMost(
         "Bytes in a submission, with its indexes", order.getSerializedSize(), ORDER_BYTES);
+    checkOtherDisks(order.getSubmit());
     Load load = Load.of(order.getSubmit());
     checkPressure(partition, rates.offer(load));
     checkMemory(load);
@@ -119,9 +121,19 @@ final class Admission {
             .formatted(String.join(", ", full));
       }
     }
-    return parts.board().diskShort(partition)
-        ? "A server's disk is down to its reserve. Delete finished work, or add space."
-        : null;
+    if (parts.board().diskShort(partition)) {
+      return "A server's disk is down to its reserve. Delete finished work, or add space.";
+    }
+    return parts.board().isStoppedForDisks(partition) ? parts.board().diskShortage() : null;
+  }
+
+  /** A spread sweep cannot end while any partition starts no job. */
+  private void checkOtherDisks(Submit submit) {
+    String shortage = parts.board().diskShortage();
+    if (shortage != null
+        && submit.getBatchesList().stream().anyMatch(it -> it.getHeader().getSweep().getSpread())) {
+      throw overloaded(shortage, DISK_WAIT_MS);
+    }
   }
 
   private void checkMemory(Load load) {

@@ -42,7 +42,7 @@ final class Intake {
     int first = parts.loop().random().nextInt(count);
     for (int i = 0; i < count; i++) {
       int partition = (first + i) % count;
-      if (!parts.board().isStalled(partition)) {
+      if (!parts.board().isStalled(partition) && !parts.board().isStoppedForDisks(partition)) {
         return partition;
       }
     }
