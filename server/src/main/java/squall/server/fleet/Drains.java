@@ -2,6 +2,7 @@ package squall.server.fleet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,12 @@ import squall.server.lease.Sessions;
 final class Drains {
   private static final String PREFIX = "drain/";
   private static final int MAX_DRAINS = 10_000;
+
+  /** The cluster's directory holds 1 MiB, and its tokens, servers and placements must fit too. */
+  private static final int MAX_BYTES = 768 << 10;
+
+  /** At most, for the tags and lengths around a setting. */
+  private static final int FRAMING_BYTES = 10;
 
   /** For a server that missed the word of a change. */
   private static final int REVIEW_MS = 1_000;
@@ -109,10 +116,18 @@ final class Drains {
   }
 
   void checkRoomFor(Drain drain) {
-    if (inForce.size() >= MAX_DRAINS && !inForce.containsKey(keyOf(drain))) {
+    boolean full =
+        inForce.size() >= MAX_DRAINS
+            || inForce.values().stream().mapToInt(Drains::bytes).sum() + bytes(drain) > MAX_BYTES;
+    if (full && !inForce.containsKey(keyOf(drain))) {
       throw Refusal.Kind.TOO_LARGE.because(
-          "There are " + MAX_DRAINS + " drains, the limit. Lift some, or drain by label.");
+          "There are %d drains, and no room for more. Lift some, or drain by label."
+              .formatted(inForce.size()));
     }
+  }
+
+  private static int bytes(Drain drain) {
+    return Utf8.encodedLength(keyOf(drain)) + drain.getSerializedSize() + FRAMING_BYTES;
   }
 
   /** Completes once no server within reach of any other would give those machines a job. */

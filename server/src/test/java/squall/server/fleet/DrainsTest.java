@@ -1,9 +1,12 @@
 package squall.server.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.ToyFleet.job;
 import static squall.server.ToyMachine.hello;
 
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.CompleteRequest;
 import squall.api.Drain;
@@ -119,6 +122,20 @@ class DrainsTest {
           .isEmpty();
       cluster.advance(10_000);
     }
+  }
+
+  @Test
+  void drainsLeaveRoomInTheDirectoryForTokensAndServers() {
+    IntFunction<Drain.Builder> nth = i -> Drain.newBuilder().setMachine("%0250d".formatted(i));
+    IntStream.range(0, 1_450).mapToObj(nth).forEach(this::drain);
+
+    assertThatThrownBy(() -> IntStream.range(1_450, 1_550).mapToObj(nth).forEach(this::drain))
+        .hasMessageContaining("Lift some, or drain by label");
+
+    drain(nth.apply(0).setNow(true));
+    var lift = SetFleetRequest.newBuilder().setUndrain(nth.apply(0));
+    cluster.call(cluster.front(1).fleets()::setFleet, lift.build());
+    drain(nth.apply(2_000));
   }
 
   @Test
