@@ -14,6 +14,9 @@ The sender is also told where its name is listed now. If its own directory is ol
 **What failed.** At first it did not compare the two directories. A tester, a model, found that a server with an old directory then stopped the *new* holder of the name:
 that one's first pulse shows no directory, and it had the current one by the time that the answer came.
 
+**What it missed.** Only pulses were checked. In a test, one message with a later term from the old address unseated a leader.
+Other messages now count only from the listed address, or from one whose pulse has passed for that listing.
+
 **Tests.** `NamesakeTest`.
 
 **Cost.** A server with another spelling misses a pulse or two at each change of the directory. A frame gains a field, within peer protocol 6.

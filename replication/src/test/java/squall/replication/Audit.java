@@ -52,6 +52,16 @@ final class Audit implements Ledger.Witness {
     answered = 0;
   }
 
+  long highestTerm() {
+    return highestTerm;
+  }
+
+  /** Old disks may use the terms of a lost history again. */
+  void forgetTerms() {
+    terms.clear();
+    highestTerm = 0;
+  }
+
   @Override
   public void applied(long index, ByteString command, Head head) {
     long id = id(command);

@@ -2,14 +2,19 @@ package squall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.platform.Network.Traffic;
 import squall.platform.sim.SimNetwork;
 import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
+import squall.replication.wire.Append;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Frame;
 
 /** A server's name may be used again, at another address. */
 class NamesakeTest {
@@ -40,6 +45,37 @@ class NamesakeTest {
     }
     assertThat(halts).extracting(World.Halt::host).containsExactly(old.host);
     assertThat(halts.getFirst().reason()).contains("name now belongs to the server at elsewhere");
+  }
+
+  @Test
+  void aLaterTermUnseatsALeaderOnlyIfItComesFromTheListedAddress() {
+    Box old = cluster.box("d");
+    old.kill();
+    cluster.world.runFor(3_000);
+    assertThat(cluster.remove(a, old, true)).isInstanceOf(Answer.Value.class);
+    cluster.within(60_000, () -> a.view().servers().size() == 3);
+    Box successor = cluster.newBox("d", "elsewhere", "");
+    successor.start();
+    assertThat(cluster.add(a, successor)).isInstanceOf(Answer.Value.class);
+    var partition =
+        cluster.settle().partitions().stream()
+            .filter(p -> p.voters().contains("d") && !p.leader().equals("d"))
+            .findFirst()
+            .orElseThrow();
+    int group = partition.partition();
+    Envelope.Builder append =
+        Envelope.newBuilder().setGroup(group).setTerm(77).setAppend(Append.getDefaultInstance());
+    ByteString frame = Frame.newBuilder().setFrom("d").addEnvelopes(append).build().toByteString();
+    SimNetwork network = cluster.world.network();
+
+    network.deliver(new SimNetwork.Envelope("d", partition.leader(), Traffic.CONTROL, frame));
+    cluster.world.runFor(5_000);
+    assertThat(cluster.audits.get(group).highestTerm()).isLessThan(77);
+
+    network.deliver(
+        new SimNetwork.Envelope("elsewhere", partition.leader(), Traffic.CONTROL, frame));
+    cluster.world.runFor(5_000);
+    assertThat(cluster.audits.get(group).highestTerm()).isGreaterThan(77);
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Loop;
@@ -12,6 +13,7 @@ import squall.platform.Network;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
 import squall.replication.wire.Frame;
+import squall.replication.wire.Listing;
 
 /**
  * Sorts frames onto the loops that want them, on the network's threads. What waits there is bounded
@@ -26,6 +28,9 @@ public final class Inbox implements Network.Receiver {
   private final Groups groups;
   private final Services services;
   private final Map<String, String> namesByAddress = new ConcurrentHashMap<>();
+
+  /** By a sender's address: the listed one that its pulses have shown it to be a spelling of. */
+  private final Map<String, String> spellings = new ConcurrentHashMap<>();
 
   public Inbox(Loop control, Roster roster, Gossip gossip, Groups groups, Services services) {
     this.control = control;
@@ -45,17 +50,31 @@ public final class Inbox implements Network.Receiver {
       return;
     }
     String from = frame.getFrom();
+    Listing listing = roster.listing(from);
     if (frame.hasPulse()) {
       if (roster.fromNamesake(address, frame)) {
         namesByAddress.remove(address);
       } else {
         namesByAddress.put(address, from);
+        if (listing != null) {
+          spellings.put(address, listing.getPeerAddress());
+        }
       }
       control.execute(() -> gossip.receive(address, frame));
-    } else if (roster.admitted(from) && !roster.lost(roster.self()) && roster.fits(frame)) {
+    } else if (isAt(listing, address)
+        && roster.admitted(from)
+        && !roster.lost(roster.self())
+        && roster.fits(frame)) {
       groups.receive(from, frame.getEnvelopesList());
       services.receive(from, frame.getEnvelopesList());
     }
+  }
+
+  /** A removed server may still send under a name that another has now. */
+  private boolean isAt(@Nullable Listing listing, String address) {
+    return listing != null
+        && (listing.getPeerAddress().equals(address)
+            || listing.getPeerAddress().equals(spellings.get(address)));
   }
 
   @Override
