@@ -9,7 +9,7 @@ Found by a tester, a model, in the fix that places a replica only where it fits.
 **Fix.** The whole store's size is right. A server that is to hold only what another holds now needs at most that one's size and an eighth, less its own. That covers every cluster with as many servers as replicas.
 A size that is too low is caught at the reserve, as before.
 
-**Tests.** `MisjudgedSizesTest`, and the tester's case on real processes.
+**Tests.** `MisjudgedSizesTest`, and the tester's case on real processes. With the bound taken out, three of its four cases fail, the first among them. They test the bound's arithmetic, and not that `Room.fits` uses it.
 
 **Cost.** None.
 

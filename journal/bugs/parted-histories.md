@@ -25,3 +25,5 @@ Their message then wrongly blames the server that returned. They keep their data
 
 **What is left.** Two histories can still share a term: by a chance of at most 1 in 250 after a wrong trust, or when most disks are put back with a reboot and a member that they never knew has a copy.
 The replicas' hashes then differ, the status says so, and that copy is outvoted. A skip after every reboot of most servers would cover the second case, but would use up the terms that tell of a loss.
+`RestartLimitsTest.aCopyIsNotTakenToMatch…` is the expected failure for that case: all three disks are put back, and a server that had joined since is added again with its folder. The replicas differed on 12 seeds of 12.
+Emptying that folder first avoids it.

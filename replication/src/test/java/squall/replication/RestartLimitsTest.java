@@ -103,6 +103,43 @@ class RestartLimitsTest {
         .hasMessageContaining("those that served");
   }
 
+  /** See journal/bugs/parted-histories.md. */
+  @Test
+  void aCopyIsNotTakenToMatchOldDisksThatNeverKnewItsServer() {
+    SimCluster cluster = SimCluster.of(3, 1, 3);
+    List<Box> founders = List.copyOf(cluster.boxes());
+    Box a = founders.getFirst();
+    founders.forEach(Box::losePower);
+    List<SimDisk.Backup> old = founders.stream().map(box -> box.host.disk().backup()).toList();
+    founders.forEach(Box::start);
+    cluster.settle();
+    Box d = cluster.newBox("");
+    replace(cluster, founders.getLast(), d);
+    cluster.write(a, 3);
+    cluster.running().forEach(Box::losePower);
+    cluster.audits.forEach(Audit::forgiveLoss);
+    cluster.audits.forEach(Audit::forgetTerms);
+    for (int i = 0; i < founders.size(); i++) {
+      founders.get(i).host.disk().restore(old.get(i));
+      founders.get(i).start();
+    }
+    cluster.world.runFor(10_000);
+    cluster.write(a, 15);
+
+    assertThatThrownBy(() -> replace(cluster, founders.getLast(), d))
+        .hasMessageContaining("replicas differ");
+  }
+
+  private static void replace(SimCluster cluster, Box leaving, Box coming) {
+    Box via = cluster.box("a");
+    coming.start();
+    cluster.world.runFor(1_000);
+    cluster.add(via, coming);
+    cluster.remove(via, leaving, false);
+    cluster.within(60_000, () -> via.view().partitions().getFirst().voters().contains(coming.name));
+    cluster.world.runFor(2_000);
+  }
+
   private static List<String> stoppedAfterARightTrustAndAWrongOne(long seed) {
     SimCluster cluster = new SimCluster(seed, List.of("", "", ""), 1, 3, Tuning.TINY);
     cluster.boxes().forEach(Box::start);
