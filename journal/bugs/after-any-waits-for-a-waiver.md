@@ -1,16 +1,15 @@
-# `--after-any` waits for the waiver of a loss
+# `--after-any` waited for the waiver of a loss
 
-Open. Found by a tester, a model, who tried the fix of [a pass over a lost rerun](pass-over-a-lost-rerun.md), which caused it.
+Found by a tester, a model, who tried the fix of [a pass over a lost rerun](pass-over-a-lost-rerun.md), which caused it.
 
-**How it shows.** A sweep has passed, and has `mayLackRuns`. A job that is `--after-any` it needs no pass, yet waits until somebody runs `waive --loss`.
-`explain` said only "It waits for S to end", though S had ended.
+**How it showed.** A sweep had passed, and had `mayLackRuns`. A job that was `--after-any` it needs no pass, yet waited until somebody ran `waive --loss`.
 
-**Cause.** A partition asks once for all its dependants of an event, and the answer is "succeeded" or "unsuccessful". `Prerequisites.decided` holds back the first while the sweep may lack runs.
-It does not know what kind of dependant has asked.
+**Cause.** A partition asks once for all its dependants of an event, and the answer was "succeeded" or "unsuccessful". `Prerequisites.decided` holds back the first while the sweep may lack runs.
 
-**Why it is open.** "Unsuccessful" would cancel those that are `--after` the sweep, for good, and "succeeded" would start them. So it takes a third answer, after which the question stays open,
-and a spread sweep's rounds must begin again at the waiver. That was not tried: a slip there would start a job on a false pass, where today one only waits.
+**Fix.** There is a third answer, "unjudged". It frees only dependants that need no verdict, and the question stays open. A spread sweep's round with any such answer is unjudged as a whole.
+It is kept, and begun again when one of those parts gives its verdict or another dependant comes. So `--after` is still decided only by a round in which every part gave a verdict at once.
+`explain` names the loss only for prerequisites that must pass.
 
-**What changed.** `explain` names the loss and the command for any job or sweep that waits for such a sweep. That costs it a read of those sweeps, for which it waits at most a second.
+**Tests.** In `LostRerunTest`: `whatNeedsOnlyAnEndStarts…`, for one or all partitions lost, before or after the sweep's end, and `aRerunAfterTheLoss…`. All seven cases failed without the fix.
 
-**Tests.** In `LostRerunTest`: `whatNeedsOnlyAnEndStartsWithoutTheWaiver` is expected to fail, and `explainNamesTheLossThatADependantWaitsFor` passes.
+**Cost.** The entry format 7. A job that was already waiting so at the upgrade may still need the waiver, since its question is not asked again.

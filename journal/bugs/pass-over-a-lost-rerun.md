@@ -40,7 +40,7 @@ To count a restore as a loss was tried and undone: it stopped every pipeline of 
 **Cost.** The entry format 6, a verb and a flag. The waiver is needed even if the survivor had everything, which nobody can know. A gate that passes takes one more read.
 A group's 100,000th election looks like a loss. Most disks put back from old copies after a reboot still go unnoticed, and so does a loss that b9309d5a went on from.
 A loss that 0.2.0 went on from is noticed, but too widely: its data cannot tell an old era from one that begins at the upgrade. So the upgrade marks every sweep in such a partition,
-even those that came long after the loss, and each needs the waiver. That errs on the safe side. [Jobs that need only a sweep's end](after-any-waits-for-a-waiver.md) wait for the waiver too.
+even those that came long after the loss, and each needs the waiver. That errs on the safe side. Two later fixes concern [jobs that need only a sweep's end](after-any-waits-for-a-waiver.md) and [late waivers](late-waiver-of-a-loss.md).
 
 **What that missed.** A tester, a model, killed the last full copy while a replaced disk was catching up. That disk gave up its floor in a later poll, which skipped no terms, and the gate passed.
 A floor that is given up while a voter is lost now counts as a loss, though its entries may never have been committed.

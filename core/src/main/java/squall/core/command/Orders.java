@@ -1,5 +1,6 @@
 package squall.core.command;
 
+import squall.api.Verb;
 import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.Delivered;
@@ -142,6 +143,9 @@ public final class Orders {
   private long heed(Notice notice) {
     switch (notice.getKindCase()) {
       case ACT -> {
+        if (waivesUnseenLoss(notice)) {
+          return 0;
+        }
         if (notice.getCountedFailuresCount() > 0) {
           lostSweeps.beforeCancel(notice);
         }
@@ -178,6 +182,13 @@ public final class Orders {
       case KIND_NOT_SET -> {}
     }
     return 0;
+  }
+
+  /** A waiver may have waited in its home's outbox while this partition lost its servers. */
+  private boolean waivesUnseenLoss(Notice notice) {
+    return state.now.format() >= 7
+        && notice.getAct().getVerb() == Verb.VERB_WAIVE_LOSS
+        && Branches.mayBeFromBefore(notice, state.now);
   }
 
   private void delivered(Delivered delivered) {

@@ -85,6 +85,11 @@ public final class Branches {
     return now.isHomeOf(id) || isNewer ? now.branch.getNumber() : 0;
   }
 
+  /** Whether a notice may be from before its sender heard of this branch, and so of its loss. */
+  public static boolean mayBeFromBefore(Notice notice, Now now) {
+    return now.branch.getUnwelcomedList().contains(notice.getFrom());
+  }
+
   /** Raises a job's epoch for a grant. Its first in a branch later than its own skips ahead. */
   static void raiseEpoch(Started job, Branch branch) {
     int number = branch.getNumber();

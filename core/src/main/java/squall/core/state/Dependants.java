@@ -155,7 +155,9 @@ public final class Dependants {
   public void hear(long batch, Endings endings, int from) {
     for (DueEvents events : questions.hear(batch, endings, from)) {
       due.add(events);
-      if (BatchIds.isSweep(batch) && Codecs.bitmap(events.getEvents()).first() != ALL) {
+      if (BatchIds.isSweep(batch)
+          && !events.getUnjudged()
+          && Codecs.bitmap(events.getEvents()).first() != ALL) {
         makeDue(events.toBuilder().setJobs(events.getEvents()), RoaringBitmap.bitmapOf(EACH));
       }
     }
@@ -181,7 +183,7 @@ public final class Dependants {
           first.setLastDependant(dependant.getKey());
           if (first.getBatch() == ROOM) {
             more &= tryForRoom(event, dependant.getKey(), act);
-          } else if (dependant.getValue().getAsked() <= first.getHeard()) {
+          } else if (isAnswered(dependant.getValue(), first)) {
             settle(first, event, dependant.getKey(), dependant.getValue(), act);
           }
         }
@@ -193,6 +195,10 @@ public final class Dependants {
       }
       makeDue(first, events);
     }
+  }
+
+  private static boolean isAnswered(Waiting how, DueEvents.Builder events) {
+    return how.getAsked() <= events.getHeard() && (how.getAnyEnd() || !events.getUnjudged());
   }
 
   /** The next few dependants of the first of some events. */

@@ -143,20 +143,19 @@ public final class Prerequisites {
     }
   }
 
-  /** Tells of those of some events that have happened, and returns them. */
+  /** Tells of those of some events that have happened, and returns those with a verdict. */
   private RoaringBitmap answer(
       Batch batch, int partition, RoaringBitmap events, Gate gate, boolean waited) {
     List<Batch> family = families.members(batch);
     RoaringBitmap over = decided(family, events, gate);
-    if (!over.isEmpty()) {
+    Endings.Builder endings = Endings.newBuilder().setWaited(waited);
+    if (now.format >= 7 && losses.mayLackRuns(batch)) {
+      endings.setUnjudged(Codecs.encode(RoaringBitmap.andNot(happened(family, events), over)));
+    }
+    if (!over.isEmpty() || !endings.getUnjudged().isEmpty()) {
       RoaringBitmap bad = unsuccessful(family, over, gate);
       int members = now.format >= 5 && BatchIds.isSpread(batch.id) ? family.size() : 0;
-      tell(
-          partition,
-          batch.id,
-          over,
-          bad,
-          Endings.newBuilder().setWaited(waited).setMembers(members));
+      tell(partition, batch.id, over, bad, endings.setMembers(members));
     }
     return over;
   }

@@ -16,6 +16,7 @@ import squall.core.proto.DueEvents;
 import squall.core.proto.Endings;
 import squall.core.proto.Notice;
 import squall.core.proto.Round;
+import squall.core.proto.RoundOrBuilder;
 
 /**
  * Asks the {@link Prerequisites} of other partitions about events, and puts their answers together.
@@ -23,6 +24,9 @@ import squall.core.proto.Round;
  * <p>A waiver or a rerun can change how a spread sweep's part stands while other parts still run.
  * So all parts are asked in <i>rounds</i>, and only a round in which none had to wait decides. They
  * must also know of as many reruns, or one of those is still on its way, or was lost.
+ *
+ * <p>After a loss, an event may have happened and be <i>unjudged</i>. That frees only those who
+ * need no verdict, and the question stays open.
  */
 final class Questions {
   /** So many rounds outlast any notice. Nothing will bring the missing rerun back. */
@@ -68,7 +72,9 @@ final class Questions {
       return;
     }
     Round round = Codecs.parse(Round.parser(), stored);
-    if (!round.getJoined() && next() > round.getAsked()) {
+    if (hasAllAnswers(round)) {
+      beginRound(sweep, 0);
+    } else if (!round.getJoined() && next() > round.getAsked()) {
       store.put(Keys.round(sweep), round.toBuilder().setJoined(true).build().toByteArray());
     }
   }
@@ -77,6 +83,11 @@ final class Questions {
   void askAgainAboutAll(long sweep) {
     store.delete(Keys.round(sweep));
     askAboutAll(sweep);
+  }
+
+  /** Such a round is kept only while it lacks a verdict. */
+  private boolean hasAllAnswers(RoundOrBuilder round) {
+    return round.getAnswers() >= now.partitions;
   }
 
   private void beginRound(long sweep, int unevenBefore) {
@@ -117,33 +128,50 @@ final class Questions {
   List<DueEvents> hear(long batch, Endings endings, int from) {
     RoaringBitmap good = Codecs.bitmap(endings.getSucceeded());
     RoaringBitmap bad = Codecs.bitmap(endings.getUnsuccessful());
+    RoaringBitmap unjudged = Codecs.bitmap(endings.getUnjudged());
     String problem = endings.getForgotten() ? "was deleted" : "did not succeed";
     List<DueEvents> decided = new ArrayList<>();
     if (BatchIds.isSpread(batch)) {
       boolean partFailed = bad.checkedRemove(ALL);
-      if (partFailed || good.checkedRemove(ALL)) {
-        hearPart(batch, partFailed ? problem : "", endings, from, decided);
+      boolean judged = partFailed || good.checkedRemove(ALL);
+      if (judged || unjudged.checkedRemove(ALL)) {
+        hearPart(batch, judged, partFailed ? problem : "", endings, from, decided);
       }
     }
-    decide(batch, good, "", endings.getHeard(), decided);
-    decide(batch, bad, problem, endings.getHeard(), decided);
+    decide(batch, good, true, "", endings.getHeard(), decided);
+    decide(batch, bad, true, problem, endings.getHeard(), decided);
+    decide(batch, unjudged, false, "", endings.getHeard(), decided);
     return decided;
   }
 
   /** A round counts each partition once, and no answer that was given before its question came. */
   private void hearPart(
-      long sweep, String problem, Endings endings, int from, List<DueEvents> decided) {
+      long sweep,
+      boolean judged,
+      String problem,
+      Endings endings,
+      int from,
+      List<DueEvents> decided) {
     byte[] stored = store.get(Keys.round(sweep));
     if (stored == null) {
       return;
     }
     Round.Builder round = Codecs.parse(Round.parser(), stored).toBuilder();
+    if (judged && round.getUnjudgedList().contains(from)) {
+      beginRound(sweep, 0);
+      return;
+    }
     if (round.getSilentCount() > 0) {
       List<Integer> silent = new ArrayList<>(round.getSilentList());
       if (endings.getHeard() < round.getAsked() || !silent.remove(Integer.valueOf(from))) {
         return;
       }
       round.clearSilent().addAllSilent(silent);
+    } else if (!judged || hasAllAnswers(round)) {
+      return;
+    }
+    if (!judged) {
+      round.addUnjudged(from);
     }
     boolean waited = endings.getWaited();
     round.setAnswers(round.getAnswers() + 1).setWaited(round.getWaited() || waited);
@@ -154,7 +182,7 @@ final class Questions {
       boolean differs = round.getMembers() > 0 && round.getMembers() != endings.getMembers();
       round.setUneven(round.getUneven() || differs).setMembers(endings.getMembers());
     }
-    if (round.getAnswers() < now.partitions) {
+    if (!hasAllAnswers(round)) {
       store.put(Keys.round(sweep), round.build().toByteArray());
       return;
     }
@@ -166,19 +194,34 @@ final class Questions {
       }
       round.setProblem("has a rerun that was partly lost with a server");
     }
+    boolean allJudged = round.getUnjudgedCount() == 0;
     if (!round.getWaited()) {
-      decide(sweep, RoaringBitmap.bitmapOf(ALL), round.getProblem(), round.getAsked(), decided);
+      decide(
+          sweep,
+          RoaringBitmap.bitmapOf(ALL),
+          allJudged,
+          round.getProblem(),
+          round.getAsked(),
+          decided);
     }
     if (round.getWaited() || round.getJoined()) {
       beginRound(sweep, 0);
+    } else if (!allJudged) {
+      store.put(Keys.round(sweep), round.build().toByteArray());
     }
   }
 
   private static void decide(
-      long batch, RoaringBitmap events, String problem, long heard, List<DueEvents> decided) {
+      long batch,
+      RoaringBitmap events,
+      boolean judged,
+      String problem,
+      long heard,
+      List<DueEvents> decided) {
     if (!events.isEmpty()) {
       DueEvents.Builder due = DueEvents.newBuilder().setBatch(batch).setProblem(problem);
-      decided.add(due.setHeard(heard).setEvents(Codecs.encode(events)).build());
+      decided.add(
+          due.setUnjudged(!judged).setHeard(heard).setEvents(Codecs.encode(events)).build());
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import squall.core.proto.Delivered;
 import squall.core.proto.Order;
 import squall.core.proto.OutboxQuery;
@@ -84,6 +85,19 @@ public final class Courier {
                 outbox.getAddresseesList().contains(to)
                     ? deliverThrough(new Route(home, to), outbox.getLast())
                     : completedFuture(true));
+  }
+
+  /** Completes once a partition has heard all that the others had committed, greetings too. */
+  public CompletableFuture<?> collect(int to) {
+    return Calls.all(
+        IntStream.range(0, partitions.count())
+            .filter(from -> from != to)
+            .mapToObj(
+                from ->
+                    outbox(from, OutboxQuery.newBuilder())
+                        .thenCompose(
+                            outbox -> deliverThrough(new Route(from, to), outbox.getLast())))
+            .toList());
   }
 
   private CompletableFuture<?> flush(int home, long notice) {

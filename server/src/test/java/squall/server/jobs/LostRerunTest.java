@@ -2,7 +2,6 @@ package squall.server.jobs;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -10,12 +9,13 @@ import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.queue;
 import static squall.server.jobs.Desk.request;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.ActRequest;
 import squall.api.Counts;
@@ -165,22 +165,106 @@ final class LostRerunTest {
     assertThat(desk.lease(5)).hasSize(3);
   }
 
-  /** See journal/bugs/after-any-waits-for-a-waiver.md. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 4, true",
+    "5, 4, false",
+    "1100, 1, true",
+    "1100, 1, false",
+    "1100, 4, true",
+    "1100, 4, false"
+  })
+  void whatNeedsOnlyAnEndStartsWithoutTheWaiverAndNothingElseDoes(
+      int size, int lost, boolean endsFirst) {
+    desk.run(_ -> 0);
+    String tests = desk.submit(array("1-" + size));
+    List<Lease> running = desk.lease(size);
+    desk.end(endsFirst ? running : List.of(), _ -> "");
+    int first = requireNonNull(JobId.parse(tests + ":1", PARTITIONS)).partition(PARTITIONS);
+    IntStream.range(first, first + lost)
+        .forEach(p -> desk.cluster.partition(p % PARTITIONS).survivingCopy().run());
+    repair();
+    List<String> ships = submitAfter(tests, false);
+    List<String> reports = submitAfter(tests, true);
+    ships.add(desk.submit(array("1").setJob(job("check").setAfterEach(tests))) + ":1");
+    desk.cluster.advance(2_000);
+    if (!endsFirst) {
+      assertThat(desk.lease(1)).isEmpty();
+      desk.end(running, _ -> "");
+    }
+    repair();
+    assertThat(desk.run(_ -> 0)).hasSameElementsAs(reports);
+
+    reports = submitAfter(tests, true);
+    ships.addAll(submitAfter(tests, false));
+    repair();
+    assertThat(desk.run(_ -> 0)).hasSameElementsAs(reports);
+
+    waiveLoss(id(tests));
+    repair();
+    assertThat(desk.run(_ -> 0)).hasSameElementsAs(ships);
+  }
+
   @Test
-  @Tag("known-issue")
-  void whatNeedsOnlyAnEndStartsWithoutTheWaiver() {
+  void aRerunAfterTheLossHoldsUpWhatNeedsAnEndAndItsFailureCancelsTheRest() {
     desk.run(_ -> 0);
     loseAll();
-    desk.submit(job("report").setAfter(sweep).setAfterAny(true));
+    List<String> ships = submitAfter(sweep, false);
     repair();
-    List<Lease> unwaived = desk.lease(1);
+    desk.rerun(id(sweep).setIndexes("1").putWhere("state", "succeeded"));
+    List<Lease> rerun = desk.lease(1);
+    List<String> reports = submitAfter(sweep, true);
+    repair();
+    assertThat(desk.lease(1)).isEmpty();
+
+    desk.end(rerun, _ -> "broken");
+    repair();
+    assertThat(desk.run(_ -> 0)).hasSameElementsAs(reports);
 
     waiveLoss(id(sweep));
     repair();
+    assertThat(ships).allMatch(ship -> desk.get(ship).getCancelReason().contains(sweep));
+  }
 
-    assertThat(unwaived.size() + desk.lease(1).size()).isEqualTo(1);
-    assertThatThrownBy(() -> assertThat(unwaived).as("started with no waiver").hasSize(1))
-        .hasMessageContaining("started with no waiver");
+  /** Jobs after a sweep and after its first job, so many that they share partitions. */
+  private List<String> submitAfter(String tests, boolean anyEnd) {
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 2 * PARTITIONS; i++) {
+      ids.add(desk.submit(job("next").setAfter(tests).setAfterAny(anyEnd)));
+      ids.add(desk.submit(job("next").setAfter(tests + ":1").setAfterAny(anyEnd)));
+    }
+    return ids;
+  }
+
+  /** The partition goes down before the call, or so many milliseconds into it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 8, 12, 16, 20, 24, 28, 32, 36, 40, 50})
+  void aWaiverThatDidNotReachAPartitionCoversNoLossThatComesThereLater(int afterMs) {
+    desk.run(_ -> 0);
+    loseAll();
+    FakePartition far = partitionWith(sweep, 65);
+    Runnable back = far.survivingCopy();
+    var call = desk.start(JobsService::act, lossWaiver(id(sweep)).build());
+    desk.cluster.advance(afterMs);
+    far.setDown(true);
+    desk.cluster.await(call.handle((_, _) -> true));
+
+    back.run();
+    far.setDown(false);
+    repair();
+
+    assertPassesOnlyOnceWaived(sweep, id(sweep));
+  }
+
+  @Test
+  void aWaiverRightAfterALossCoversIt() {
+    desk.run(_ -> 0);
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).survivingCopy().run());
+
+    assertThat(waiveLoss(id(sweep))).isEqualTo(JOBS);
+
+    repair();
+    assertThat(gate().getSucceeded()).isEqualTo(JOBS);
   }
 
   @Test
@@ -191,7 +275,7 @@ final class LostRerunTest {
     String each = desk.submit(array("65").setJob(job("check").setAfterEach(sweep)));
     List<String> dependants =
         List.of(
-            desk.submit(job("report").setAfter(sweep).setAfterAny(true)),
+            desk.submit(job("ship").setAfter(sweep)),
             desk.submit(job("ship").addAfterAll(later).addAfterAll(sweep + ":1")),
             each,
             each + ":65");
@@ -205,6 +289,8 @@ final class LostRerunTest {
                 assertThat(text)
                     .containsOnlyOnce("--loss")
                     .contains("squall waive " + sweep + " --loss"));
+    String report = desk.submit(job("report").addAfterAll(later).addAfterEnded(sweep));
+    assertThat(explain(report)).contains(later).doesNotContain("--loss");
     waiveLoss(id(sweep));
     assertThat(explain(behindLater)).contains(later).doesNotContain("--loss");
   }
@@ -254,11 +340,14 @@ final class LostRerunTest {
   }
 
   private long waiveLoss(Selector.Builder selector) {
-    return desk.act(
-        ActRequest.newBuilder()
-            .setVerb(Verb.VERB_WAIVE_LOSS)
-            .setSelector(selector)
-            .setReason("ok"));
+    return desk.act(lossWaiver(selector));
+  }
+
+  private static ActRequest.Builder lossWaiver(Selector.Builder selector) {
+    return ActRequest.newBuilder()
+        .setVerb(Verb.VERB_WAIVE_LOSS)
+        .setSelector(selector)
+        .setReason("ok");
   }
 
   private String explain(String id) {

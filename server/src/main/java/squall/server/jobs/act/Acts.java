@@ -93,11 +93,20 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                     parts.memory().checkRoomForLane();
                   }
                   return checkNamed(deed)
+                      .thenCompose(_ -> tellHomeOfLosses(deed))
                       .thenCompose(_ -> checkEnded(deed))
                       .thenCompose(allCancelled -> send(keyed(deed), spec, allCancelled));
                 });
     return Repeats.orFirstReply(attempt, finder, partition(target), deed.stamp())
         .thenCompose(reply -> changed(partition(target), accepted(reply, target)));
+  }
+
+  /** A part takes no waiver that its home sent before it had heard of the loss. */
+  private CompletableFuture<?> tellHomeOfLosses(Deed deed) {
+    long sweep = deed.target().batch();
+    return deed.act().getVerb() == Verb.VERB_WAIVE_LOSS && BatchIds.isSpread(sweep)
+        ? courier.collect(BatchIds.home(sweep))
+        : completedFuture(true);
   }
 
   /**

@@ -252,7 +252,7 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
   /** A line on the first that may lack runs. It is empty too if their partitions do not answer. */
   private CompletableFuture<String> lossAmongPrerequisites(JobSpec spec) {
     List<Long> sweeps =
-        Stream.concat(After.of(spec).stream().map(After::id), Stream.of(spec.getAfterEach()))
+        Stream.concat(After.ids(spec, false).stream(), Stream.of(spec.getAfterEach()))
             .filter(id -> !id.isEmpty())
             .map(id -> Target.of(id, finder.partitionCount()).batch())
             .filter(BatchIds::isSweep)
