@@ -85,8 +85,22 @@ public final class Processes {
   }
 
   public static boolean hasHandler(int pid, Signal signal) {
-    long caught = Long.parseUnsignedLong(field(read("/proc/" + pid + "/status"), "SigCgt:"), 16);
-    return (caught & (1L << (signal.number() - 1))) != 0;
+    return lists(pid, "SigCgt:", signal);
+  }
+
+  public static boolean ignores(int pid, Signal signal) {
+    return lists(pid, "SigIgn:", signal);
+  }
+
+  /** Whether its first thread blocks it, or is in sigwait, which hides what it blocks. */
+  public static boolean blocks(int pid, Signal signal) {
+    return read("/proc/" + pid + "/wchan").contains("sigtimedwait")
+        || lists(pid, "SigBlk:", signal);
+  }
+
+  private static boolean lists(int pid, String name, Signal signal) {
+    long signals = Long.parseUnsignedLong(field(read("/proc/" + pid + "/status"), name), 16);
+    return (signals & (1L << (signal.number() - 1))) != 0;
   }
 
   /** The ID of a thread that still runs, if the first has left. Only such a one shows memory. */

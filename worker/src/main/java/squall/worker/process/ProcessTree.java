@@ -172,9 +172,11 @@ final class ProcessTree {
     listener.onDying();
     // None may run on to see another die before it has its own TERM.
     SequencedSet<Integer> members = new LinkedHashSet<>(members());
+    // STOP ends a sigwait, so this is asked beforehand too.
+    boolean misleads = Survivors.mayBeMisled(members);
     members.forEach(Signal.STOP::sendTo);
     members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
-    if (Survivors.mayBeMisled(members)) {
+    if (misleads || Survivors.mayBeMisled(members)) {
       listener.onSavesEnd();
     }
     // Children first, as the kernel sends HUP to a stopped group whose parent dies.
@@ -222,7 +224,7 @@ final class ProcessTree {
 
   private List<Integer> handlers(Signal signal) {
     return rootLives() && !stopping
-        ? members().stream().filter(pid -> Processes.hasHandler(pid, signal)).toList()
+        ? members().stream().filter(pid -> Recipients.mayWant(pid, signal)).toList()
         : List.of();
   }
 

@@ -27,6 +27,11 @@ final class Recipients {
 
   private Recipients() {}
 
+  /** A timeout catches a signal only to pass it to all below it, which kills a test. */
+  static boolean mayWant(int pid, Signal signal) {
+    return Processes.hasHandler(pid, signal) && !Processes.programName(pid).equals("timeout");
+  }
+
   /** Takes parents before their children. */
   static List<Integer> among(List<Integer> catchers, Signal signal) {
     List<Integer> chosen = new ArrayList<>();

@@ -68,6 +68,47 @@ class TerminationTest extends Bench {
     assertThat(job.saves).isEmpty();
   }
 
+  /** Each test takes TERM as usual, whatever its suite does with it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "$SIG{TERM} = 'IGNORE'; ",
+        THREAD + "$SIG{TERM} = 'IGNORE'; ",
+        THREAD + "sigprocmask(SIG_BLOCK, $term); "
+      })
+  void norOneThatIgnoresOrBlocksTerm(String manner) throws Exception {
+    String test =
+        "use POSIX; $| = 1; if (!fork) { $SIG{TERM} = 'DEFAULT'; sigprocmask(SIG_SETMASK,"
+            + " POSIX::SigSet->new); print qq(ready\\n"
+            + "); exec 'sleep 60' } ";
+    Job job = stopped("exec \"$0\" \"$@\"", manner + test + "wait; save($?)");
+
+    assertThat(job.end().output()).contains("a checkpoint was dropped");
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void aWrapperMayIgnoreTermSoThatItsProgramCanSave() throws Exception {
+    String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
+    Job job = stopped("trap '' TERM; \"$0\" \"$@\"; :", suite);
+    job.end();
+
+    assertThat(job.saves).containsOnly("last");
+  }
+
+  @Test
+  void aTimeoutIsSparedTheCheckpointSignalThatItWouldPassToItsTest() throws Exception {
+    String suite =
+        "trap 'sleep 0.5; touch asked' TERM; (timeout 1h sh -c 'echo ready; until [ -e asked ];"
+            + " do sleep 0.02; done'; printf $? > new; mv new $SQUALL_CHECKPOINT) & wait; wait";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("TERM");
+    Job job = start(script(suite).setSpec(spec));
+    job.saying("ready").run.askToSave();
+    job.end();
+
+    assertThat(job.saves).containsOnly("0");
+  }
+
   /** The suite comes last, long after its simulator, and ends with no handler. */
   @Test
   void noProcessSeesAnotherDieBeforeItHasItsOwnTerm() throws Exception {
