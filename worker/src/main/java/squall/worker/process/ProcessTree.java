@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Durations;
@@ -163,7 +165,7 @@ final class ProcessTree {
     }
   }
 
-  /** Sends TERM to every process, and KILL to those that are left after the grace period. */
+  /** Sends TERM to its processes, and KILL to those that are left after the grace period. */
   void stop() {
     if (stopping || gone) {
       return;
@@ -172,16 +174,19 @@ final class ProcessTree {
     listener.onDying();
     // None may run on to see another die before it has its own TERM.
     SequencedSet<Integer> members = new LinkedHashSet<>(members());
+    Set<Integer> spared = Survivors.teesToSpare(members);
     // STOP ends a sigwait, so this is asked beforehand too.
-    boolean misleads = Survivors.mayBeMisled(members);
+    boolean misleads = Survivors.mayBeMisled(Sets.difference(members, spared));
     members.forEach(Signal.STOP::sendTo);
     members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
-    if (misleads || Survivors.mayBeMisled(members)) {
+    if (misleads || Survivors.mayBeMisled(Sets.difference(members, spared))) {
       listener.onSavesEnd();
     }
     // Children first, as the kernel sends HUP to a stopped group whose parent dies.
     for (int pid : members.reversed()) {
-      Signal.TERM.sendTo(pid);
+      if (!spared.contains(pid)) {
+        Signal.TERM.sendTo(pid);
+      }
       Signal.CONT.sendTo(pid);
     }
     timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));

@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -28,11 +29,31 @@ final class Survivors {
         .anyMatch(pid -> withWrappers(pid, living).size() < living.size());
   }
 
+  /**
+   * The tees of a job in which only their death could mislead. They need no TERM, as each ends with
+   * its input. A wrapper that outlives TERM may pass it to them, or go on to save its program's
+   * end.
+   */
+  static Set<Integer> teesToSpare(Set<Integer> members) {
+    Set<Integer> tees =
+        Set.copyOf(Sets.filter(members, pid -> Processes.programName(pid).equals("tee")));
+    Set<Integer> rest = Sets.difference(members, tees);
+    boolean helps =
+        !tees.isEmpty()
+            && rest.stream().anyMatch(Survivors::hasThreadsThatGoOn)
+            && rest.stream().filter(Survivors::outlivesTerm).count() == 1
+            && !mayBeMisled(rest);
+    return helps ? tees : Set.of();
+  }
+
   static boolean hasThreadsThatGoOn(int pid) {
-    return Processes.threads(pid) > 1
-        && (Processes.hasHandler(pid, Signal.TERM)
-            || Processes.ignores(pid, Signal.TERM)
-            || Processes.blocks(pid, Signal.TERM));
+    return Processes.threads(pid) > 1 && outlivesTerm(pid);
+  }
+
+  private static boolean outlivesTerm(int pid) {
+    return Processes.hasHandler(pid, Signal.TERM)
+        || Processes.ignores(pid, Signal.TERM)
+        || Processes.blocks(pid, Signal.TERM);
   }
 
   /** Any other ancestor may be a simulator that has started its own suite. */

@@ -140,6 +140,27 @@ class TerminationTest extends Bench {
   }
 
   @Test
+  void soItDoesBesideATeeWhichLogsItsLastWords() throws Exception {
+    String suite =
+        "$| = 1; $SIG{TERM} = sub { print qq(bye\\n); save('last'); POSIX::_exit(0) }; "
+            + "print qq(ready\\n); sleep 60";
+    Job job = stopped("\"$0\" \"$@\" | tee log", THREAD + suite);
+
+    assertThat(job.end().output()).contains("bye");
+    assertThat(job.saves).containsOnly("last");
+  }
+
+  @Test
+  void butATeeLetsNoWrapperSaveTheEndOfItsTest() throws Exception {
+    String wrapper = "trap : TERM; \"$0\" \"$@\" | tee log; echo > n; mv n $SQUALL_CHECKPOINT";
+    String test = "$| = 1; $SIG{TERM} = sub { POSIX::_exit(1) }; print qq(ready\\n); sleep 60";
+    Job job = stopped(wrapper, THREAD + test);
+
+    assertThat(job.end().output()).contains("a checkpoint was dropped");
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
   void andSoDoesThatOfAHandlerWithoutThreads() throws Exception {
     String suite = SAVES_ON_TERM + "fork or exec(%s); sleep 60".formatted(TEST);
     Job job = stopped("exec \"$0\" \"$@\"", suite);
@@ -188,7 +209,7 @@ class TerminationTest extends Bench {
   /** See journal/bugs/killed-test-saved.md. */
   @Test
   @Tag("known-issue")
-  void aSoundSaveOnTermCountsThoughTheOutputIsPiped() throws Exception {
+  void aSoundSaveOnTermCountsThoughTheOutputIsPipedToAnotherProgram() throws Exception {
     String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
     Job job = stopped("\"$0\" \"$@\" | cat", THREAD + suite);
     job.end();
