@@ -17,8 +17,26 @@ That tester also had a simulator start its own suite, so only shells, `timeout`,
 
 **Tests.** `TerminationTest`.
 
-**Cost.** Such a job loses a sound save on TERM too, as with `java ... | tee`, or anything under `npm`: the worker cannot tell who wrote a file, or why. It resumes from the save before. With `--checkpoint-signal USR1` it keeps it.
+**Cost.** Such a job loses a sound save on TERM too, as does anything under `npm`: the worker cannot tell who wrote a file, or why. It resumes from the save before. With `--checkpoint-signal USR1` it keeps it.
 We kept the fix, as a false pass is worse. `aSoundSaveOnTerm…` is expected to fail.
 
-**Open.** Three ways remain, and in each the worker sees the same events as for a wanted save. A handler without threads may let its program go on and save
-(`TerminationTest.norDoesAShell…` is expected to fail). With `--checkpoint-signal TERM`, a test or a `timeout` that handles it dies of the request (`norOneWhoseTestDies…`). And a shutdown that sends TERM to all processes kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.
+## Further ways
+
+Each was run on real processes, before its fix and after.
+
+| Way | Before | Fix | Cost |
+|---|---|---|---|
+| A Python suite ignores TERM, or takes it by `sigwait` | 24 of 24 verdicts wrong | Those count as handling it. Without threads, only if no process has a handler, since a wrapper may ignore TERM to let its program save | Saves in the grace period |
+| `timeout` passes a checkpoint signal of TERM to the test below it | 6 of 8 wrong | `timeout` is spared that signal | A program below it that takes the signal by `sigwait` hears of it only if no process has a handler, or at the stop |
+| `java ... \| tee` lost its sound save | 3 of 3 lost | A `tee` that is the only other process gets no TERM, so nothing dies. Not if a wrapper outlives TERM, as it may pass that on or save | A `tee` that reads a device lasts until KILL |
+
+## Open
+
+**A handler without threads may let its program go on and save** (`norDoesAShell…` is expected to fail). We tried to distrust each save that follows the TERM of another process.
+That mended this test, and lost the sound saves of four others, among them `trap 'save; exit' TERM`. A shell runs its trap only once its command has died, so the sound save follows that death just as the false one does,
+and so it would if the worker watched for deaths. A job that saves only on TERM would then start from nothing at every reclaim, so the attempt was undone.
+
+**A test may handle its suite's checkpoint signal by dying,** as a JVM does TERM (`norOneWhoseTestDies…`). No fix is possible. A simulator that writes its state on the signal and exits, below a script that then saves that state,
+gives the same signals, exits and file events, and its save is the very one that was asked for.
+
+**A shutdown that sends TERM to all processes** kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.
