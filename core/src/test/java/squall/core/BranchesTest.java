@@ -15,6 +15,9 @@ import squall.core.proto.BatchHeader;
 import squall.core.proto.Commands;
 import squall.core.proto.Notice;
 import squall.core.proto.Order;
+import squall.core.proto.Part;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
 import squall.core.proto.RollCall;
 import squall.core.proto.Ruling;
 import squall.core.proto.SweepDefinition;
@@ -113,6 +116,24 @@ class BranchesTest {
 
     assertThat(lease.getJobId()).isEqualTo(old.toString());
     assertThat(lease.getEpoch()).isEqualTo(1);
+  }
+
+  /** Format 6 took it for none. */
+  @ParameterizedTest
+  @CsvSource({"7, true", "6, false"})
+  void aLossBeforeTheFirstRollCallCounts(byte format, boolean counts) {
+    var sweep = SweepDefinition.newBuilder().setIndexes("1-3").setTotal(3);
+    long old = shard.submit(Shard.sweep(spec(), sweep));
+    shard.format = format;
+
+    RollCall.Builder call = rollCall(1, 0, 0).setSeed(1).setTerm(100_002).setLossTerm(100_000);
+    shard.apply(Commands.newBuilder().setRollCall(call));
+
+    long later = shard.submit(Shard.sweep(spec(), sweep));
+    var both = PartsQuery.newBuilder().addBatches(old).addBatches(later);
+    assertThat(shard.query(Query.newBuilder().setParts(both)).getPartsList())
+        .map(Part::getMayLackRuns)
+        .containsExactly(counts, false);
   }
 
   @Test

@@ -34,7 +34,9 @@ public final class Branches {
     Branch before = state.now.branch;
     boolean afterLoss = isNewLoss(call.getLossTerm(), before);
     if (call.hasSeed() && (afterLoss || !hasRunUnbroken(before, call, state.now.format))) {
-      begin(call.getSeed(), state);
+      // A loss is known by its branch's number, and the first branch's would read as none.
+      boolean first = before.getVotersCount() == 0 && !(afterLoss && state.now.format >= 7);
+      begin(call.getSeed(), first, state);
     }
     if (afterLoss) {
       Branch begun = state.now.branch;
@@ -164,9 +166,8 @@ public final class Branches {
    * The first branch sets a cluster's IDs apart from all others', and leaves epochs alone. Later
    * skips shrink as branches add up, so the serial numbers never run out.
    */
-  private static void begin(long seed, State state) {
+  private static void begin(long seed, boolean first, State state) {
     Now now = state.now;
-    boolean first = now.branch.getVotersCount() == 0;
     int number = first ? 0 : now.branch.getNumber() + 1;
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
