@@ -48,7 +48,7 @@ final class Actions {
     if (!batch.queue().startsWith(order.getQueuePrefix())) {
       return reply.setRuling(Ruling.RULING_FORBIDDEN);
     }
-    if (act.getVerb() == Verb.VERB_DELETE && (!batch.hasEnded() || awaitsRerun(batch))) {
+    if (act.getVerb() == Verb.VERB_DELETE && (!batch.hasEnded() || awaitsVerdict(batch))) {
       return reply.setRuling(Ruling.RULING_UNFINISHED);
     }
     boolean leftNothing = order.getAllCancelled() && batch.reruns().isEmpty();
@@ -68,9 +68,10 @@ final class Actions {
   }
 
   /** Its verdict is still open, and its dependants wait for that. */
-  private boolean awaitsRerun(Batch sweep) {
-    return state.now.format() >= 4
-        && !state.families.members(sweep).stream().allMatch(Batch::hasEnded);
+  private boolean awaitsVerdict(Batch sweep) {
+    return (state.now.format() >= 4
+            && !state.families.members(sweep).stream().allMatch(Batch::hasEnded))
+        || (state.now.format() >= 7 && state.prerequisites.awaitsWaiver(sweep));
   }
 
   /** Acts on a batch whose home this is, here and in its other partitions. */
@@ -119,7 +120,7 @@ final class Actions {
       return 0;
     }
     if (!BatchIds.isSpread(sweep.id)) {
-      return countsForOriginal(sweep) || awaitsRerun(sweep) ? 0 : delete(sweep);
+      return countsForOriginal(sweep) || awaitsVerdict(sweep) ? 0 : delete(sweep);
     }
     if (state.now.isHomeOf(sweep.id) && sweep.hasEnded()) {
       reply.addBatches(sweep.id);

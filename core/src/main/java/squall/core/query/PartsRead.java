@@ -61,7 +61,7 @@ final class PartsRead extends Read {
       return;
     }
     part.setAwaiting(batch.awaitingCount()).setHasLost(!batch.cancelledFor(Fold.LOST).isEmpty());
-    part.setMayLackRuns(state.mayLackRuns(batch));
+    part.setMayLackRuns(state.mayLackRuns(batch)).setAwaitsWaiver(state.awaitsWaiver(batch));
     part.setBlocked(batch.blocked()).setCounts(batch.counts(state.isHeld(batch.queue())));
     List<Bucket.Kind> startable =
         batch.buckets().stream().map(Bucket::kind).filter(batch::isStartable).toList();

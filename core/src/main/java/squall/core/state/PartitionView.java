@@ -47,6 +47,10 @@ public final class PartitionView {
     return Branches.isNewLoss(lossTerm, state.now.branch) || state.losses.mayLackRuns(sweep);
   }
 
+  public boolean awaitsWaiver(Batch sweep) {
+    return state.prerequisites.awaitsWaiver(sweep);
+  }
+
   public Now now() {
     return state.now;
   }

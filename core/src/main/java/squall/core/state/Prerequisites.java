@@ -77,6 +77,11 @@ public final class Prerequisites {
     return jobs;
   }
 
+  /** Whether a verdict that somebody has asked for may lack only the waiver of a loss. */
+  public boolean awaitsWaiver(Batch sweep) {
+    return !sweep.awaited.isEmpty() && losses.mayLackRuns(sweep);
+  }
+
   public boolean wasDeleted(long batch) {
     return store.get(Keys.deleted(batch)) != null;
   }

@@ -305,16 +305,24 @@ final class LostRerunTest {
     assertThat(explain(ship)).contains("It waits for " + sweep).doesNotContain("--loss");
   }
 
-  @Test
-  void aDeleteFreesNoDependant() {
+  @ParameterizedTest
+  @CsvSource({"5, ''", "5, :1", "1100, ''", "1100, :65"})
+  void aDeleteNeitherFreesNorCancelsWhatWaitsForTheWaiver(int size, String job) {
+    String tests = desk.submit(array("1-" + size));
     desk.run(_ -> 0);
     loseAll();
-    String ship = desk.submit(job("ship").setAfter(sweep));
-
-    desk.act(Verb.VERB_DELETE, id(sweep));
+    String ship = desk.submit(job("ship").setQueue("ships").setAfter(tests + job));
     repair();
 
-    assertThat(desk.get(ship).getCancelReason()).contains(sweep);
+    assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(tests))).contains("--loss");
+    assertThat(desk.act(Verb.VERB_DELETE, queue("default"))).as("only the other").isEqualTo(JOBS);
+    repair();
+    assertThat(desk.lease(1)).isEmpty();
+
+    waiveLoss(id(tests));
+    assertThat(desk.act(Verb.VERB_DELETE, id(tests))).isEqualTo(size);
+    repair();
+    assertThat(desk.run(_ -> 0)).containsExactly(ship);
   }
 
   @Test

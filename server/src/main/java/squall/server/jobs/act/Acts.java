@@ -16,6 +16,7 @@ import squall.api.JobSpec;
 import squall.api.Selector;
 import squall.api.Token;
 import squall.api.Verb;
+import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
 import squall.core.proto.ActOnBatch;
@@ -127,7 +128,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                     .thenApply(
                         settled -> {
                           if (!settled) {
-                            throw unfinished(target);
+                            throw sweep.awaitsWaiver() ? unwaived(target) : unfinished(target);
                           }
                           return sweep.leftNoResult();
                         }));
@@ -212,6 +213,12 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                 + " none was. Name them all (in the API, with `alongWith`), or name their queue to"
                 + " delete all that has ended in it.")
             .formatted(size, new JobId(batch, 0), new JobId(batch, size - 1)));
+  }
+
+  private static Refusal unwaived(Target target) {
+    return CONFLICT.because(
+        "Nothing was deleted, since that would cancel any job that is after it. "
+            + Fold.whyNoPass(target.id()));
   }
 
   private static Refusal unfinished(Target target) {

@@ -49,15 +49,23 @@ public record Standing(long batch, List<Part> parts) {
     return parts.stream().anyMatch(Part::getMayLackRuns);
   }
 
+  /** Whether it has ended, and dependants may be waiting for a loss to be waived. */
+  public boolean awaitsWaiver() {
+    return unfinished() == 0 && parts.stream().anyMatch(Part::getAwaitsWaiver);
+  }
+
   /** Whether all its jobs were cancelled, and none of them in place of a lost result. */
   public boolean leftNoResult() {
     Counts counts = counts();
     return counts.getCancelled() == counts.getTotal() && parts.stream().noneMatch(Part::getHasLost);
   }
 
-  /** Whether it and all its reruns have ended. Until then its verdict is open. */
+  /**
+   * Whether it and all its reruns have ended, and nobody awaits a waiver. Until then its verdict is
+   * open.
+   */
   public CompletableFuture<Boolean> isSettled(Finder finder) {
-    boolean ended = exists() && unfinished() == 0;
+    boolean ended = exists() && unfinished() == 0 && !awaitsWaiver();
     if (!ended || home().getRerunsCount() == 0) {
       return completedFuture(ended);
     }
