@@ -16,3 +16,8 @@ RocksDB's Java binding gives a file's dead bytes only in the text of `rocksdb.ss
 On such a disk no space comes back until the oldest file's jobs are deleted too, or other room is made.
 
 **Cost.** On a short disk, space comes back in up to twice as many passes, 5 s apart.
+
+**Open.** The two compactions that follow a delete do not look at the free space. They copy no large value, only the tree of keys, and RocksDB does that in steps of at most about 800 MiB.
+That is by its settings, and was not measured. So they fit in the default reserve, but with less free than both a step and the tree they can fill the disk until they fail. The one after many deletions is then tried every 5 s.
+We added no check, since the room that they need depends on how much of the tree is dead, which only they find out. A check by the tree's size would keep `delete` from freeing space on just the disks that need it.
+`SpaceReclaimerTest.withNoRoom…` is expected to fail.

@@ -2,6 +2,7 @@ package squall.platform.real;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -11,11 +12,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -120,6 +123,34 @@ class SpaceReclaimerTest {
           .map(file -> new BlobFile(file.bytes() / MIB, file.liveBytes() / MIB))
           .containsExactly(new BlobFile(4, 3), new BlobFile(3, 2), new BlobFile(2, 1));
     }
+  }
+
+  /** See journal/bugs/t5-server-3.md. A folder that does not exist has no free space. */
+  @Test
+  @Tag("known-issue")
+  void withNoRoomItCopiesNoLiveKeys() throws Exception {
+    try (Options options = RocksSettings.options().setCreateIfMissing(true);
+        RocksDB db = RocksDB.open(options, folder.toString())) {
+      SpaceReclaimer reclaimer =
+          new SpaceReclaimer(db, folder.resolve("full"), () -> true, () -> 0);
+      reclaimer.close();
+      writeFile(db, 0, 20 * 64);
+      writeFile(db, 1, 20 * 64);
+      for (int i = 0; i < 20 * 64; i++) {
+        db.delete(Ints.toByteArray(i << 8));
+      }
+      List<String> before = treeFiles(db);
+
+      reclaimer.deleted(20 * MIB);
+      reclaimer.reclaim();
+
+      assertThatThrownBy(() -> assertThat(treeFiles(db)).as("the keys' files").containsAll(before))
+          .hasMessageContaining("the keys' files");
+    }
+  }
+
+  private static List<String> treeFiles(RocksDB db) {
+    return db.getLiveFilesMetaData().stream().map(LiveFileMetaData::fileName).toList();
   }
 
   private void writeFile(RocksDB db, int file, int values) throws RocksDBException {
