@@ -30,6 +30,14 @@ Each was run on real processes, before its fix and after.
 | `timeout` passes a checkpoint signal of TERM to the test below it | 6 of 8 wrong | `timeout` is spared that signal | A program below it that takes the signal by `sigwait` hears of it only if no process has a handler, or at the stop |
 | `java ... \| tee` lost its sound save | 3 of 3 lost | A `tee` that is the only other process gets no TERM, so nothing dies. Not if a wrapper outlives TERM, as it may pass that on or save | A `tee` that reads a device lasts until KILL |
 
+A tester, a model, then found three more.
+
+| Way | Before | Fix | Cost |
+|---|---|---|---|
+| An asyncio suite comes to its simulator's death before its handler | Up to 8 of 12 wrong | A process with an epoll or a signalfd counts as one with threads. A loop on plain `poll` or `select` is not recognised | Its sound save on TERM, beside other processes |
+| A checkpoint signal that none handles kills the wrapper, whose trap on `EXIT` stops the simulator | 8 of 8 wrong | The whole job is stopped instead | None known |
+| The KILL for too much memory reaches the simulator before a suite in another group | Up to 11 of 24 wrong | Saves end before any KILL | None known |
+
 ## Open
 
 **A handler without threads may let its program go on and save** (`norDoesAShell…` is expected to fail). We tried to distrust each save that follows the TERM of another process.

@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public final class Processes {
 
   private static final int LONGEST_SCRIPT = 1 << 20;
   private static final int LONGEST_LIBRARY = 1 << 16;
+  private static final int FIRST_DESCRIPTORS = 256;
 
   private static final Pattern SCRIPT_FOLDER =
       Pattern.compile("[^\\x00]*+\\x00(?![-+])(?:([^\\x00]*)/)?[^/\\x00]++\\x00");
@@ -155,6 +157,29 @@ public final class Processes {
             return "";
           }
         });
+  }
+
+  /** Whether one of its first descriptors is an epoll or a signalfd. */
+  public static boolean hasEventLoop(int pid) {
+    String process = "/proc/" + pid;
+    return Self.asOwnerOf(
+        process,
+        () -> {
+          try (Stream<Path> descriptors = Files.list(Path.of(process, "fd"))) {
+            return descriptors.limit(FIRST_DESCRIPTORS).anyMatch(Processes::deliversEvents);
+          } catch (IOException | UncheckedIOException _) {
+            return false;
+          }
+        });
+  }
+
+  private static boolean deliversEvents(Path descriptor) {
+    try {
+      String kind = Files.readSymbolicLink(descriptor).toString();
+      return kind.equals("anon_inode:[eventpoll]") || kind.equals("anon_inode:[signalfd]");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   public static long threads(int pid) {

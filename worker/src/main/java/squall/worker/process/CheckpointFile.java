@@ -393,8 +393,8 @@ final class CheckpointFile {
       if (!saidTooLate) {
         saidTooLate = true;
         output.note(
-            "a checkpoint was dropped, as it came after a TERM that also stopped other processes of"
-                + " the job. To save at the end, handle USR1 and use --checkpoint-signal USR1.");
+            "a checkpoint was dropped, as it came after a signal that also stopped other processes"
+                + " of the job. To save at the end, handle USR1 and use --checkpoint-signal USR1.");
       }
     } else if (save.kind() != Save.WHOLE && isCutShort(save)) {
       output.note(

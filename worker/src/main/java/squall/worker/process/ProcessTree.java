@@ -91,7 +91,7 @@ final class ProcessTree {
     /** The command has exited or is being stopped, so its processes may now die mid-write. */
     default void onDying() {}
 
-    /** A program that outlives its TERM is about to see others die of it, and may save that. */
+    /** A program may be about to see others die of our signal, and to save that. */
     default void onSavesEnd() {}
 
     /** The signal to save is about to be sent. */
@@ -237,9 +237,16 @@ final class ProcessTree {
     listener.onSwept();
   }
 
+  /** A command that would only die of it must not do so alone, as the others could save that. */
   void signalCommand(Signal signal) {
-    if (rootLives()) {
-      signal.sendTo(root.pid());
+    if (!rootLives()) {
+      return;
+    }
+    int pid = root.pid();
+    if (Processes.blocks(pid, signal) || Processes.ignores(pid, signal) || members().size() == 1) {
+      signal.sendTo(pid);
+    } else {
+      stop();
     }
   }
 
@@ -277,6 +284,7 @@ final class ProcessTree {
     }
     if (!killing) {
       killing = true;
+      listener.onSavesEnd();
       timers.add(loop.schedule(UNKILLABLE_MS, this::abandon));
     }
     if (rootLives()) {

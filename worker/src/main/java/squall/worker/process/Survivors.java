@@ -10,8 +10,9 @@ import squall.worker.linux.Signal;
 
 /**
  * A program with threads may handle TERM on one of them, as every JVM does, while another sees its
- * test or simulator die of the same TERM, and saves that as a result. One without threads runs its
- * handler before it goes on. One that ignores TERM goes on in any case.
+ * test or simulator die of the same TERM, and saves that as a result. An event loop may come to the
+ * death first, too. Any other program runs its handler before it goes on. One that ignores TERM
+ * goes on in any case.
  */
 final class Survivors {
   private static final Set<String> WRAPPERS = Set.of("timeout", "time", "make", "sudo", "busybox");
@@ -24,8 +25,7 @@ final class Survivors {
     // A wrapper or a helper may ignore TERM just so that a handler can save.
     boolean unhandled = living.stream().noneMatch(pid -> Processes.hasHandler(pid, Signal.TERM));
     return living.stream()
-        .filter(
-            pid -> hasThreadsThatGoOn(pid) || (unhandled && Processes.ignores(pid, Signal.TERM)))
+        .filter(pid -> goesOn(pid) || (unhandled && Processes.ignores(pid, Signal.TERM)))
         .anyMatch(pid -> withWrappers(pid, living).size() < living.size());
   }
 
@@ -40,14 +40,14 @@ final class Survivors {
     Set<Integer> rest = Sets.difference(members, tees);
     boolean helps =
         !tees.isEmpty()
-            && rest.stream().anyMatch(Survivors::hasThreadsThatGoOn)
+            && rest.stream().anyMatch(Survivors::goesOn)
             && rest.stream().filter(Survivors::outlivesTerm).count() == 1
             && !mayBeMisled(rest);
     return helps ? tees : Set.of();
   }
 
-  static boolean hasThreadsThatGoOn(int pid) {
-    return Processes.threads(pid) > 1 && outlivesTerm(pid);
+  static boolean goesOn(int pid) {
+    return outlivesTerm(pid) && (Processes.threads(pid) > 1 || Processes.hasEventLoop(pid));
   }
 
   private static boolean outlivesTerm(int pid) {

@@ -2,6 +2,7 @@ package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static squall.api.Outcome.OUTCOME_OUT_OF_MEMORY;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 
 import org.junit.jupiter.api.Tag;
@@ -33,6 +34,9 @@ class TerminationTest extends Bench {
 
   private static final String SAVES_ON_TERM =
       "use POSIX; $| = 1; $SIG{TERM} = sub { save('last'); POSIX::_exit(0) }; ";
+
+  private static final String LISTENS =
+      "$| = 1; open my $sim, '<', 'pipe'; print qq(ready\\n); <$sim>; save('lost')";
 
   private Job stopped(String wrapper, String perl) throws Exception {
     Job job = start(command("sh", "-c", wrapper, "perl", "-e", SAVE + perl)).saying("ready");
@@ -88,6 +92,44 @@ class TerminationTest extends Bench {
   }
 
   @Test
+  void norOneWithAnEventLoop() throws Exception {
+    int epollCreate = System.getProperty("os.arch").equals("amd64") ? 291 : 20;
+    String suite =
+        "syscall(%d, 0); $SIG{TERM} = sub {}; system(%s); save($?)".formatted(epollCreate, TEST);
+    Job job = stopped("exec \"$0\" \"$@\"", suite);
+
+    assertThat(job.end().output()).contains("a checkpoint was dropped");
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
+  void aCheckpointSignalThatNoneHandlesDoesNotEndTheWrapperBeforeItsSuite() throws Exception {
+    String wrapper = "mkfifo pipe; sleep 60 > pipe & trap 'kill $!' EXIT; \"$0\" \"$@\"; :";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("USR1");
+    Job job = start(command("bash", "-c", wrapper, "perl", "-e", SAVE + LISTENS).setSpec(spec));
+    job.saying("ready").run.askToSave();
+    job.end();
+
+    assertThat(job.saves).isEmpty();
+  }
+
+  /** The suite has a group of its own, and comes last. */
+  @Test
+  void aKillForMemoryLetsNoSuiteSaveItsSimulatorsDeath() throws Exception {
+    String wrapper =
+        "mkfifo pipe; sleep 60 > pipe & for i in $(seq 300); do setsid sleep 60 & done;"
+            + " setsid \"$0\" \"$@\" & until [ -e $DIR/go ]; do sleep 0.02; done;"
+            + " perl -e '$x = q(x) x (400 << 20); sleep 60'";
+    JobSpec.Builder spec = JobSpec.newBuilder().setMemoryMib(300);
+    Job job = start(command("sh", "-c", wrapper, "perl", "-e", SAVE + LISTENS).setSpec(spec));
+    job.saying("ready");
+    outside("touch go");
+
+    assertThat(job.end().outcome()).isEqualTo(OUTCOME_OUT_OF_MEMORY);
+    assertThat(job.saves).isEmpty();
+  }
+
+  @Test
   void aWrapperMayIgnoreTermSoThatItsProgramCanSave() throws Exception {
     String suite = SAVES_ON_TERM + "print qq(ready\\n); sleep 60";
     Job job = stopped("trap '' TERM; \"$0\" \"$@\"; :", suite);
@@ -112,9 +154,8 @@ class TerminationTest extends Bench {
   /** The suite comes last, long after its simulator, and ends with no handler. */
   @Test
   void noProcessSeesAnotherDieBeforeItHasItsOwnTerm() throws Exception {
-    String suite = "$| = 1; open my $sim, '<', 'pipe'; print qq(ready\\n); <$sim>; save('lost')";
     String others = "for i in $(seq 300); do sleep 60 & done; ";
-    Job job = stopped("mkfifo pipe; sleep 60 > pipe & " + others + "\"$0\" \"$@\"; :", suite);
+    Job job = stopped("mkfifo pipe; sleep 60 > pipe & " + others + "\"$0\" \"$@\"; :", LISTENS);
     job.end();
 
     assertThat(job.saves).isEmpty();
