@@ -57,6 +57,36 @@ class OldDisksTest {
   }
 
   @Test
+  void soDoesALeaderThatWasPausedMeanwhile() {
+    cluster = SimCluster.of(4, 1, 3);
+    Box paused = cluster.leader(0);
+    List<Box> followers =
+        cluster.others(paused).stream()
+            .filter(it -> paused.view().partitions().getFirst().voters().contains(it.name))
+            .toList();
+    Box lost = followers.getFirst();
+    Box emptied = followers.getLast();
+    paused.host.pause();
+    cluster.world.network().isolate(paused.host);
+    cluster.world.runFor(3000);
+    cluster.write(lost, 3);
+    lost.losePower();
+    emptied.restartEmpty();
+    cluster.world.runFor(5000);
+    cluster.audits.forEach(Audit::forgiveLoss);
+    Box spare = cluster.others(paused, lost, emptied).getFirst();
+    assertThat(cluster.remove(spare, lost, true)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(2000);
+
+    cluster.world.network().heal();
+    paused.host.resume();
+
+    cluster.world.runFor(20_000);
+    cluster.write(paused, 3);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
+  @Test
   void theLossOfAMinorityGivesNothingUp() {
     cluster.write(a, 3);
     cluster.boxes().forEach(Box::losePower);

@@ -355,11 +355,12 @@ final class RestartPoll {
     }
   }
 
-  /** A leader that is in place needed no vote of this replica's. */
+  /** A leader needed no vote of this replica's, if a majority is with it: it may be deposed. */
   private void endOnAnswers(Heard best, List<String> needed) {
     int term = highestTerm(best, needed);
+    List<Heard> inTerm = joined().stream().filter(one -> one.term() == term).toList();
     boolean hasLeader =
-        round.values().stream().anyMatch(one -> one.answer().getLeads() && one.term() == term);
+        inTerm.stream().anyMatch(one -> one.answer().getLeads()) && best.isMajority(inTerm);
     int from = !hasLeader && forgotWhatLostVotersHeld(best) ? LossTerms.afterLoss(term) : term;
     if (restsOnTrust(best)) {
       from = Math.max(from, TrustTerms.afterTrust(best.rank().term(), seat.loop.random()));
