@@ -32,6 +32,8 @@ public final class FakePartition {
   private boolean holdsOwnEntries;
   private int answersToLose;
   private long commitMs;
+  private long orderMs;
+  private long busyUntilMs;
   private int queries;
 
   FakePartition(int number, Loop loop, Machine.Factory factory) {
@@ -86,6 +88,11 @@ public final class FakePartition {
     this.commitMs = commitMs;
   }
 
+  /** How long each order takes to apply, while later entries wait. */
+  public void setOrderMs(long orderMs) {
+    this.orderMs = orderMs;
+  }
+
   /** Makes all the values now in one table of its store unreadable. */
   public void spoilTable(char table) {
     memory.values.replaceAll((key, value) -> key[0] == table ? new byte[] {-1} : value);
@@ -115,8 +122,14 @@ public final class FakePartition {
           answer.accept(lost ? new Answer.Unknown("its leader changed") : value);
         };
     if (!down) {
-      loop.execute(() -> loop.schedule(commitMs, () -> lossy.accept(apply(command))));
+      loop.execute(() -> loop.schedule(delayMs(command), () -> lossy.accept(apply(command))));
     }
+  }
+
+  private long delayMs(ByteString command) {
+    long workMs = orderMs * Entry.decode(command).commands().getOrdersCount();
+    busyUntilMs = Math.max(busyUntilMs, loop.nowMs()) + workMs;
+    return commitMs + busyUntilMs - loop.nowMs();
   }
 
   void query(ByteString query, Consumer<Answer> answer) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Codecs;
 import squall.core.proto.Commands;
@@ -33,10 +34,10 @@ final class Link {
   /** Submissions that wait this long count as full pressure. */
   private static final int CONGESTED_MS = 1_000;
 
-  /** A checkpoint that is held back goes back to its worker before that takes us for silent. */
+  /** A command that is held back is turned away before its worker would take us for silent. */
   private static final int HELD_BACK_MS = 1_500;
 
-  /** About how long that worker is told to keep it. */
+  /** About how long its sender is told to keep it. */
   private static final int HELD_BACK_HINT_MS = 4_000;
 
   private static final int RETRY_PAUSE_MS = 20;
@@ -138,7 +139,8 @@ final class Link {
 
   private void turnAway(Waitlist line, long now) {
     for (Waiting late; (late = line.takeIf(w -> now - w.arrivedMs > HELD_BACK_MS)) != null; ) {
-      String cause = "Partition " + partition + " is too busy for more checkpoints.";
+      String cause =
+          "Partition %d is too busy for more %s.".formatted(partition, line.traffic.label);
       late.turnAway(cause, HELD_BACK_HINT_MS, loop.random());
     }
   }
@@ -224,6 +226,7 @@ final class Link {
       slowAtMs = loop.nowMs();
     }
     leaderless = answer instanceof Answer.Refused;
+    pace(shipment, answer);
     switch (answer) {
       case Answer.Value(var bytes) -> {
         Replies replies = Codecs.parse(Replies.parser(), bytes);
@@ -234,6 +237,20 @@ final class Link {
       case Answer.Unknown(String reason) -> retry(shipment, true, reason);
     }
     planAll();
+  }
+
+  /**
+   * Keeps new work to what the partition applies in time. Otherwise its log would fill with entries
+   * whose callers have gone, and renewals and the lease clock would wait behind them.
+   */
+  private void pace(Shipment shipment, Answer answer) {
+    long tookMs = loop.nowMs() - shipment.sentMs;
+    if (answer instanceof Answer.Unknown && tookMs >= ENTRY_TIMEOUT_MS) {
+      lines.forEach(Waitlist::narrow);
+    } else if (answer instanceof Answer.Value) {
+      Stream<Traffic> answered = shipment.contents.stream().map(sent -> sent.command.traffic());
+      (tookMs < CONGESTED_MS ? answered : answered.distinct()).forEach(it -> line(it).widen());
+    }
   }
 
   private void retry(Shipment shipment, boolean maybeApplied, String reason) {

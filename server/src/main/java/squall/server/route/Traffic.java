@@ -24,6 +24,11 @@ public enum Traffic {
     this.memoryPercent = memoryPercent;
   }
 
+  /** Whether it adds to the load, where the others only keep or end what has begun. */
+  boolean isNewWork() {
+    return this == GRANTS || this == SUBMISSIONS;
+  }
+
   /** The most that a link has in flight. Checkpoints get one entry's share, however many fly. */
   int unansweredBytes() {
     return this == CHECKPOINTS || this == LARGE_CHECKPOINTS ? entryBytes : Integer.MAX_VALUE;

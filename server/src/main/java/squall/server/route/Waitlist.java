@@ -1,5 +1,6 @@
 package squall.server.route;
 
+import com.google.common.math.IntMath;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,6 +14,10 @@ final class Waitlist {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private long bytes;
   private long unansweredBytes;
+  private int unanswered;
+
+  /** The most commands that may be in flight. It has no bound until an entry times out. */
+  private int window = Integer.MAX_VALUE;
 
   Waitlist(Traffic traffic, long limitBytes) {
     this.traffic = traffic;
@@ -50,7 +55,7 @@ final class Waitlist {
 
   /** It has as much in flight as its kind may. */
   boolean isHeldBack() {
-    return unansweredBytes >= traffic.unansweredBytes();
+    return unansweredBytes >= traffic.unansweredBytes() || unanswered >= window;
   }
 
   boolean canSend() {
@@ -63,12 +68,26 @@ final class Waitlist {
     while (canSend() && bytes > leaveBytes) {
       entry.add(take());
       unansweredBytes += entry.getLast().bytes;
+      unanswered++;
     }
   }
 
   /** A command's entry is over, for better or worse. */
   void returned(Waiting command) {
     unansweredBytes -= command.bytes;
+    unanswered--;
+  }
+
+  /** An entry has timed out. It may still be in the log, though it no longer counts here. */
+  void narrow() {
+    if (traffic.isNewWork()) {
+      window = 1;
+    }
+  }
+
+  /** Called for each command that is answered quickly, this doubles the window in a round trip. */
+  void widen() {
+    window = IntMath.saturatedAdd(window, 1);
   }
 
   private Waiting take() {
