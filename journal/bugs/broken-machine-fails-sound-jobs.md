@@ -21,8 +21,9 @@ A reviewer, a model, also saw that a failure in doubt was forgotten if its lease
 The worker now hands it back under the job's next lease, without running it.
 
 A fixer, a model, traced two more on a host with a load near 100. The fleet's count left out a machine whose renewal was 2 s late, so the broken one took itself to be alone, and failed 64 of 100.
-`Fleet.late_machines` now shows that, and the worker asks again (`NetworkLinkTest`, `FleetsServiceTest.aMachineThatMissesARenewal…`). The other is not mended: the 5 s of a quick failure
-include the wait for its process to start, and with 32 starting at once on that host they ran out.
+`Fleet.late_machines` now shows that, and the worker asks again (`NetworkLinkTest`, `FleetsServiceTest.aMachineThatMissesARenewal…`). The other was that the 5 s of a quick failure
+included the wait for its process to start, and with 32 starting at once on that host they ran out. They now count from the start, and a job that still waits for it is not taken to get on well
+(`BadMachineTest.aBrokenMachineIsCaughtThoughItTakesSeconds…`, `RunningTest.tellsOfTheWait…`). That was shown on simulated time only. A process that has started, and is then starved for 5 s, still counts as slow.
 
 **Tests.** `BadMachineTest.aBrokenMachine…`, `aSecondOpinion…` and `aPassIsFlakyThoughTheLease…`. `workersThatShareAName…` guards against two workers that each wait for the other.
 

@@ -13,6 +13,8 @@ A machine on which other jobs get on well offers that fourth job once, and waits
 
 At first retries counted too, so a small sweep that failed everywhere ran more often than its `--retries` say. `WorkerProcessTest.aSmallFailingSweep…` caught that in one run of CI.
 Only a job that has not failed before now raises the doubt: `BadMachineTest.retriesThatCome…`.
+That process test could still fail by chance, since first attempts that come slowly look just like a cap, and four quick failures beside a machine that is slow to start its own look like a broken one.
+Both doubts are meant, so the test was wrong. It now counts exactly for three jobs, which are never doubted. For ten, `aFailingSweepRunsAJobBeyond…` allows only extra runs that are on record as doubts.
 
 **Cost.** One of four true failures in a row may run twice. On a machine with no recent success, they wait for a full machine [as uncapped ones do](leases-5.md).
 
@@ -22,3 +24,4 @@ Only a job that has not failed before now raises the doubt: `BadMachineTest.retr
 |---|---|
 | Doubt the first failure | It looks just like one test's true failure. If that test then passed elsewhere, the sweep would pass, and a false pass is the worse harm |
 | Always wait from the fourth | Four failing tests in a row would stop a sound bench for as long as the other is full |
+| [Excuse a sweep only on better evidence](mostly-failing-sweep-excuses-a-broken-machine.md) | These verdicts stand before any other machine is asked. Until the 21st, the worker sees the same as in `someTrueFailuresAmongPasses…`, which must not wait |

@@ -11,7 +11,7 @@ A tester, a model, showed two faults in that. The status does not say which jobs
 300 of 300 sound jobs. And the stall remained beside a third machine that fitted but was full: no verdict of 3,000 in 420 s.
 
 **Fix.** A doubt is settled for one sweep at a time, and only in two ways: a job of that sweep has failed on another machine, or no other machine could run it.
-That others are waiting settles nothing. So that the evidence comes, a server gives a machine in doubt the oldest jobs, whichever server leads their partition. All who doubt thus draw from the same head.
+That others are waiting settles nothing. The first way [has since been narrowed](mostly-failing-sweep-excuses-a-broken-machine.md) to a machine's own victims. So that the evidence comes, a server gives a machine in doubt the oldest jobs, whichever server leads their partition. All who doubt thus draw from the same head.
 
 Writing the rule down showed more ways round it. Each failed sound jobs on simulated time.
 

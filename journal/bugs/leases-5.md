@@ -20,5 +20,5 @@ Any rule that reports the one reports the other. So one of the two must suffer, 
 
 **Tests.** `faults/test_worker_blame.py` shows the wait. `BadMachineTest.aFailingSweepGetsItsVerdictsOnce…`, `failuresThatWaitFor…` and `failuresThatNoOtherMachine…` show the three ways in which it ends.
 
-**Rows that only seem to differ.** A tester, a model, gave a failing sweep a setup script and `--env SEED={index}`. Each row then counts as having needs of its own, so the one machine that fitted gave 27 of 300 verdicts in 480 s
-beside a busy one, as at b9309d5a. Leaving per-job variables out of `Failure.Background.needs` was not tried, and this form has no test.
+**Rows that only seem to differ.** A tester, a model, gave a failing sweep a setup script and `--env SEED={index}`. Each row then counted as having needs of its own, so the one machine that fitted gave 27 of 300 verdicts in 480 s
+beside a busy one. That is mended: a setup never gets per-job variables, so `Failure.Background.needs` leaves them out. The test is `BadMachineTest.rowsThatDifferOnlyInVariables…`.

@@ -67,6 +67,9 @@ final class Claim {
   /** When its command began, which is after its setup. */
   long commandAtMs = Long.MAX_VALUE;
 
+  /** The same, without the wait for its process to start. */
+  long runsFromMs = Long.MAX_VALUE;
+
   /** Set if its job has failed on this machine before, and was handed back in doubt. */
   Doubts.@Nullable Charge charge;
 
@@ -194,7 +197,7 @@ final class Claim {
   /** How long its command ran, or has run. */
   long ranMs(long nowMs) {
     long endMs = decidedAtMs == Long.MIN_VALUE ? nowMs : decidedAtMs;
-    return endMs - Math.min(endMs, commandAtMs);
+    return endMs - Math.min(endMs, runsFromMs);
   }
 
   boolean hasSaved() {

@@ -465,6 +465,7 @@ final class Claims {
 
     private void onCommand() {
       claim.commandAtMs = scheduler.nowMs();
+      claim.runsFromMs = claim.commandAtMs;
       judge.onCommand(claim, background);
       clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> clearSuspect(claim)));
     }
@@ -475,6 +476,16 @@ final class Claims {
       setups.pass(claim, setupKey);
       slices.onSetUp(claim);
       onChange.run();
+    }
+
+    @Override
+    public void starting() {
+      claim.runsFromMs = Long.MAX_VALUE;
+    }
+
+    @Override
+    public void started() {
+      claim.runsFromMs = scheduler.nowMs();
     }
 
     @Override

@@ -23,6 +23,7 @@ import squall.api.Limits;
  * @param othersBusy they are running jobs, which machines that hold verdicts back are not, and
  *     those that could run the job are not all in doubt
  * @param neighboursPass in some sweep, the jobs next to the failed ones get on well elsewhere
+ * @param running the sweeps in which such a job is running under its first lease
  */
 record Evidence(
     boolean others,
@@ -30,14 +31,16 @@ record Evidence(
     boolean anotherFits,
     boolean anotherPauses,
     boolean othersBusy,
-    boolean neighboursPass) {
+    boolean neighboursPass,
+    Set<String> running) {
   private static final int REACH = 4;
 
   /**
    * Some jobs, counted by state. Those are mute that were cancelled, skipped themselves, or failed
-   * after they resumed from a save, which may be this machine's. The failed are given by ID.
+   * after they resumed from a save, which may be this machine's. The passed and the failed are
+   * given by ID.
    */
-  record Tally(long queued, long running, long passed, Set<String> failed, long mute) {
+  record Tally(long queued, long running, Set<String> passed, Set<String> failed, long mute) {
     /** So many jobs must agree before they are believed. */
     private static final int QUORUM = 3;
 
@@ -61,30 +64,34 @@ record Evidence(
       return new Tally(
           count(jobs, JobState.JOB_STATE_QUEUED),
           count(jobs, JobState.JOB_STATE_RUNNING),
-          count(jobs, JobState.JOB_STATE_SUCCEEDED),
-          jobs.stream()
-              .filter(job -> job.getState() == JobState.JOB_STATE_FAILED)
-              .map(Job::getId)
-              .collect(Collectors.toSet()),
+          ids(jobs, JobState.JOB_STATE_SUCCEEDED),
+          ids(jobs, JobState.JOB_STATE_FAILED),
           count(jobs, JobState.JOB_STATE_CANCELLED) + all.size() - jobs.size());
     }
 
     boolean mostlyPassed() {
-      return passed >= QUORUM && passed > 2L * failed.size();
+      return passed.size() >= QUORUM && passed.size() > 2L * failed.size();
     }
 
     /** Nothing more can be learnt from them. */
     boolean allHaveEnded() {
-      return queued + running == 0 && passed + failed.size() + mute > 0;
+      return queued + running == 0 && passed.size() + failed.size() + mute > 0;
     }
 
     /** Failures come sooner than passes, so it waits for those that run. */
     boolean failAlike() {
-      return failed.size() >= QUORUM && passed < QUORUM && running == 0;
+      return failed.size() >= QUORUM && passed.size() < QUORUM && running == 0;
     }
 
     private static long count(List<Job> jobs, JobState state) {
-      return jobs.stream().filter(job -> job.getState() == state).count();
+      return ids(jobs, state).size();
+    }
+
+    private static Set<String> ids(List<Job> jobs, JobState state) {
+      return jobs.stream()
+          .filter(job -> job.getState() == state)
+          .map(Job::getId)
+          .collect(Collectors.toSet());
     }
   }
 
@@ -102,8 +109,7 @@ record Evidence(
             witness.fleet(
                 fleet -> {
                   Consumer<List<Job>> conclude =
-                      jobs ->
-                          then.accept(of(fleet, fitting, ourSlots, passInAnySweep(jobs, failures)));
+                      jobs -> then.accept(of(fleet, fitting, ourSlots, jobs, failures));
                   if (ids.isEmpty()) {
                     conclude.accept(List.of());
                   } else {
@@ -113,7 +119,11 @@ record Evidence(
   }
 
   private static Evidence of(
-      Witness.Census fleet, Optional<FitReply> fitting, int ourSlots, boolean neighboursPass) {
+      Witness.Census fleet,
+      Optional<FitReply> fitting,
+      int ourSlots,
+      List<Job> neighbours,
+      List<Failure> failures) {
     boolean others = fleet.machines() > 1;
     FitReply fit = fitting.orElse(FitReply.getDefaultInstance());
     boolean allWait = fit.getFitting() > 1 && fit.getInDoubt() == fit.getFitting();
@@ -123,14 +133,24 @@ record Evidence(
         fit.getFitting() > 1,
         fit.getInDoubt() > 0,
         fleet.busySlots() > ourSlots && !allWait,
-        neighboursPass);
+        passInAnySweep(neighbours, failures),
+        neighbours.stream()
+            .filter(Evidence::runsForTheFirstTime)
+            .map(Evidence::sweepOf)
+            .collect(Collectors.toSet()));
+  }
+
+  /** A job that was handed back seems to run while the next machine holds its verdict. */
+  private static boolean runsForTheFirstTime(Job job) {
+    return job.getState() == JobState.JOB_STATE_RUNNING && job.getEpoch() == 1;
+  }
+
+  private static String sweepOf(Job job) {
+    return job.getId().replaceFirst(":.*", "");
   }
 
   private static boolean passInAnySweep(List<Job> neighbours, List<Failure> failures) {
-    return neighbours.stream()
-        .collect(Collectors.groupingBy(job -> job.getId().replaceFirst(":.*", "")))
-        .values()
-        .stream()
+    return neighbours.stream().collect(Collectors.groupingBy(Evidence::sweepOf)).values().stream()
         .map(jobs -> Tally.of(jobs, failures))
         .anyMatch(it -> it.mostlyPassed() && it.failed().isEmpty());
   }

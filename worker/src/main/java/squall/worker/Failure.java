@@ -10,7 +10,7 @@ import squall.api.Outcome;
 /**
  * A failed attempt whose verdict is not yet reported.
  *
- * @param ranMs how long its command ran, without its setup and finally scripts
+ * @param ranMs how long its command ran, without its setup, its start and its finally script
  */
 record Failure(Claim claim, Background background, Ending ending, long ranMs) {
 
@@ -73,6 +73,7 @@ record Failure(Claim claim, Background background, Ending ending, long ranMs) {
             .setSetupScript(spec.getSetupScript())
             .setFilesDigest(spec.getFilesDigest())
             .putAllEnv(spec.getEnvMap());
+        spec.getPerJobEnvList().forEach(needs::removeEnv);
       }
       return needs.build();
     }

@@ -45,6 +45,9 @@ final class Judge {
 
   static final int MOST_DOUBTS = 15;
 
+  /** A job that has come back so often has waited for about 20 s. */
+  private static final int LONG_DOUBTED = 3;
+
   /** For how long a question about the fleet is repeated while it gets no full answer. */
   private static final long ASKING_MS = 30_000;
 
@@ -88,6 +91,7 @@ final class Judge {
   private final List<Failure> victims = new ArrayList<>();
   private final Streak streak = new Streak(MANY);
   private final Set<Excuse> excused = new HashSet<>();
+  private final Passes passes = new Passes();
   private State state = State.WORKING;
   private String quarantine = "";
   private long provenUntilMs = Long.MIN_VALUE;
@@ -148,14 +152,23 @@ final class Judge {
   void onCommand(Claim claim, Failure.Background job) {
     if (state == State.QUARANTINED) {
       probation.onTry();
-      scheduler.schedule(
-          QUICK_MS,
-          () -> {
-            if (claim.isInterruptible()) {
-              onGettingOn(claim, job);
-            }
-          });
+      watchTry(claim, job);
     }
+  }
+
+  private void watchTry(Claim claim, Failure.Background job) {
+    scheduler.schedule(
+        QUICK_MS - claim.ranMs(scheduler.nowMs()),
+        () -> {
+          if (!claim.isInterruptible()) {
+            return;
+          }
+          if (claim.ranMs(scheduler.nowMs()) < QUICK_MS) {
+            watchTry(claim, job);
+          } else {
+            onGettingOn(claim, job);
+          }
+        });
   }
 
   private void onGettingOn(Claim claim, Failure.Background job) {
@@ -169,6 +182,7 @@ final class Judge {
   void onSuccess(Claim claim, Failure.Background job) {
     onGettingOn(claim, job);
     doubts.onSuccess();
+    passes.onPassHere(claim);
     provenUntilMs = scheduler.nowMs() + PROVEN_MS;
     reportHeld();
     startAfresh();
@@ -329,7 +343,7 @@ final class Judge {
         && anyRuns.test(
             it ->
                 it.commandAtMs <= holdUntilMs
-                    && scheduler.nowMs() - it.commandAtMs < QUICK_MS
+                    && scheduler.nowMs() - it.runsFromMs < QUICK_MS
                     && it.family.equals(held.getLast().claim().family));
   }
 
@@ -382,7 +396,10 @@ final class Judge {
     boolean othersDoBetter =
         evidence.neighboursPass() || (evidence.othersBusy() && held.size() >= FEW);
     boolean untried =
-        cameBack(subject) || isTrickle() || (evidence.anotherPauses() && held.size() >= FEW);
+        cameBack(subject)
+            || isTrickle()
+            || held.stream().anyMatch(it -> passes.areAllElsewhere(it.claim()))
+            || (evidence.anotherPauses() && held.size() >= FEW);
     boolean suspicious = many || othersDoBetter || (untried && evidence.anotherFits());
     boolean waitedInVain =
         !evidence.anotherFits()
@@ -397,11 +414,16 @@ final class Judge {
       enter(State.WORKING);
       return;
     }
-    Set<String> failElsewhere = othersDoBetter ? Set.of() : familiesDoubtedElsewhere();
-    List<Failure> settled =
-        reportHeld(it -> !evidence.others() || failElsewhere.contains(it.background().family()));
-    if (!settled.isEmpty() && (many || waitedInVain)) {
-      excuse(settled, Excuse::ofFamily);
+    // That another machine's victim fails here too says nothing of the jobs that only we have run.
+    if (!othersDoBetter
+        && !reportHeld(it -> !doubts.areAllOurs(it) && !mayYetPass(it, evidence)).isEmpty()) {
+      pausesInARow = Math.min(pausesInARow, 1);
+    }
+    if (!evidence.others()) {
+      List<Failure> settled = reportHeld(_ -> true);
+      if (!settled.isEmpty() && (many || waitedInVain)) {
+        excuse(settled, Excuse::ofFamily);
+      }
     }
     if (waitedInVain) {
       // Another machine may be able to run rows of the same sweep that need something else.
@@ -420,11 +442,16 @@ final class Judge {
     }
   }
 
-  private Set<String> familiesDoubtedElsewhere() {
-    return held.stream()
-        .filter(it -> !doubts.areAllOurs(it))
-        .map(it -> it.background().family())
-        .collect(Collectors.toSet());
+  /** Its sweep gets on elsewhere and not here, so the machine that agreed may be broken too. */
+  private boolean mayYetPass(Failure failure, Evidence evidence) {
+    String family = failure.background().family();
+    long nowMs = scheduler.nowMs();
+    return evidence.anotherFits()
+        && evidence.othersBusy()
+        && evidence.running().contains(family)
+        && (pausesInARow < MOST_OWN_DOUBTS || passes.areAllElsewhere(failure.claim()))
+        && !anyRuns.test(
+            it -> it.family.equals(family) && it.ranMs(nowMs) > failure.ranMs() + HOLD_MS);
   }
 
   /** Jobs that passed elsewhere while ours failed show only once their verdicts stand. */
@@ -454,19 +481,31 @@ final class Judge {
 
   private void onVictims(Evidence.Tally fate) {
     long pausedMs = scheduler.nowMs() - pausedAtMs;
-    boolean beingTried = fate.running() > 0 || (fate.passed() > 0 && fate.queued() > 0);
+    boolean beingTried = fate.running() > 0 || (!fate.passed().isEmpty() && fate.queued() > 0);
+    victims.stream()
+        .map(Failure::claim)
+        .filter(it -> fate.passed().contains(it.jobId()))
+        .forEach(passes::onPassElsewhere);
+    List<Failure> alike =
+        victims.stream()
+            .filter(it -> fate.failed().contains(it.claim().jobId()) && speaksForItsFamily(it))
+            .toList();
     if (fate.mostlyPassed()) {
-      quarantine(fate.passed());
-    } else if (fate.failAlike()) {
-      excuse(
-          victims.stream().filter(it -> fate.failed().contains(it.claim().jobId())).toList(),
-          Excuse::ofFamily);
+      quarantine(fate.passed().size());
+    } else if (fate.failAlike() && !alike.isEmpty()) {
+      excuse(alike, Excuse::ofFamily);
       enter(State.WORKING);
     } else if (fate.allHaveEnded() || pausedMs >= (beingTried ? LONGEST_PAUSE_MS : pauseMs())) {
       enter(State.WORKING);
     } else {
       alarm.setIn(HOLD_MS + pausedMs / 8);
     }
+  }
+
+  /** For a victim that failed elsewhere too. If it waited long, no better machine is free. */
+  private boolean speaksForItsFamily(Failure victim) {
+    return !passes.areAllElsewhere(victim.claim())
+        || victim.background().ourDoubts() >= LONG_DOUBTED;
   }
 
   private long pauseMs() {

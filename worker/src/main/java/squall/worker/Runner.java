@@ -77,6 +77,12 @@ public interface Runner {
     /** The job's setup script has succeeded, now or for an earlier job. */
     default void setUp() {}
 
+    /** Its command waits for a process, which takes seconds on a crowded machine. */
+    default void starting() {}
+
+    /** That wait is over. */
+    default void started() {}
+
     void saved(ByteString checkpoint);
 
     /** The same for a save that answers no request, since the job made it before any. */

@@ -238,32 +238,78 @@ class BadMachineTest {
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, 4, 6000", "4, 4, 500", "16, 10, 6000", "16, 10, 120000"})
+  void trueFailuresThatASoundMachineHandsBackDoNotExcuseABrokenOne(
+      int slots, int every, long runMs) {
+    new FakeMachine(cluster, slots).realProcesses = true;
+    FakeMachine bad = new FakeMachine(cluster, slots);
+    bad.broken = true;
+    bad.realProcesses = true;
+    time.advance(100);
+    List<FakeJob> jobs = failing(200);
+    for (int i = every - 1; i < jobs.size(); i += every) {
+      jobs.get(i).exitCode = 0;
+      jobs.get(i).runMs = runMs;
+    }
+    time.advance(600_000);
+
+    assertThat(jobs)
+        .allMatch(job -> job.state == (job.exitCode == 0 ? JOB_STATE_SUCCEEDED : JOB_STATE_FAILED));
+  }
+
   /** See journal/bugs/mostly-failing-sweep-excuses-a-broken-machine.md. */
   @Test
   @Tag("known-issue")
-  void trueFailuresThatASoundMachineHandsBackDoNotExcuseABrokenOne() {
-    var _ = new FakeMachine(cluster, 16);
-    new FakeMachine(cluster, 16).broken = true;
-    time.advance(100);
-    List<FakeJob> jobs = failing(200);
-    List<FakeJob> sound = IntStream.range(0, 50).mapToObj(i -> jobs.get(4 * i + 3)).toList();
-    sound.forEach(job -> job.exitCode = 0);
-    sound.forEach(job -> job.runMs = 6_000);
+  void aBlockOfTrueFailuresDoesNotExcuseABrokenMachineForTheRestOfItsSweep() {
+    start(2).getFirst().broken = true;
+    List<FakeJob> jobs = cluster.sweep(200, 500);
+    for (FakeJob job : jobs.subList(0, 100)) {
+      job.exitCode = 1;
+      job.runMs = 10;
+    }
     time.advance(600_000);
 
-    assertThatSoundJobsStillFail(sound, 0);
+    assertThatSoundJobsStillFail(jobs.subList(100, 200), 0);
   }
 
-  /** See journal/bugs/broken-machines-agree-under-a-cap.md. */
   @Test
-  @Tag("known-issue")
   void twoBrokenMachinesUnderACapDoNotConfirmEachOtherBesideABusySoundOne() {
     start(3).stream().skip(1).forEach(machine -> machine.broken = true);
     cluster.maxRunning = 6;
     List<FakeJob> jobs = cluster.sweep(200, 30_000);
     time.advance(3_600_000);
 
-    assertThatSoundJobsStillFail(jobs, 2 * 23);
+    assertThat(jobs)
+        .filteredOn(job -> job.state != JOB_STATE_SUCCEEDED)
+        .hasSizeLessThanOrEqualTo(2 * 3);
+  }
+
+  @Test
+  void soundMachinesThatBothRunLongJobsOfASweepBelieveEachOthersFailures() {
+    IntStream.range(0, 2).forEach(_ -> new FakeMachine(cluster, 16));
+    time.advance(100);
+    List<FakeJob> jobs = failing(200);
+    for (int i = 0; i < jobs.size(); i += 11) {
+      jobs.get(i).exitCode = 0;
+      jobs.get(i).runMs = 3_600_000;
+    }
+    time.advance(30_000);
+
+    assertThat(jobs)
+        .filteredOn(job -> job.exitCode != 0)
+        .allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void twoMachinesSettleAFailingSweepThoughTheCountOfBusySlotsLags() {
+    cluster.staleBusySlots = 1;
+    start(2);
+    List<FakeJob> jobs = failing(200);
+    IntStream.range(0, 200).forEach(i -> jobs.get(i).runMs = 1_400L + i * 37 % 200);
+    time.advance(120_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
   }
 
   @Test
@@ -332,6 +378,20 @@ class BadMachineTest {
     startWith("rig", Map.of("board", "rare"));
     List<FakeJob> jobs = failing(500);
     jobs.forEach(job -> job.spec.putRequire("board", "rare"));
+    time.advance(420_000);
+
+    assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
+  }
+
+  @Test
+  void rowsThatDifferOnlyInVariablesThatTheirSetupNeverGetsAreSettledTogether() {
+    fillAMachineFor(14_400_000);
+    startWith("rig", Map.of("board", "rare")).setupMs = 1;
+    List<FakeJob> jobs = failing(300);
+    for (FakeJob job : jobs) {
+      job.spec.putRequire("board", "rare").setSetupScript("true");
+      job.spec.putEnv("SEED", job.id).addPerJobEnv("SEED");
+    }
     time.advance(420_000);
 
     assertThat(jobs).allMatch(job -> job.state == JOB_STATE_FAILED);
@@ -424,6 +484,19 @@ class BadMachineTest {
     time.advance(200_000);
 
     assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 6_000, 12_000})
+  void aBrokenMachineIsCaughtThoughItTakesSecondsToStartEachJob(long startMs) {
+    FakeMachine bad = start(3).getFirst();
+    bad.broken = true;
+    bad.startMs = startMs;
+    List<FakeJob> jobs = cluster.sweep(2_000, 1_000);
+    time.advance(400_000);
+
+    assertThat(jobs).filteredOn(job -> job.state != JOB_STATE_SUCCEEDED).isEmpty();
+    assertThat(isQuarantined(bad)).isTrue();
   }
 
   @Test

@@ -67,6 +67,9 @@ final class FakeCluster implements Witness {
   /** Until then questions about the fleet get no answer. */
   long censusFromMs;
 
+  /** The count of the fleet shows so many more busy slots, as when statuses lag. */
+  int staleBusySlots;
+
   /** The queues that get no credit, with "" for light saves. */
   final Set<String> paced = new HashSet<>();
 
@@ -128,7 +131,7 @@ final class FakeCluster implements Witness {
   public void fleet(Consumer<Census> answer) {
     List<Session> open = sessions.stream().filter(Session::isCounted).toList();
     boolean whole = sessions.stream().noneMatch(it -> it.open && it.late);
-    long busy = open.stream().mapToLong(it -> it.status.getBusySlots()).sum();
+    long busy = staleBusySlots + open.stream().mapToLong(it -> it.status.getBusySlots()).sum();
     if (time.nowMs() < censusFromMs) {
       time.after(3_000, () -> answer.accept(Census.UNKNOWN));
     } else {
@@ -154,6 +157,7 @@ final class FakeCluster implements Witness {
                     Job.newBuilder()
                         .setId(id)
                         .setState(job(id).state)
+                        .setEpoch(job(id).epoch)
                         .setResult(Result.newBuilder().setExitCode(job(id).lastExitCode))
                         .build())
             .toList();

@@ -25,6 +25,9 @@ final class FakeMachine implements Runner {
   /** How long each next job takes to fail while it is broken. */
   LongSupplier failMs = () -> 10;
 
+  /** How long they wait for a process before that. */
+  long startMs;
+
   /** While it is broken its jobs save that their tests have failed. */
   boolean savesFailures;
 
@@ -98,7 +101,7 @@ final class FakeMachine implements Runner {
       setUpAtMs = Math.min(setUpAtMs, cluster.time.nowMs() + setupMs);
       long waitMs = Math.max(0, setUpAtMs - cluster.time.nowMs());
       process.schedule(waitMs, events::setUp);
-      copy.endIn(waitMs + (broken ? 10 : job.runMs), Ending.exited(broken ? 1 : 0, ""));
+      copy.endIn(waitMs + (broken ? 10 : job.runMs), Ending.exited(broken ? 1 : job.exitCode, ""));
     } else if (job.executions <= job.earlyFailures) {
       copy.endIn(10, Ending.exited(1, "data miscompare"));
     } else if (broken && !lease.getSetupKey().isEmpty()) {
@@ -110,7 +113,11 @@ final class FakeMachine implements Runner {
       process.schedule(ms - 1, () -> copy.save(ALL_FAILED));
       copy.endIn(ms, Ending.exited(1, ALL_FAILED));
     } else if (broken) {
-      copy.endIn(failMs.getAsLong(), Ending.exited(1, "disk is read-only\n"));
+      if (startMs > 0) {
+        events.starting();
+        process.schedule(startMs, events::started);
+      }
+      copy.endIn(startMs + failMs.getAsLong(), Ending.exited(1, "disk is read-only\n"));
     } else {
       copy.endIn(job.runMs, Ending.exited(job.exitCode, "done"));
     }

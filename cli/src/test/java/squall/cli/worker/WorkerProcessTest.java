@@ -3,6 +3,8 @@ package squall.cli.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
+import static squall.api.Outcome.OUTCOME_FAILED;
+import static squall.api.Outcome.OUTCOME_MACHINE_IN_DOUBT;
 import static squall.api.Outcome.OUTCOME_RELEASED;
 import static squall.cli.testing.TestCluster.eventually;
 import static squall.cli.worker.Yard.outcomes;
@@ -196,9 +198,26 @@ class WorkerProcessTest extends OnACluster {
   void aSmallFailingSweepRunsEachJobAsOftenAsItsRetriesSay() throws Exception {
     startWorkers("one", "two");
     yard.endedSweep(
-        yard.submit(
-            "echo $SQUALL_INDEX >> $DIR/runs; exit 1", "--array", "1-10", "--retries", "1"));
-    assertThat(yard.lines("runs")).hasSize(20);
+        yard.submit("echo $SQUALL_INDEX >> $DIR/runs; exit 1", "--array", "1-3", "--retries", "6"));
+    assertThat(yard.lines("runs")).hasSize(21);
+  }
+
+  /** From four jobs on, timing decides whether one is doubted. BadMachineTest fixes the timing. */
+  @Test
+  void aFailingSweepRunsAJobBeyondItsRetriesOnlyForADoubtOnRecord() throws Exception {
+    startWorkers("one", "two");
+    List<Job> jobs =
+        yard.endedSweep(
+            yard.submit(
+                "echo $SQUALL_INDEX >> $DIR/runs; exit 1", "--array", "1-10", "--retries", "1"));
+
+    assertThat(jobs).hasSize(10);
+    for (Job job : jobs) {
+      assertThat(outcomes(job))
+          .filteredOn(it -> it != OUTCOME_MACHINE_IN_DOUBT)
+          .containsExactly(OUTCOME_FAILED, OUTCOME_FAILED);
+    }
+    assertThat(yard.lines("runs")).hasSize(jobs.stream().mapToInt(Job::getAttemptsCount).sum());
   }
 
   @Test

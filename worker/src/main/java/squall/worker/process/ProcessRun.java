@@ -310,6 +310,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     if (setupFolder != null) {
       events.setUp();
     }
+    events.starting();
     new Launch(new JobFolder(machine.workspace().newPath("job")), setupFolder).start();
   }
 
@@ -379,6 +380,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
 
     private void onStarted(ProcessTree started) {
       tree = started;
+      events.started();
       if (interruption != Outcome.OUTCOME_UNSPECIFIED || checkpointTooLarge) {
         started.stop();
       } else {

@@ -113,6 +113,16 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public void starting() {
+        scheduler.execute(events::starting);
+      }
+
+      @Override
+      public void started() {
+        scheduler.execute(events::started);
+      }
+
+      @Override
       public void saved(ByteString checkpoint) {
         scheduler.execute(() -> events.saved(checkpoint));
       }

@@ -7,10 +7,12 @@ import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_OUT_OF_MEMORY;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +22,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.worker.Ending;
+import squall.worker.Runner;
 import squall.worker.linux.Self;
 
 class RunningTest extends Bench {
@@ -28,6 +31,36 @@ class RunningTest extends Bench {
     Ending ending = run(script("echo one; echo two > /dev/stderr; echo three; exit 7"));
     assertThat(ending.exitCode()).isEqualTo(7);
     assertThat(ending.output()).isEqualTo("one\ntwo\nthree\n");
+  }
+
+  @Test
+  void tellsOfTheWaitForAProcessBeforeItsEnd() throws Exception {
+    List<String> steps = new CopyOnWriteArrayList<>();
+    var _ =
+        runner.start(
+            command("false").build(),
+            new Runner.Events() {
+              @Override
+              public void starting() {
+                steps.add("starting");
+              }
+
+              @Override
+              public void started() {
+                steps.add("started");
+              }
+
+              @Override
+              public void saved(ByteString checkpoint) {}
+
+              @Override
+              public void ended(Ending ending) {
+                steps.add("ended");
+              }
+            });
+    eventually(() -> steps.contains("ended"));
+
+    assertThat(steps).containsExactly("starting", "started", "ended");
   }
 
   @Test
