@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import squall.platform.sim.SimDisk;
+import squall.platform.sim.SimNetwork;
 import squall.replication.SimCluster.Box;
 
 /** Servers that a partition has left do not revive it, though none of them knows that it left. */
@@ -54,6 +55,9 @@ class FormerVotersTest {
     cluster.world.runFor(15_000);
 
     assertThat(cluster.leaders(0)).isEmpty();
+    showTheRealLogForAWhile();
+    cluster.world.runFor(15_000);
+    assertThat(cluster.leaders(0)).isEmpty();
     heirs.forEach(Box::start);
     cluster.settle();
     assertThat(cluster.audits).noneMatch(Audit::knowsOfLoss);
@@ -80,6 +84,18 @@ class FormerVotersTest {
     assertThat(cluster.trust(first, first)).isInstanceOf(Answer.Value.class);
 
     cluster.write(cluster.leader(0), 3);
+  }
+
+  /** That ends the polls of the former voters, with a floor that they must not then give up. */
+  private void showTheRealLogForAWhile() {
+    SimNetwork network = cluster.world.network();
+    for (Box one : heirs) {
+      heirs.stream().filter(it -> !it.equals(one)).forEach(it -> network.cut(one.host, it.host));
+    }
+    heirs.forEach(Box::start);
+    cluster.world.runFor(5000);
+    heirs.forEach(Box::losePower);
+    network.heal();
   }
 
   private void loseAVoterWhileNoneCanReplaceIt() {

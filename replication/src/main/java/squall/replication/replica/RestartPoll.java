@@ -230,14 +230,16 @@ final class RestartPoll {
 
   /**
    * Any server, if the group may have moved on and its former voters cannot be relied on to say so.
-   * Those that have left it may lose their disks at leisure, with no copy at stake.
+   * Those that have left it may lose their disks at leisure, with no copy at stake. And a floor may
+   * have come from any server.
    */
   private List<String> possibleHeirs(Heard best) {
     boolean anyForgot =
         best.answer().getMembershipsList().stream()
             .flatMap(membership -> membership.getVotersList().stream())
             .anyMatch(voter -> isLostOrForgot(voter, best));
-    return anyForgot && !best.isMajority(joined()) ? roster.names() : List.of();
+    boolean inDoubt = belowFloor(best) || (anyForgot && !best.isMajority(joined()));
+    return inDoubt ? roster.names() : List.of();
   }
 
   private boolean isLostOrForgot(String server, Heard best) {
