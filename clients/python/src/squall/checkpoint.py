@@ -2,11 +2,13 @@
 
 import os
 import signal
+import sys
 import tempfile
 from collections.abc import Callable
 from contextvars import ContextVar
 from pathlib import Path
 from types import FrameType
+from typing import Any
 
 _LIMIT_BYTES = 1 << 20
 
@@ -14,6 +16,9 @@ _Handler = Callable[[int, FrameType | None], object]
 
 # True while a forked child runs a signal handler that its parent runs too.
 _echoes_parent = ContextVar("echoes_parent", default=False)
+
+# True in a process of multiprocessing's that has imported the job's main file, but has no task yet.
+_awaits_task = False
 
 
 def load_checkpoint() -> bytes | None:
@@ -26,7 +31,8 @@ def save_checkpoint(data: bytes) -> None:
     """Replaces the checkpoint in one step. Does nothing if Squall did not start this process.
 
     The worker then uploads it. If the machine vanishes first, the job resumes from the one before.
-    A forked child saves nothing in a signal handler that it inherited.
+    A forked child saves nothing in a signal handler that it inherited. Nor does a helper of
+    multiprocessing's in one that it set by importing the main file.
     """
     if len(data) > _LIMIT_BYTES:
         raise ValueError(
@@ -34,7 +40,7 @@ def save_checkpoint(data: bytes) -> None:
             " Put the state in your own storage, and checkpoint its name."
         )
     path = _path()
-    if path and not _echoes_parent.get():
+    if path and not _awaits_task and not _echoes_parent.get():
         # A name of its own, since a signal handler may save in the middle of another save.
         with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
             draft.write(data)
@@ -66,5 +72,28 @@ def _inherited(handler: _Handler) -> _Handler:
     return handle
 
 
+def _mark_imported_handlers() -> None:
+    """A helper that is not forked imports the main file, and so sets its parent's handlers anew."""
+    global _awaits_task
+    # multiprocessing has no public sign of that import, and no hook for its end.
+    process: Any = sys.modules.get("multiprocessing.process")
+    if not (_path() and process and getattr(process.current_process(), "_inheriting", False)):
+        return
+    start_task = getattr(process.BaseProcess, "_bootstrap", None)
+    if start_task is None:
+        return
+
+    def bootstrap(*args: Any, **kwargs: Any) -> Any:
+        global _awaits_task
+        process.BaseProcess._bootstrap = start_task
+        _mark_inherited_handlers()
+        _awaits_task = False
+        return start_task(*args, **kwargs)
+
+    process.BaseProcess._bootstrap = bootstrap
+    _awaits_task = True
+
+
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_mark_inherited_handlers)
+_mark_imported_handlers()
