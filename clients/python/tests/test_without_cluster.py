@@ -88,6 +88,57 @@ class WithoutClusterTest(unittest.TestCase):
             with self.subTest(text), self.assertRaisesRegex(ValueError, cause):
                 self.client.sweep(job, rows=csv.DictReader(io.StringIO(text)))
 
+    def test_a_quote_that_takes_rows_into_one_value_is_refused(self) -> None:
+        for text in [
+            'test;note\nboot;"slow\nusb;\nnet;\n',
+            'test;note\rboot;"slow\rusb;',
+            'test;note\nboot;"slow\nusb;"fast\nnet;\n',
+            'test;board\nuart;b\nboot;"\nusb;"\nnet;c\n',
+            'test;board;fw\nboot;";1\nusb;";2\n',
+            'test;"note\nboot;"\nusb;\n',
+            'test\nuart\n"boot\nusb\n',
+        ]:
+            rows = csv.DictReader(io.StringIO(text, newline=""), delimiter=";")
+            with self.subTest(text), self.assertRaisesRegex(ValueError, "look like rows"):
+                self.client.sweep(JOB, rows=rows)
+
+    def test_other_values_of_several_lines_are_taken(self) -> None:
+        rows = csv.DictReader(io.StringIO('test,note,fw\nboot,"slow,\nand loud",1\n'))
+        expected = [{"test": "boot", "note": "slow,\nand loud", "fw": "1"}]
+        self.assertEqual(list(_rows.checked(JOB, rows)), expected)
+        listed = list(csv.DictReader(io.StringIO('test,note\nboot,"a\nb,c"\n')))
+        self.assertEqual(list(_rows.checked(JOB, listed)), [{"test": "boot", "note": "a\nb,c"}])
+
+    def test_a_misspelt_axis_is_refused(self) -> None:
+        for job in [
+            JobSpec(["run", "{test}"]),
+            JobSpec(["run", "{test}", "{seed}"]),
+            JobSpec(["sh", "-c", 'run "$SQUALL_PARAM_TEST" {seed}']),
+        ]:
+            with self.subTest(job.command), self.assertRaisesRegex(ValueError, "'tests'"):
+                self.client.sweep(job, product={"tests": ["boot"], "seed": [1]})
+
+    def test_an_unused_axis_or_a_programs_own_braces_alone_are_sent(self) -> None:
+        for job in [
+            JobSpec(["run", "{test}", "{index}"]),
+            JobSpec(["sh", "-c", "run $SQUALL_PARAM_TEST | awk '{print}'"]),
+            JobSpec(["run", "{test}", "--format={name}"], env={"SEED": "{seed}"}),
+        ]:
+            with self.subTest(job.command), self.assertRaises(squall.UnavailableError):
+                self.client.sweep(job, product={"test": ["boot"], "seed": [1]})
+
+    def test_a_job_made_from_generators_is_the_same_each_time_it_is_sent(self) -> None:
+        lists: dict[str, Any] = {
+            "command": ["true"],
+            "secrets": ["KEY"],
+            "retry_on": [75],
+            "skip_on": [77],
+            "after": ["s1", "s2"],
+        }
+        generators: dict[str, Any] = {name: iter(values) for name, values in lists.items()}
+        job = JobSpec(**generators)
+        self.assertEqual([job.to_json(), job.to_json()], [JobSpec(**lists).to_json()] * 2)
+
     def test_a_shipped_script_says_which_columns_are_wanted(self) -> None:
         files = [squall.File("suite.sh", b"run $SQUALL_PARAM_TEST")]
         with self.assertRaisesRegex(ValueError, "its header"):

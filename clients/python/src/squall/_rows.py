@@ -22,14 +22,34 @@ _BYTES_IN_CALL = 512 << 10
 def checked(job: JobSpec, rows: Iterable[Row], files: Collection[File] = ()) -> Iterator[Row]:
     """A caller's rows, without the lines of separators that a spreadsheet saves for empty ones."""
     if isinstance(rows, csv.DictReader):
-        names = rows.fieldnames or []
-        if len(set(names)) < len(names):
-            raise ValueError(f"The header {names} has a name twice. Nothing was submitted.")
-        rows = (row for row in rows if len(row) == 1 or "".join(map(str, row.values())).strip())
+        rows = _of_csv(rows)
     for count, row in enumerate(rows):
         if count == 0:
             _header.check(job, files, [str(column) for column in row if column is not None])
         yield row
+
+
+def _of_csv(reader: "csv.DictReader[str]") -> Iterator[Row]:
+    names = reader.fieldnames or []
+    if len(set(names)) < len(names):
+        raise ValueError(f"The header {names} has a name twice. Nothing was submitted.")
+    delimiter = reader.reader.dialect.delimiter
+
+    def check_quotes(cells: Iterable[object]) -> None:
+        """A quote that is left open, or two ditto marks, make one value of the rows between."""
+        lines = re.split(r"[\r\n]", delimiter.join(map(str, cells)))
+        if sum(line.count(delimiter) >= len(names) - 1 for line in lines) > 1:
+            raise ValueError(
+                f"A quote makes one row of the lines from {lines[0][:60]!r} to line"
+                f" {reader.reader.line_num}, though they look like rows. Mend the file, or pass"
+                " list(reader) if that is one row. Nothing was submitted."
+            )
+
+    check_quotes(names)
+    for row in reader:
+        check_quotes(row.values())
+        if len(row) == 1 or "".join(map(str, row.values())).strip():
+            yield row
 
 
 def spool(rows: Iterable[Row], file: IO[bytes], past: PastRuns | None = None) -> Json:

@@ -11,7 +11,7 @@ from concurrent.futures import Future
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
-from . import _backup, _keys, _past_runs, _rows, _settings
+from . import _backup, _header, _keys, _past_runs, _rows, _settings
 from ._batcher import Batcher
 from ._calls import Cluster
 from ._json import Json, encode, encode_with, present, spelling
@@ -109,6 +109,7 @@ class Client:
             rows = _rows.checked(job, rows, files)
         if product is not None:
             request["product"] = [_axis(name, values) for name, values in product.items()]
+            _header.check_axes(job, files, [str(name) for name in product])
             if options.needs_rows():
                 rows = _rows.of_product(request.pop("product"))
         if array is not None:

@@ -3,7 +3,7 @@
 import base64
 import math
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import datetime
 from pathlib import Path
@@ -89,6 +89,10 @@ class JobSpec:
         for name in ("retry_on", "skip_on"):
             if isinstance(getattr(self, name), str | bytes):
                 raise TypeError(f"{name} must be a list of exit codes, such as [75].")
+        # A generator would be empty when the job is sent again.
+        for name in ("command", "secrets", "retry_on", "skip_on", "after"):
+            if isinstance(value := getattr(self, name), Iterator):
+                object.__setattr__(self, name, list(value))
 
     def to_json(self) -> Json:
         return present(
