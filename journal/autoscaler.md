@@ -61,7 +61,8 @@ Retiring is a change, so a read-only token cannot ask for it, and a user's token
 
 Waiting for it froze the first autoscaler. Ignoring it would be worse: a server that is only slow still has its workers, and a third of a busy fleet would
 seem to have none. Growth and retirement rest on what is seen, so they go on. Only the clock for a missing worker stops: while a reachable server does not answer, or
-while one is out of reach and over 5% of the leased slots are on no visible machine.
+while one is out of reach and some leased slots are on no visible machine, or the machine was last seen busy and anything runs.
+At first 5% of the slots could be unseen, which [cost a busy machine](bugs/autoscaler-removed-a-cut-off-machine.md).
 
 ## Machine-hours
 

@@ -12,8 +12,6 @@ Json = dict[str, Any]
 # The budget is not watched while a call waits for the cluster.
 GIVE_UP_AFTER_S = 15
 RETIRED_AT_ONCE = 10_000
-# Servers and workers count busy slots at slightly different moments.
-UNSEEN_SHARE = 0.05
 
 
 class Api(Protocol):
@@ -68,9 +66,9 @@ class View:
         running_slots = int(reply.get("runningSlots", 0))
         self.has_unseen_jobs = running_slots > busy_slots
         # A dead server's workers move to the others, but one that is only cut off may keep them.
+        self.may_miss_jobs = bool(reply.get("unreachableServers")) and running_slots > 0
         self.may_miss_workers = bool(reply.get("incomplete")) or (
-            bool(reply.get("unreachableServers"))
-            and running_slots - busy_slots > UNSEEN_SHARE * running_slots
+            self.may_miss_jobs and self.has_unseen_jobs
         )
         # A busy worker under a wrong name could be on any machine that shows none.
         self.may_hide_a_worker = self.may_miss_workers or self.strangers.busy_slots > 0

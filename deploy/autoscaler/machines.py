@@ -20,6 +20,10 @@ class Machine:
     looks_without_work: int = 0
     was_busy: bool = False
 
+    def may_be_hidden(self, view: View) -> bool:
+        # Workers' counts of busy slots lag, so those of the others can make up for a hidden one's.
+        return view.may_hide_a_worker or (self.was_busy and view.may_miss_jobs)
+
 
 class Machines:
     def __init__(self, boot_time_s: float) -> None:
@@ -50,7 +54,7 @@ class Machines:
                 machine.absent_s = None
                 machine.was_busy = load.busy_slots > 0
                 machine.looks_without_work += 1
-            elif not view.may_hide_a_worker:
+            elif not machine.may_be_hidden(view):
                 machine.absent_s = 0 if machine.absent_s is None else machine.absent_s + elapsed_s
             if name in working:
                 began += machine.is_new
@@ -66,12 +70,11 @@ class Machines:
 
     def without_worker(self, view: View) -> set[str]:
         """Those that have had none for the boot time, as far as that is certain."""
-        if view.may_hide_a_worker:
-            return set()
         return {
             name
             for name, machine in self._known.items()
             if machine.absent_s is not None
+            and not machine.may_be_hidden(view)
             and machine.absent_s >= self._boot_time_s
             and (machine.absent_s >= RECONNECT_S or not (machine.was_busy and view.has_unseen_jobs))
         }

@@ -145,6 +145,34 @@ class SimulatedTest(unittest.TestCase):
                 world.run(world.scaler(), HOUR)
                 self.assertEqual((world.size, world.jobs_killed), (30, 0))
 
+    def test_one_busy_machine_of_many_behind_a_cut_off_server_is_kept(self) -> None:
+        world = self.busy_world(100)
+        world.extras = {"unreachableServers": ["b"]}
+        next(iter(world.machines.values())).hidden = True
+        world.run(world.scaler(), HOUR)
+        self.assertEqual((world.size, world.jobs_killed), (100, 0))
+
+    def test_it_is_kept_even_if_late_counts_of_other_workers_make_up_for_its_slots(self) -> None:
+        world = self.busy_world(100)
+        scaler = world.scaler()
+        world.run(scaler, 60)
+        world.extras = {"unreachableServers": ["b"], "runningSlots": str(99 * SLOTS)}
+        next(iter(world.machines.values())).hidden = True
+        world.run(scaler, HOUR)
+        self.assertEqual((world.size, world.jobs_killed), (100, 0))
+
+    def test_a_busy_machine_that_is_lost_with_a_server_goes_once_nothing_runs(self) -> None:
+        world = self.busy_world(20)
+        scaler = world.scaler(max_machines=20)
+        world.run(scaler, 60)
+        world.extras = {"unreachableServers": ["b"]}
+        machine = next(iter(world.machines.values()))
+        machine.let_go()
+        machine.joins_s = math.inf
+        world.end(world.sweeps[0])
+        world.run(scaler, 400)
+        self.assertEqual(world.size, 0)
+
     def test_machines_that_get_jobs_as_they_are_retired_are_kept(self) -> None:
         world = World(sudden=Sweep(40 * SLOTS))
         world.add(100)
