@@ -84,6 +84,17 @@ class ReproduceTest {
   }
 
   @Test
+  void theSetupStartsThoughTheJobsPathHasNoShell() throws Exception {
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .addAllCommand(List.of("/bin/sh", "-c", "echo job"))
+            .setSetupScript("echo setup $PATH")
+            .putEnv("PATH", "/nowhere");
+
+    assertThat(reproduce(spec, "REPRODUCE").ok()).isEqualTo("setup /nowhere\njob");
+  }
+
+  @Test
   void aMissingSecretIsNoVerdict() throws Exception {
     JobSpec.Builder spec = script("true").addSecrets("SIGNING_KEY");
 

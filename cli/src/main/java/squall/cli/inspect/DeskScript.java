@@ -131,7 +131,7 @@ final class DeskScript {
       touch setup.done
     fi\
     """
-        .formatted(withVariables(shared, List.of("sh", "-c", spec.getSetupScript())));
+        .formatted(withVariables(shared, List.of("/bin/sh", "-c", spec.getSetupScript())));
   }
 
   private static Map<String, String> variables(Job job) {
