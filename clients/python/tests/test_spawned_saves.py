@@ -1,4 +1,4 @@
-"""Helpers that multiprocessing does not fork import the job's main file, and so set its handlers."""
+"""Helpers that multiprocessing does not fork import the job's main file, and set its handlers."""
 
 import os
 import subprocess
