@@ -5,13 +5,16 @@ Those of first-campaign.md are run by CampaignTest, in the cli module.
 
 import contextlib
 import gzip
+import http.server
 import json
 import os
 import re
 import shutil
 import subprocess
 import sys
+import tarfile
 import tempfile
+import threading
 import unittest
 from pathlib import Path
 
@@ -130,6 +133,27 @@ class AdviceTest(unittest.TestCase):
             for sentence in re.split(r"\.\W*\s", page.read_text()):
                 if "browser" in sentence and "ca.pem" in sentence:
                     self.assertIn("Do not", sentence, page.name)
+
+
+@unittest.skipUnless(shutil.which("curl"), "needs curl")
+class SetupRecipeTest(InAFolder):
+    def run_recipe(self, sent: bytes, length: int) -> int:
+        class Store(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n" % length + sent)
+
+        [recipe] = re.findall(r"--setup '(curl.*)'", (LAUNCHER.parent / "docs/jobs.md").read_text())
+        with http.server.HTTPServer(("127.0.0.1", 0), Store) as store:
+            threading.Thread(target=store.handle_request, daemon=True).start()
+            recipe = re.sub(r"https://\S+", f"http://127.0.0.1:{store.server_port}/", recipe)
+            return subprocess.call(["sh", "-c", recipe], cwd=self.folder, stderr=subprocess.DEVNULL)
+
+    def test_it_fails_if_the_download_is_cut_short(self) -> None:
+        first, second = (tarfile.TarInfo(name).tobuf() for name in ("first", "second"))
+        archive = first + second + bytes(1024)
+        self.assertNotEqual(self.run_recipe(first, len(archive)), 0)
+        self.assertEqual(self.run_recipe(archive, len(archive)), 0)
+        self.assertEqual({path.name for path in self.folder.iterdir()}, {"first", "second"})
 
 
 @unittest.skipUnless(shutil.which("jq") and shutil.which("curl"), "needs jq and curl")
