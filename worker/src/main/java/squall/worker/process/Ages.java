@@ -38,13 +38,32 @@ record Ages(FileTime written, FileTime read, FileTime namesChanged) {
   }
 
   static Ages of(Path root, long mostNames) {
+    return byKind(root, mostNames).files();
+  }
+
+  /** A cleaner may take plain files and spare symbolic links, or the other way round. */
+  record Kinds(Ages files, Ages links) {}
+
+  static Kinds byKind(Path root, long mostNames) {
     try {
       Walk walk = new Walk(Files.getAttribute(root, "unix:dev"), mostNames);
       Files.walkFileTree(root, Set.of(), DEEPEST, walk);
-      return walk.ages;
+      return new Kinds(walk.ages, walk.links);
     } catch (IOException _) {
-      return Walk.UNFINISHED;
+      return new Kinds(Walk.UNFINISHED, Walk.UNFINISHED);
     }
+  }
+
+  static Ages ofFile(Path file) {
+    try {
+      return of(Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS));
+    } catch (IOException _) {
+      return NO_FILES;
+    }
+  }
+
+  private static Ages of(BasicFileAttributes facts) {
+    return new Ages(facts.lastModifiedTime(), facts.lastAccessTime(), NO_FILES.namesChanged);
   }
 
   Ages with(Ages other) {
@@ -82,7 +101,8 @@ record Ages(FileTime written, FileTime read, FileTime namesChanged) {
   /** Makes a file as old as the tree's oldest, so that a cleaner that goes by age takes it too. */
   void date(Path file) throws IOException {
     if (hasFiles()) {
-      Files.getFileAttributeView(file, BasicFileAttributeView.class).setTimes(written, read, null);
+      Files.getFileAttributeView(file, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+          .setTimes(written, read, null);
     }
   }
 
@@ -92,6 +112,7 @@ record Ages(FileTime written, FileTime read, FileTime namesChanged) {
     private final Object device;
     private long namesLeft;
     private Ages ages = NO_FILES;
+    private Ages links = NO_FILES;
 
     Walk(Object device, long mostNames) {
       this.device = device;
@@ -111,8 +132,10 @@ record Ages(FileTime written, FileTime read, FileTime namesChanged) {
 
     @Override
     public FileVisitResult visitFile(Path path, BasicFileAttributes facts) {
-      Ages file = new Ages(facts.lastModifiedTime(), facts.lastAccessTime(), NO_FILES.namesChanged);
-      return add(facts.isRegularFile() ? file : NO_FILES);
+      if (facts.isSymbolicLink()) {
+        links = links.with(of(facts));
+      }
+      return add(facts.isRegularFile() ? of(facts) : NO_FILES);
     }
 
     @Override

@@ -13,12 +13,10 @@ import squall.worker.linux.EventLoop;
 
 /**
  * Finds out whether a cleaner has taken files from a folder in which a script is making and
- * removing its own. The kernel does not say who removed a file, so two empty ones lie beside the
+ * removing its own. The kernel does not say who removed a file, so empty ones lie beside the
  * folder, where no script has reason to touch them.
  *
- * <p>The twin is kept at the greatest age that a file of the folder has been seen to reach. A
- * cleaner that takes it would have taken that file too. It grows no older while the script keeps
- * its files fresh, and never much younger, as a cleaner may be on its way from the folder to it.
+ * <p>One {@link Twin} stands for its plain files, and one for its symbolic links.
  *
  * <p>The ancient one is for files that come and go between two looks. Any cleaner takes it, which
  * raises a suspicion if a folder changed at about that time. The script may have made that change,
@@ -48,19 +46,14 @@ final class Baits {
   private static final long FEW_NAMES = 2_000;
 
   private final Path folder;
-  private final Path twin;
+  private final @Nullable Path result;
+  private final Twin twin;
+  private final Twin linkTwin;
   private final Path ancient;
   private final Supervisor supervisor;
   private final FileClock clock;
   private final boolean looksClosely;
 
-  private Ages twinsAge = Ages.NO_FILES;
-  private Ages lastSeen = Ages.NO_FILES;
-
-  /** The dates that gave the greatest ages at the last look. */
-  private Ages greatest = Ages.NO_FILES;
-
-  private long lookedAtMs;
   private FileTime unharmedAt = LONG_AGO;
   private EventLoop.@Nullable Timer nextLook;
   private boolean taken;
@@ -69,11 +62,24 @@ final class Baits {
 
   /** Lays them under names that begin with {@code name}, which no job may write to. */
   Baits(Path folder, Path name, boolean looksClosely, Supervisor supervisor) throws IOException {
+    this(folder, null, name, looksClosely, supervisor);
+  }
+
+  /** A job's result lies outside the folder that it runs in. */
+  Baits(JobFolder job, boolean looksClosely, Supervisor supervisor) throws IOException {
+    this(job.work(), job.result(), job.root(), looksClosely, supervisor);
+  }
+
+  private Baits(
+      Path folder, @Nullable Path result, Path name, boolean looksClosely, Supervisor supervisor)
+      throws IOException {
+    this.result = result;
     this.folder = folder;
     this.looksClosely = looksClosely;
     this.supervisor = supervisor;
     clock = new FileClock(name);
-    twin = Path.of(name + ".twin");
+    twin = new Twin(Path.of(name + ".twin"), /* isLink= */ false);
+    linkTwin = new Twin(Path.of(name + ".link"), /* isLink= */ true);
     ancient = Path.of(name + ".ancient");
     if (!looksClosely) {
       layAncient();
@@ -105,7 +111,7 @@ final class Baits {
 
   private void check() {
     if (!taken && !removed) {
-      taken = twinsAge.hasFiles() && !twin.toFile().exists();
+      taken = twin.isTaken() || linkTwin.isTaken();
       if (suspectedAtMs.isEmpty() && changedAsACleanerCame()) {
         suspectedAtMs = OptionalLong.of(supervisor.loop.nowMs());
       }
@@ -118,7 +124,8 @@ final class Baits {
     if (nextLook != null) {
       nextLook.cancel();
     }
-    twin.toFile().delete();
+    twin.remove();
+    linkTwin.remove();
     ancient.toFile().delete();
   }
 
@@ -152,42 +159,26 @@ final class Baits {
     nextLook = supervisor.loop.schedule(delayMs, () -> look(delayMs));
   }
 
-  private record Look(Ages ages, long tookNanos) {}
+  private record Look(Ages files, Ages links, long tookNanos) {}
 
   private void look(long lastDelayMs) {
     supervisor.survey(
         () -> {
           long beganNanos = System.nanoTime();
-          return new Look(Ages.of(folder), System.nanoTime() - beganNanos);
+          Ages.Kinds seen = Ages.byKind(folder, Long.MAX_VALUE);
+          Ages files = result == null ? seen.files() : seen.files().with(Ages.ofFile(result));
+          return new Look(files, seen.links(), System.nanoTime() - beganNanos);
         },
         look -> {
           if (!showALoss() && !removed) {
-            ageTwin(look.ages());
+            long nowMs = clock.nowMs();
+            twin.age(look.files(), nowMs);
+            linkTwin.age(look.links(), nowMs);
             long share = looksClosely ? CLOSE_SHARE : SHARE;
             long leastMs =
                 looksClosely ? CLOSE_LOOK_MS : Math.min(2 * lastDelayMs, SLOWEST_LOOK_MS);
             lookIn(Math.max(leastMs, TimeUnit.NANOSECONDS.toMillis(share * look.tookNanos())));
           }
         });
-  }
-
-  private void ageTwin(Ages seen) {
-    long nowMs = clock.nowMs();
-    // What the last look saw may have stayed until just now.
-    greatest = greatest.later(nowMs - lookedAtMs).with(lastSeen).with(seen);
-    lastSeen = seen;
-    lookedAtMs = nowMs;
-    if (!greatest.hasOlderFileThan(twinsAge) && !twinsAge.isMuchOlderThan(greatest, nowMs)) {
-      return;
-    }
-    try {
-      if (!twinsAge.hasFiles()) {
-        twin.toFile().createNewFile();
-      }
-      greatest.date(twin);
-      twinsAge = greatest;
-    } catch (IOException _) {
-      // The next look tries again, or finds it gone.
-    }
   }
 }

@@ -355,9 +355,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         machine.workspace().restore();
         cleaningsBefore = machine.workspace().cleanings();
         folder.create(lease, files, output, settings.user());
-        baits =
-            new Baits(
-                folder.work(), folder.root(), Baits.hasMetACleaner(lease), machine.supervisor());
+        baits = new Baits(folder, Baits.hasMetACleaner(lease), machine.supervisor());
         checkpoint = new CheckpointFile(folder, machine, output, this::onSave);
         spawning = true;
         starting =

@@ -44,6 +44,25 @@ class OwnFilesTest extends Bench {
     assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"! -type d", "-type f"})
+  void aJobsLinksAreLostOnlyToACleanerThatTakesLinks(String kinds) throws Exception {
+    Job job = start(again(script("ln -s /bin/false t; touch -h -d 2020-01-01 t; " + PAUSE + ":")));
+    eventually(() -> outside("find work -name '*.link' -mtime +7 | grep ."));
+    onceReady("find work " + kinds + " -mtime +7 -delete");
+    Trouble trouble = job.end().trouble();
+    assertThat(trouble != null && trouble.voidsPass()).isEqualTo(kinds.startsWith("!"));
+    assertThat(outside("ls work/*/* | grep job-")).isFalse();
+  }
+
+  @Test
+  void aPassIsVoidIfACleanerTookItsResult() throws Exception {
+    Job job = start(again(script("touch -d 2020-01-01 $SQUALL_RESULT; " + PAUSE + ":")));
+    awaitOldTwin();
+    onceReady(BY_AGE);
+    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+  }
+
   @Test
   void aSetupThatLosesThemAgainFailsAgain() throws Exception {
     Job job = start(again(withSetup(UNPACK + PAUSE + ":")));

@@ -1,0 +1,64 @@
+package squall.worker.process;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A bait that is kept at the greatest age that a file of its kind has been seen to reach. A cleaner
+ * that takes it would have taken that file too. It grows no older while the script keeps its files
+ * fresh, and never much younger, as a cleaner may be on its way from the folder to it.
+ */
+final class Twin {
+  private final Path path;
+  private final boolean isLink;
+  private Ages own = Ages.NO_FILES;
+  private Ages lastSeen = Ages.NO_FILES;
+
+  /** The dates that gave the greatest ages at the last look. */
+  private Ages greatest = Ages.NO_FILES;
+
+  private long lookedAtMs;
+
+  Twin(Path path, boolean isLink) {
+    this.path = path;
+    this.isLink = isLink;
+  }
+
+  boolean isTaken() {
+    return own.hasFiles() && !Files.exists(path, NOFOLLOW_LINKS);
+  }
+
+  void remove() {
+    path.toFile().delete();
+  }
+
+  void age(Ages seen, long nowMs) {
+    // What the last look saw may have stayed until just now.
+    greatest = greatest.later(nowMs - lookedAtMs).with(lastSeen).with(seen);
+    lastSeen = seen;
+    lookedAtMs = nowMs;
+    if (!greatest.hasOlderFileThan(own) && !own.isMuchOlderThan(greatest, nowMs)) {
+      return;
+    }
+    try {
+      if (!own.hasFiles() && !Files.exists(path, NOFOLLOW_LINKS)) {
+        lay();
+      }
+      greatest.date(path);
+      own = greatest;
+    } catch (IOException _) {
+      // The next look tries again, or finds it gone.
+    }
+  }
+
+  private void lay() throws IOException {
+    if (isLink) {
+      Files.createSymbolicLink(path, Path.of("/dev/null"));
+    } else {
+      Files.createFile(path);
+    }
+  }
+}
