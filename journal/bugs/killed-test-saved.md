@@ -38,6 +38,15 @@ A tester, a model, then found three more.
 | A checkpoint signal that none handles kills the wrapper, whose trap on `EXIT` stops the simulator | 8 of 8 wrong | The whole job is stopped instead | None known |
 | The KILL for too much memory reaches the simulator before a suite in another group | Up to 11 of 24 wrong | Saves end before any KILL | None known |
 
+## A shutdown that sends TERM to all processes
+
+It kills the test before the worker hears of it, and 13 of 24 Java suites got the wrong verdict.
+
+**Fix.** The worker notes at each look at a job's memory whether such a TERM could mislead it. `FreshSaves` keeps each save of such a job back for half a second, and drops it if the watchdog reports a TERM.
+See `MisjudgedSavesTest.aSuiteWithThreads…`.
+
+**Cost.** Those saves, and an end that follows one, are half a second late. A sound one is dropped too at such a shutdown. A program with threads is looked at every second until it has had company.
+
 ## Open
 
 **A handler without threads may let its program go on and save** (`norDoesAShell…` is expected to fail). We tried to distrust each save that follows the TERM of another process.
@@ -47,4 +56,4 @@ and so it would if the worker watched for deaths. A job that saves only on TERM 
 **A test may handle its suite's checkpoint signal by dying,** as a JVM does TERM (`norOneWhoseTestDies…`). No fix is possible. A simulator that writes its state on the signal and exits, below a script that then saves that state,
 gives the same signals, exits and file events, and its save is the very one that was asked for.
 
-**A shutdown that sends TERM to all processes** kills the test before the worker hears of it; the shipped unit has `KillMode=mixed` for that reason.
+**At a TERM to all,** the fix above misses a job whose first test began since the worker's last look, a suite that goes on beyond the grace period, and one with no handler whose own TERM comes late. The shipped unit keeps `KillMode=mixed`.

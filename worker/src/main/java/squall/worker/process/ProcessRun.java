@@ -330,6 +330,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private int savesInCheck;
     private boolean droppedASave;
     private final Health.Before before = machine.health().before(lease.getJobId());
+    private final FreshSaves freshSaves = new FreshSaves(machine.supervisor(), output);
     private @Nullable Trouble trouble;
     private long cleaningsBefore;
     private @Nullable Baits baits;
@@ -433,7 +434,12 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
                 stopAfterSaveTime();
               }
             };
-        ifFilesAreWhole(() -> suspectSaves.offer(passOn, requireNonNull(baits).suspectedAtMs()));
+        Runnable offer = () -> suspectSaves.offer(passOn, requireNonNull(baits).suspectedAtMs());
+        if (tree != null && tree.isEasilyMisled()) {
+          freshSaves.hold(() -> ifFilesAreWhole(offer));
+        } else {
+          ifFilesAreWhole(offer);
+        }
       } else if (!checkpointTooLarge) {
         checkpointTooLarge = true;
         onDecided(new ProcessTree.Result(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE, 1, 0, 0, 0));
@@ -564,6 +570,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     @Override
     public void onGone(ProcessTree.Result result) {
       closeFiles();
+      freshSaves.whenSettled(() -> checkSetup(result));
+    }
+
+    private void checkSetup(ProcessTree.Result result) {
       if (decided && setup != null) {
         setup.checkAfterJob(isPass(result), inDoubt -> conclude(result, inDoubt));
       } else if (savesInCheck > 0) {

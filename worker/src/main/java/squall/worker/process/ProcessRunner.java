@@ -72,7 +72,7 @@ public final class ProcessRunner implements Runner {
     Runnable onSwept =
         () -> {
           machine.setups().onSwept();
-          machine.supervisor().trees().forEach(ProcessTree::onSwept);
+          machine.supervisor().onSwept();
           scheduler.execute(listener);
         };
     onJobsThread(() -> machine.workspace().onWatchdogSignalled(machine.loop(), onSwept));

@@ -26,6 +26,7 @@ import squall.worker.linux.Signal;
 final class ProcessTree {
   private static final long FIRST_SAMPLE_MS = 50;
   private static final long LIMITED_SAMPLE_MS = 250;
+  private static final long SURVIVOR_SAMPLE_MS = 1_000;
   private static final long LONGEST_SAMPLE_MS = 10_000;
 
   /**
@@ -133,6 +134,8 @@ final class ProcessTree {
 
   private long saveByMs = Long.MIN_VALUE;
 
+  private boolean hasSurvivor;
+  private boolean easilyMisled;
   private boolean stopping;
   private boolean killing;
   private boolean gone;
@@ -237,6 +240,14 @@ final class ProcessTree {
     listener.onSwept();
   }
 
+  /**
+   * Whether a TERM to all could have misled it at any look so far. By the time that the worker
+   * hears of one, the processes that died of it are gone.
+   */
+  boolean isEasilyMisled() {
+    return easilyMisled;
+  }
+
   /** A command that would only die of it must not do so alone, as the others could save that. */
   void signalCommand(Signal signal) {
     if (!rootLives()) {
@@ -317,14 +328,26 @@ final class ProcessTree {
               sample(limitMib);
               long allTreesMs = (System.nanoTime() - beganNs) * supervisor.treeCount() / 1_000_000;
               long restMs = Math.min(SAMPLING_SHARE * allTreesMs, CROWDED_SAMPLE_MS);
-              long longestMs = limitMib > 0 ? LIMITED_SAMPLE_MS : LONGEST_SAMPLE_MS;
+              long longestMs = longestRestMs(limitMib);
               sampleIn(Math.max(restMs, Math.min(2 * delayMs, longestMs)), limitMib);
             });
   }
 
+  private long longestRestMs(int limitMib) {
+    if (limitMib > 0) {
+      return LIMITED_SAMPLE_MS;
+    }
+    return hasSurvivor && !easilyMisled ? SURVIVOR_SAMPLE_MS : LONGEST_SAMPLE_MS;
+  }
+
   private void sample(int limitMib) {
+    List<Integer> members = members(LIMITED_SAMPLE_MS);
+    if (!easilyMisled) {
+      hasSurvivor = members.stream().anyMatch(Survivors::goesOn);
+      easilyMisled = hasSurvivor && Survivors.mayBeMisled(members);
+    }
     memory.sample(
-        members(LIMITED_SAMPLE_MS),
+        members,
         limitMib,
         usedKib -> {
           if (limitMib > 0 && usedKib >> 10 > limitMib && !killing && !gone) {

@@ -63,6 +63,7 @@ final class Supervisor {
   private final Set<Long> stopSenders = ConcurrentHashMap.newKeySet();
   private ObjLongConsumer<ProcessTree> onEachStart = (_, _) -> {};
   private boolean reaping;
+  private long sweptAtMs = Long.MIN_VALUE;
 
   Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
     this.loop = loop;
@@ -243,6 +244,16 @@ final class Supervisor {
     if (marks.isOurs(mark)) {
       stopSenders.add(mark);
     }
+  }
+
+  /** Something has sent TERM to all of the worker's descendants. */
+  void onSwept() {
+    sweptAtMs = loop.nowMs();
+    trees().forEach(ProcessTree::onSwept);
+  }
+
+  long sweptAtMs() {
+    return sweptAtMs;
   }
 
   List<ProcessTree> trees() {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Lease;
 
 /** Saves that the kernel's events do not tell apart from others of the opposite worth. */
 class MisjudgedSavesTest extends Bench {
@@ -137,6 +138,34 @@ class MisjudgedSavesTest extends Bench {
                 "exec 3> new; printf half >&3; mv new $SQUALL_CHECKPOINT; kill $$; printf rest"
                     + " >&3"))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSuiteWithThreadsLosesItsLastSaveOnlyToATermToAll(boolean swept) throws Throwable {
+    runner.onJobsSignalled(() -> {});
+    String suite =
+        """
+        use POSIX; use threads; threads->create(sub { sleep 60 })->detach; $SIG{TERM} = sub {};
+        system 'echo ready; until [ -e $DIR/go ]; do sleep 0.02; done';
+        system 'printf last > new; mv new $SQUALL_CHECKPOINT; touch $DIR/saved'; POSIX::_exit(0)
+        """;
+    Lease.Builder lease = command("perl", "-e", suite);
+    lease.getSpecBuilder().setMemoryMib(1_000);
+    Job job = start(lease).saying("ready");
+    // By then a look at a job with a limit is due.
+    outside("sleep 1.1");
+    withRunnerHeld(() -> {});
+    withRunnerHeld(
+        () -> {
+          if (swept) {
+            signalWatchdogUntilItReports();
+          }
+          Files.createFile(dir.resolve("go"));
+          eventually(() -> Files.exists(dir.resolve("saved")));
+        });
+    job.end();
+    assertThat(job.saves).isEqualTo(swept ? List.of() : List.of("last"));
   }
 
   /** The runner is held up, so it hears of the save and of the TERM at once. */
