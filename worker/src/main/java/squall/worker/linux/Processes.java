@@ -193,6 +193,18 @@ public final class Processes {
         || (field(status, "State:").equals("Z") && number(status, "Threads:") <= 1);
   }
 
+  /** The name that its last exec gave it, which it keeps until it is collected. */
+  public static String name(int pid) {
+    return read("/proc/" + pid + "/comm").strip();
+  }
+
+  /** Whether it is known to have collected no child, as the page faults of one would show. */
+  public static boolean hasWaitedForNone(int pid) {
+    String stat = read("/proc/" + pid + "/stat");
+    List<String> fields = List.of(stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1));
+    return fields.size() > 8 && !fields.get(7).equals("0") && fields.get(8).equals("0");
+  }
+
   public static int parent(int pid) {
     return (int) number(read("/proc/" + pid + "/status"), "PPid:");
   }

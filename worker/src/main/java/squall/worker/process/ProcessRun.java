@@ -539,6 +539,11 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     }
 
     @Override
+    public String objection(int pid) {
+      return Setsid.didNotWait(pid, lease.getCommandList()) ? Setsid.ADVICE : "";
+    }
+
+    @Override
     public void onCommandGone() {
       if (checkpoint != null) {
         checkpoint.dropDoubtful();

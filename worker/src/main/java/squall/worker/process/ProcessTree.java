@@ -101,6 +101,11 @@ final class ProcessTree {
     /** Something else has sent TERM to all of its processes. */
     default void onSwept() {}
 
+    /** Why an exit code of 0 would be a failure, or "". The command is not collected yet. */
+    default String objection(int pid) {
+      return "";
+    }
+
     /** The command has exited, but other processes live on to save. */
     default void onCommandGone() {}
 
@@ -382,6 +387,7 @@ final class ProcessTree {
   }
 
   private void onRootExit() {
+    String objection = stopping ? "" : listener.objection(root.pid());
     long writtenBefore = Processes.ownWrittenBytes();
     Child.Remains remains = Child.reap(root.pid()).orElse(null);
     if (remains == null) {
@@ -395,6 +401,10 @@ final class ProcessTree {
       return;
     }
     exitCode = remains.exitCode();
+    if (exitCode == 0 && !objection.isEmpty()) {
+      exitCode = 1;
+      epitaph = objection;
+    }
     charge(remains);
     if (isSaving()) {
       listener.onCommandGone();

@@ -1,0 +1,18 @@
+# A failing test behind `setsid` passed at once
+
+Found by a tester, a model, who submitted `bash -c 'cd x && setsid ./test'`. It failed at the desk.
+
+**Cause.** A command leads its own session, and so its process group. There `setsid` forks, and its first process exits with 0. The worker then stopped the test as a leftover.
+
+**Fix.** A job's command that exits with 0 under the name `setsid` fails with code 1 and a note, if it cannot have waited: it has collected no child, or the command's words show `setsid` only without options.
+To fail every such command that leaves a session leader behind would also fail `setsid -w` around a test that starts a daemon.
+
+**Tests.** `SetsidTest`.
+
+**Cost.** One more read of /proc for each job. A job that ends on purpose by detaching something, which was killed anyway, now fails; so does `setsid --version`. Setup and finally scripts are not checked.
+
+## Open
+
+A script file that runs another program and then says `exec setsid ./test` still passes, as does such a command line if `setsid` is followed by an option, a quote or a variable.
+The kernel keeps a process's count of collected children across an exec, and has dropped its arguments by its end, so it looks like `setsid -w`.
+A command that led no group would mend this. That takes a second process for each job, and was not tried.
