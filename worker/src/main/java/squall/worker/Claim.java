@@ -232,8 +232,13 @@ final class Claim {
             .build();
   }
 
+  /** The charge is fixed before the job starts, so any thread may ask. */
+  Ending asRecorded(Ending thisAttempt) {
+    return charge == null ? thisAttempt : charge.on(thisAttempt);
+  }
+
   Report completion(Ending thisAttempt) {
-    Ending ending = charge == null ? thisAttempt : charge.on(thisAttempt);
+    Ending ending = asRecorded(thisAttempt);
     CompleteRequest.Builder complete =
         CompleteRequest.newBuilder()
             .setId(jobId())

@@ -471,6 +471,11 @@ final class Claims {
     }
 
     @Override
+    public Ending asRecorded(Ending ending) {
+      return claim.asRecorded(ending);
+    }
+
+    @Override
     public void setUp() {
       onCommand();
       setups.pass(claim, setupKey);

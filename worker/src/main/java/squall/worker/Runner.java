@@ -108,6 +108,11 @@ public interface Runner {
       begin.run();
     }
 
+    /** What is recorded if the attempt ends so. Unlike the events, this is asked on any thread. */
+    default Ending asRecorded(Ending ending) {
+      return ending;
+    }
+
     /** The last event. Nothing of the job is left, so its slots are free. */
     void ended(Ending ending);
   }

@@ -686,8 +686,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     /** While the machine cannot start the script, it is tried again for as long as it may run. */
     private void runFinally(ProcessTree.Result verdict, long leftMs) {
       variables.put("SQUALL_OUTPUT", folder.output().toString());
-      variables.put("SQUALL_OUTCOME", outcomeWord(verdict));
-      variables.put("SQUALL_EXIT_CODE", String.valueOf(verdict.exitCode()));
+      Ending own = Ending.of(verdict.outcome(), verdict.exitCode(), "");
+      Ending told = decided ? events.asRecorded(own) : own;
+      variables.put("SQUALL_OUTCOME", outcomeWord(told));
+      variables.put("SQUALL_EXIT_CODE", String.valueOf(told.exitCode()));
       Output said = new Output(secrets);
       finallyStart =
           machine
@@ -723,7 +725,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       tidy(verdict);
     }
 
-    private String outcomeWord(ProcessTree.Result verdict) {
+    private String outcomeWord(Ending verdict) {
       Outcome outcome =
           interruption != Outcome.OUTCOME_UNSPECIFIED ? interruption : verdict.outcome();
       if (outcome == Outcome.OUTCOME_UNSPECIFIED) {

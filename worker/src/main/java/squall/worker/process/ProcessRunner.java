@@ -143,6 +143,11 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
+      public Ending asRecorded(Ending ending) {
+        return events.asRecorded(ending);
+      }
+
+      @Override
       public void ended(Ending ending) {
         scheduler.execute(() -> events.ended(ending));
       }

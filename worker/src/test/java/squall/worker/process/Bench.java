@@ -1,6 +1,7 @@
 package squall.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -37,6 +38,7 @@ abstract class Bench {
   final AtomicInteger fetches = new AtomicInteger();
   volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
   private final CompletableFuture<Ending> crash = new CompletableFuture<>();
+  volatile @Nullable Ending recordedInstead;
   ProcessRunner runner;
 
   @BeforeEach
@@ -163,6 +165,11 @@ abstract class Bench {
     @Override
     public void decided(Ending soFar) {
       decided = soFar;
+    }
+
+    @Override
+    public Ending asRecorded(Ending own) {
+      return requireNonNullElse(recordedInstead, own);
     }
 
     @Override

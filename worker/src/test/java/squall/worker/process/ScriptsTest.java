@@ -148,6 +148,14 @@ class ScriptsTest extends Bench {
   }
 
   @Test
+  void andOfTheFailureThatIsRecordedInPlaceOfAPass() throws Exception {
+    recordedInstead = Ending.exited(3, "");
+    String tell = "echo $SQUALL_OUTCOME $SQUALL_EXIT_CODE > $DIR/told";
+    run(script("true").setSpec(JobSpec.newBuilder().setFinallyScript(tell)));
+    assertThat(read("told")).isEqualTo("failed 3\n");
+  }
+
+  @Test
   void aFinallyThatHangsIsStoppedAndChangesNoVerdict() throws Exception {
     Ending ending =
         run(script("echo fine").setSpec(JobSpec.newBuilder().setFinallyScript("sleep 60")));
