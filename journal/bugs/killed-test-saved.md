@@ -40,7 +40,7 @@ A tester, a model, then found three more.
 
 ## A shutdown that sends TERM to all processes
 
-It kills the test before the worker hears of it, and 13 of 24 Java suites got the wrong verdict.
+It kills the test before the worker hears of it, and 9 of 16 Java suites got the wrong verdict.
 
 **Fix.** The worker notes at each look at a job's memory whether such a TERM could mislead it. `FreshSaves` keeps each save of such a job back for half a second, and drops it if the watchdog reports a TERM.
 See `MisjudgedSavesTest.aSuiteWithThreads…`.
