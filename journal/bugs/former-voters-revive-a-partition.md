@@ -11,6 +11,9 @@ So over time all that knew can forget, one by one. The model had at most two spa
 **Fix.** If a voter is lost, empty or known to be old, and those that take part are no majority, the poll needs an answer from every listed server. A trust stands in for those too, and then skips terms as for any absent member.
 The tester proposed to wait only if most voters have forgotten. That misses a lost server beside an old disk, which cannot be told from a whole one after a reboot, and the tests show that form too.
 
+**What failed.** The first fix only put the loss off, and made it final. The same tester saw the former voters end their polls once the real ones answered, with the real log as their floor. They then polled each other again, counted as a majority that takes part,
+gave that floor up as lost, and won in a later term: 3 runs of 4. Now no floor is lowered until every listed server has answered.
+
 **Test.** `FormerVotersTest`. Without the fix, each of its three forms loses an acknowledged command or elects two leaders in one term. The model checker was not run on this clause, which only adds to whom a poll waits for.
 
-**Cost.** With more servers than replicas, a reboot beside a lost or empty voter now waits for servers that hold no copy. A process restart does not, nor does a reboot while a majority takes part. No format changes.
+**Cost.** With more servers than replicas, a reboot beside a lost or empty voter now waits for servers that hold no copy. So does a replica whose floor was an unsynced tail that is gone. A process restart does not, nor does a reboot while a majority takes part. No format changes.

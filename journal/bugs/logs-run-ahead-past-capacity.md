@@ -1,0 +1,17 @@
+# Past capacity, the logs ran minutes ahead and nothing was answered
+
+Found by a tester, a model, who ran `release-day.toml` and `zone-squeeze.toml` against three cold servers on two cores.
+
+**How it showed.** For up to 145 s almost no job was acknowledged. In one run 5,736 were, while 185,044 ran. Orphans took up to 139 s, and healthy machines lost up to 521 leases. Promise 5 broke in five runs of six.
+
+**Cause.** A server has few entries in flight to a partition, but one that timed out after 3 s stopped counting, though it was still in the log. So more followed, and the only bound left was 64 MiB, which is minutes for a slow applier.
+Each grant that timed out was recalled and made again, which took half of the applier's time. Renewals and the lease clock waited behind it all. The fix of [load-1](load-1.md) bounded only submissions of many batches.
+
+**Fix.** After a timeout, a link has one grant and one submission in flight. Each that is answered within a second allows one more, and a slower entry allows one more of each kind. Submissions that are held back get 429.
+Renewals, results and actions are never held back.
+
+We weighed refusing at the leader while its applier is behind. A queue there appends each request just before its deadline, so the work would still be for callers who have gone.
+
+**Test.** `SlowApplierTest`. [Testing](../../docs/testing.md#results) has the scenarios' results with the fix.
+
+**Cost.** After an outage in which entries timed out, a burst takes about ten round trips to get going. Past capacity, calls are refused that used to be saved late. No format changes.
