@@ -8,6 +8,8 @@ Found by a tester, a model, who sent the command's output to a full disk.
 
 **Fix.** `submit` and `rerun` then exit with 3, as when the outcome is unknown, and give the ID and the key on standard error.
 
+**What failed.** The first fix passed its test and not the real command, as another tester, a model, showed. The real output is buffered, so the last flush failed again and gave 2. The test now has that buffer.
+
 **Test.** `SubmitTest.jobsWhoseIdCannotBePrinted…`.
 
 **Cost.** They exit with 3 at a closed pipe too, where it was 141.

@@ -50,11 +50,22 @@ public final class Main {
     try {
       Invocation.checkEncoding(args);
       int exitCode = dispatch(terminal, Arrays.asList(args));
-      terminal.out().flush();
-      return exitCode;
+      return flush(terminal, exitCode);
     } catch (IOException | RuntimeException e) {
       return Errors.report(terminal, e);
     }
+  }
+
+  /** What could not be printed is still in the buffer, and must not hide that a change was made. */
+  private static int flush(Terminal terminal, int exitCode) throws IOException {
+    try {
+      terminal.out().flush();
+    } catch (IOException e) {
+      if (exitCode != ExitCode.UNAVAILABLE) {
+        throw e;
+      }
+    }
+    return exitCode;
   }
 
   private static int dispatch(Terminal terminal, List<String> args) {

@@ -3,6 +3,7 @@ package squall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.cli.FakeCluster.job;
 
+import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +48,7 @@ class SubmitTest {
   @Test
   void jobsWhoseIdCannotBePrintedAreNotCalledBadInput() throws IOException {
     try (var full = new FileOutputStream("/dev/full")) {
-      Desk.Run run = desk.runInto(full, "submit", "--", "true");
+      Desk.Run run = desk.runInto(new BufferedOutputStream(full), "submit", "--", "true");
 
       assertThat(run.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
       assertThat(run.err()).contains("j1-0 was submitted", "--key " + sent().getKey());
