@@ -113,6 +113,33 @@ class TerminationTest extends Bench {
     assertThat(job.saves).isEmpty();
   }
 
+  @Test
+  void suchAWrapperHasItsSaveTimeThoughThatIsLongerThanTheGrace() throws Exception {
+    String wrapper =
+        "trap 'sleep 3; printf last > new; mv new $SQUALL_CHECKPOINT' EXIT;"
+            + " sleep 60 & echo ready; wait";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("USR1");
+    Job job = start(command("bash", "-c", wrapper).setSpec(spec));
+    job.saying("ready").run.askToSave();
+    job.end();
+
+    assertThat(job.saves).containsOnly("last");
+  }
+
+  @Test
+  void aProgramBelowATimeoutGetsACheckpointSignalThatItWaitsFor() throws Exception {
+    String program =
+        "use POSIX; $| = 1; my $set = POSIX::SigSet->new(SIGHUP); sigprocmask(SIG_BLOCK, $set);"
+            + " print qq(ready\\n); do { sigpending($set) } until $set->ismember(SIGHUP);"
+            + " save('last')";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("HUP");
+    Job job = start(command("timeout", "1h", "perl", "-e", SAVE + program).setSpec(spec));
+    job.saying("ready").run.askToSave();
+    job.end();
+
+    assertThat(job.saves).containsOnly("last");
+  }
+
   /** The suite has a group of its own, and comes last. */
   @Test
   void aKillForMemoryLetsNoSuiteSaveItsSimulatorsDeath() throws Exception {
