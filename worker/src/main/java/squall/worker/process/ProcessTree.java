@@ -142,6 +142,7 @@ final class ProcessTree {
   private boolean hasSurvivor;
   private boolean easilyMisled;
   private boolean stopping;
+  private boolean inGrace;
   private boolean killing;
   private boolean gone;
 
@@ -175,6 +176,14 @@ final class ProcessTree {
 
   /** Sends TERM to its processes, and KILL to those that are left after the grace period. */
   void stop() {
+    terminate();
+    if (!inGrace && !gone) {
+      inGrace = true;
+      timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
+    }
+  }
+
+  private void terminate() {
     if (stopping || gone) {
       return;
     }
@@ -197,7 +206,6 @@ final class ProcessTree {
       }
       Signal.CONT.sendTo(pid);
     }
-    timers.add(loop.schedule(supervisor.grace.toMillis(), this::kill));
   }
 
   /**
@@ -259,11 +267,15 @@ final class ProcessTree {
       return;
     }
     int pid = root.pid();
-    if (Processes.blocks(pid, signal) || Processes.ignores(pid, signal) || members().size() == 1) {
+    List<Integer> members = members();
+    List<Integer> waiting = Recipients.waitingBelowTimeouts(members, signal);
+    if (Processes.blocks(pid, signal) || Processes.ignores(pid, signal) || members.size() == 1) {
       signal.sendTo(pid);
-    } else {
-      stop();
+    } else if (waiting.isEmpty()) {
+      // The grace begins when the save time is over.
+      terminate();
     }
+    waiting.forEach(signal::sendTo);
   }
 
   /** How long it has run, on the clock of its time limit. */

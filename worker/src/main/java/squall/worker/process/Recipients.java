@@ -29,7 +29,19 @@ final class Recipients {
 
   /** A timeout catches a signal only to pass it to all below it, which kills a test. */
   static boolean mayWant(int pid, Signal signal) {
-    return Processes.hasHandler(pid, signal) && !Processes.programName(pid).equals("timeout");
+    return Processes.hasHandler(pid, signal) && !isTimeout(pid);
+  }
+
+  /** Those that take the signal with no handler, as by sigwait, and would have had it passed on. */
+  static List<Integer> waitingBelowTimeouts(List<Integer> members, Signal signal) {
+    return members.stream()
+        .filter(pid -> isTimeout(Processes.parent(pid)) && Processes.blocks(pid, signal))
+        .filter(pid -> members.contains(Processes.parent(pid)))
+        .toList();
+  }
+
+  private static boolean isTimeout(int pid) {
+    return Processes.programName(pid).equals("timeout");
   }
 
   /** Takes parents before their children. */
