@@ -44,6 +44,17 @@ class BlameTest(WorkerTest):
         counts = f"/v1/sweeps/{sweep}"
         until(lambda: self.one.ok(counts).get("failed") == 200, 60, "all 200 have failed")
 
+    @KnownIssue("failed-setup-hidden-by-a-per-job-variable", "all 50 have failed")
+    def test_a_failing_sweep_with_a_seed_ends_while_its_setup_fails_elsewhere(self) -> None:
+        self.worker("--slots", 4, "--name", "unfit")
+        setup = '[ "$SQUALL_WORKER" != unfit ]'
+        options = ("--array", "1-50", "--setup", setup, "--env", "SEED={index}")
+        sweep = self.one.submitted(*options, "--", "false")
+        until(lambda: self.one.job(f"{sweep}:1").get("attempts"), 60, "the setup fails")
+        self.worker("--slots", 4)
+        counts = f"/v1/sweeps/{sweep}"
+        until(lambda: self.one.ok(counts).get("failed") == 50, 60, "all 50 have failed")
+
     def test_a_job_that_reboots_every_machine_fails(self) -> None:
         """The test stands in for the init system, which sends TERM when the job asks."""
         job = self.script('touch "$T/reboot-$SQUALL_ATTEMPT"; await never')

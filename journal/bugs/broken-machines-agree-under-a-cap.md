@@ -15,6 +15,6 @@ It also counted neighbours that had been handed back, whose held verdicts look l
 
 **Tests.** `BadMachineTest.twoBrokenMachinesUnderACap…`. `soundMachinesThatBothRunLongJobs…` guards against a wait between sound machines.
 
-**Cost.** Under a cap, true failures on two machines with no recent success may wait for a third that is full of the same sweep, as they do without a cap.
+**Cost.** Under a cap, true failures on two machines with no recent success may [wait for a third that is full of the same sweep](capped-failures-wait-for-a-long-job.md), as they do without a cap.
 
 **Limit.** Each broken machine still fails [its first three](cap-hides-a-broken-machine.md).

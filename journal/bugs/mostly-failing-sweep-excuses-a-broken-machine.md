@@ -31,7 +31,7 @@ These are from before the last small change, to [which neighbours count](broken-
 | Revoke an excuse when others pass | A broken machine fails hundreds of jobs before one slow pass |
 
 **Cost.** With no broken machine, those sweeps ran 1 to 9% more attempts. One that fails everywhere gets its last verdict some seconds later, and on machines of one slot, whose failures take seconds, it may take half as long again.
-A sweep in which 19 jobs of 20 fail and the rest are flaky can keep a sound machine from its excuse. Beside a full third machine it then meets [the wait of five pauses](idle-machines-wait-for-each-other.md): 26 minutes in place of one, and at worst 42.
+A sweep in which 19 jobs of 20 fail and the rest are flaky can keep a sound machine from its excuse. Beside a full third machine it then meets [the wait of five pauses](idle-machines-wait-for-each-other.md): [26 minutes in place of one, and at worst 42](flaky-jobs-slow-a-failing-sweep.md).
 
 **Still open.** If the first victims of a broken machine all truly fail, it is excused, and fails the sound jobs behind them. Up to there it has seen just what a sound machine sees of a sweep that fails everywhere,
 so only running every failure twice would tell them apart. `BadMachineTest.aBlockOfTrueFailures…` is expected to fail.

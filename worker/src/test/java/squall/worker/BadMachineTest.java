@@ -285,6 +285,42 @@ class BadMachineTest {
         .hasSizeLessThanOrEqualTo(2 * 3);
   }
 
+  /** See journal/bugs/capped-failures-wait-for-a-long-job.md. */
+  @Test
+  @Tag("known-issue")
+  void twoMachinesSettleFailuresUnderACapWhileLongJobsOfTheSweepFillAThird() {
+    start(1);
+    cluster.maxRunning = 4 + 2;
+    List<FakeJob> jobs = cluster.sweep(100, 3_600_000);
+    List<FakeJob> failing = jobs.subList(4, 100);
+    for (FakeJob job : failing) {
+      job.exitCode = 1;
+      job.runMs = 10;
+    }
+    time.advance(100);
+    start(2);
+
+    assertThatVerdictsStillComeLate(failing);
+  }
+
+  /** See journal/bugs/flaky-jobs-slow-a-failing-sweep.md. */
+  @Test
+  @Tag("known-issue")
+  void aFewFlakyJobsAmongFailuresDoNotKeepTwoMachinesWaitingForAFullThird() {
+    fillAMachineFor(14_400_000);
+    cluster.sticky = true;
+    start(2);
+    List<FakeJob> jobs = failing(200);
+    jobs.forEach(job -> job.runMs = 1_400);
+    for (int i = 0; i < jobs.size(); i += 20) {
+      jobs.get(i).exitCode = 0;
+      jobs.get(i).earlyFailures = 1;
+      jobs.get(i).runMs = 10;
+    }
+
+    assertThatVerdictsStillComeLate(jobs.stream().filter(job -> job.exitCode != 0).toList());
+  }
+
   @Test
   void soundMachinesThatBothRunLongJobsOfASweepBelieveEachOthersFailures() {
     IntStream.range(0, 2).forEach(_ -> new FakeMachine(cluster, 16));
@@ -900,6 +936,16 @@ class BadMachineTest {
     List<FakeJob> jobs = cluster.sweep(count, 10);
     jobs.forEach(job -> job.exitCode = 1);
     return jobs;
+  }
+
+  private void assertThatVerdictsStillComeLate(List<FakeJob> failing) {
+    time.advance(120_000);
+    long missing = failing.stream().filter(job -> job.state != JOB_STATE_FAILED).count();
+    time.advance(600_000);
+
+    assertThat(failing).allMatch(job -> job.state == JOB_STATE_FAILED);
+    assertThatThrownBy(() -> assertThat(missing).as("missing after two minutes").isZero())
+        .hasMessageContaining("missing after two minutes");
   }
 
   private static void assertThatSoundJobsStillFail(List<FakeJob> sound, int allowed) {
