@@ -27,11 +27,12 @@ class FormerVotersTest {
   private final Box heir = heirs.getFirst();
 
   @ParameterizedTest
-  @CsvSource({"LOST, EMPTY", "LOST, OLD", "EMPTY, OLD"})
+  @CsvSource({"LOST, EMPTY", "LOST, OLD", "EMPTY, OLD", "OLD, OLD"})
   void aLongAbsentVoterWaitsForAllIfTheOthersMayHaveForgotten(Fate ofSecond, Fate ofThird) {
     cluster.write(heir, 3);
     cluster.world.runFor(1000);
     SimDisk.Backup old = third.host.disk().backup();
+    SimDisk.Backup oldOfSecond = second.host.disk().backup();
     for (Box box : voters) {
       box.losePower();
       cluster.within(60_000, () -> isRebuiltWithout(box));
@@ -42,7 +43,10 @@ class FormerVotersTest {
     }
     // The news of the loss reaches the third from one heir, which alone is no majority.
     heirs.forEach(Box::losePower);
-    second.host.disk().wipe();
+    second.host.disk().restore(oldOfSecond);
+    if (ofSecond == Fate.EMPTY) {
+      second.host.disk().wipe();
+    }
     third.host.disk().restore(old);
     if (ofThird == Fate.EMPTY) {
       third.host.disk().wipe();

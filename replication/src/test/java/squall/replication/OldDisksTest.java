@@ -86,6 +86,28 @@ class OldDisksTest {
     assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
   }
 
+  /** Half of four are most of the three that a move leaves, which they can commit by themselves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void halfOfFourVotersMayHaveCommittedMore(boolean bothAreEmpty) {
+    cluster = SimCluster.of(4, 1, 5);
+    a = cluster.box("a");
+    Box b = cluster.box("b");
+    cluster.write(a, 3);
+    assertThat(a.view().partitions().getFirst().voters()).hasSize(4);
+    cluster.boxes().forEach(Box::losePower);
+    List.of(b, cluster.box("c")).forEach(it -> it.host.disk().wipe());
+    (bothAreEmpty ? cluster.boxes() : cluster.others(b)).forEach(Box::start);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.leaders(0)).isEmpty();
+
+    assertThat(cluster.remove(a, b, true)).isInstanceOf(Answer.Value.class);
+
+    cluster.world.runFor(20_000);
+    cluster.write(a, 3);
+    assertThat(cluster.audits).allMatch(Audit::knowsOfLoss);
+  }
+
   @Test
   void theLossOfAMinorityGivesNothingUp() {
     cluster.write(a, 3);

@@ -45,8 +45,7 @@ import squall.replication.wire.Report;
  *       that a member which goes back to an earlier mark hears of it from the others. If those that
  *       have joined are no majority, earlier incarnations may have been forgotten. It then draws
  *       its own in a new term, and voids all earlier ones of the members that have not joined.
- *       While a voter is lost or has forgotten, and those that have joined are no majority, every
- *       listed server must answer too.
+ *       While those that have joined are no majority, every listed server must answer too.
  *   <li><b>A leader has committed an entry that it made after this start,</b> and so without this
  *       replica. What it had acknowledged comes before that entry, which becomes its floor. A
  *       candidate that it had voted for lacks the entry, and can no longer win. A majority that
@@ -234,16 +233,9 @@ final class RestartPoll {
    * have come from any server.
    */
   private List<String> possibleHeirs(Heard best) {
-    boolean anyForgot =
-        best.answer().getMembershipsList().stream()
-            .flatMap(membership -> membership.getVotersList().stream())
-            .anyMatch(voter -> isLostOrForgot(voter, best));
-    boolean inDoubt = belowFloor(best) || (anyForgot && !best.isMajority(joined()));
+    boolean inDoubt =
+        belowFloor(best) || (roster.directory().getReplicas() != 1 && !best.isMajority(joined()));
     return inDoubt ? roster.names() : List.of();
-  }
-
-  private boolean isLostOrForgot(String server, Heard best) {
-    return roster.lost(server) || (round.containsKey(server) && heard(server).forgot(best));
   }
 
   private List<String> unheard(List<String> servers) {
@@ -380,11 +372,20 @@ final class RestartPoll {
   /** Whether this replica, others that forgot and lost servers may have committed on their own. */
   private boolean forgotWhatLostVotersHeld(Heard best) {
     List<String> voters = best.latest().getVotersList();
-    List<String> without = voters.stream().filter(it -> isLostOrForgot(it, best)).toList();
+    List<String> without =
+        voters.stream()
+            .filter(it -> roster.lost(it) || (round.containsKey(it) && heard(it).forgot(best)))
+            .toList();
     // A disk that had yet to reach its floor may have lost any entry up to that.
     boolean givesUpFloor = belowFloor(best) && voters.stream().anyMatch(roster::lost);
     return givesUpFloor
-        || (starting && without.contains(roster.self()) && 2 * without.size() > voters.size());
+        || (starting && without.contains(roster.self()) && couldCommit(without.size(), best));
+  }
+
+  /** Half of four voters are most of the three that a move leaves. One of two is not counted so. */
+  private static boolean couldCommit(int count, Heard best) {
+    int voters = best.latest().getVotersCount();
+    return 2 * count > voters || (count > 1 && 2 * count == voters);
   }
 
   private static boolean soleSurvivor(Membership membership) {
@@ -423,7 +424,8 @@ final class RestartPoll {
     List<String> voters = needed.stream().filter(best.latest().getVotersList()::contains).toList();
     List<Heard> forgetful =
         voters.stream().map(this::heard).filter(one -> one.forgot(best)).toList();
-    return 2 * forgetful.size() > voters.size() ? forgetful : List.of();
+    boolean most = 2 * forgetful.size() > voters.size() || couldCommit(forgetful.size(), best);
+    return most ? forgetful : List.of();
   }
 
   private boolean answeredTwice(String server) {
