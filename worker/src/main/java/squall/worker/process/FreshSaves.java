@@ -30,9 +30,17 @@ final class FreshSaves {
 
   void hold(Runnable passOn) {
     EventLoop loop = supervisor.loop;
-    waiting.add(new Save(loop.nowMs(), passOn));
+    Save save = new Save(loop.nowMs(), passOn);
+    waiting.add(save);
     // At the end of the next turn, since a loop that was held up has not read the news yet.
-    loop.schedule(WAIT_MS, () -> loop.execute(() -> loop.schedule(0, this::settleOldest)));
+    loop.schedule(WAIT_MS, () -> loop.execute(() -> loop.schedule(0, () -> settleUpTo(save))));
+  }
+
+  /** Judges those that wait by the news so far. */
+  void settleNow() {
+    while (!waiting.isEmpty()) {
+      settleOldest();
+    }
   }
 
   /** Runs a task once no save waits. */
@@ -41,6 +49,12 @@ final class FreshSaves {
       task.run();
     } else {
       afterLast = task;
+    }
+  }
+
+  private void settleUpTo(Save save) {
+    while (waiting.contains(save)) {
+      settleOldest();
     }
   }
 

@@ -437,6 +437,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         Runnable offer = () -> suspectSaves.offer(passOn, requireNonNull(baits).suspectedAtMs());
         if (tree != null && tree.isEasilyMisled()) {
           freshSaves.hold(() -> ifFilesAreWhole(offer));
+          if (timing == CheckpointFile.Timing.SINCE_ASKED) {
+            // This one stops the job, which may next close its simulator and save that.
+            freshSaves.settleNow();
+          }
         } else {
           ifFilesAreWhole(offer);
         }

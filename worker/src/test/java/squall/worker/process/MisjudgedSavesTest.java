@@ -168,6 +168,35 @@ class MisjudgedSavesTest extends Bench {
     assertThat(job.saves).isEqualTo(swept ? List.of() : List.of("last"));
   }
 
+  /** The answer stops the job, which may go on to close its simulator and save that. */
+  @Test
+  void suchASuitesAnswerToItsCheckpointSignalDoesNotWait() throws Throwable {
+    String suite =
+        """
+        use POSIX; use threads; threads->create(sub { sleep 60 })->detach; $SIG{TERM} = sub {};
+        $| = 1; $SIG{USR2} = sub { print "asked" }; fork or exec 'sleep 60'; print "ready";
+        select undef, undef, undef, 0.02 until -e "$ENV{DIR}/go";
+        system 'printf last > new; mv new $SQUALL_CHECKPOINT; touch $DIR/saved'; sleep 60
+        """;
+    Lease.Builder lease = command("perl", "-e", suite);
+    lease.getSpecBuilder().setMemoryMib(1_000).setCheckpointSignal("USR2");
+    Job job = start(lease).saying("ready");
+    // By then a look at a job with a limit is due.
+    outside("sleep 1.1");
+    withRunnerHeld(() -> {});
+    job.run.askToSave();
+    job.saying("asked");
+    withRunnerHeld(
+        () -> {
+          Files.createFile(dir.resolve("go"));
+          eventually(() -> Files.exists(dir.resolve("saved")));
+        });
+    for (int turn = 0; turn < 5; turn++) {
+      withRunnerHeld(() -> {});
+    }
+    assertThat(job.answers).containsOnly("last");
+  }
+
   /** The runner is held up, so it hears of the save and of the TERM at once. */
   private List<String> savesAtATermToAll(String writer) throws Throwable {
     var heard = new CompletableFuture<Boolean>();
