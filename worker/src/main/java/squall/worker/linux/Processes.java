@@ -96,7 +96,8 @@ public final class Processes {
 
   /** Whether its first thread blocks it, or is in sigwait, which hides what it blocks. */
   public static boolean blocks(int pid, Signal signal) {
-    return read("/proc/" + pid + "/wchan").contains("sigtimedwait")
+    String process = "/proc/" + pid;
+    return Self.asOwnerOf(process, () -> read(process + "/wchan")).contains("sigtimedwait")
         || lists(pid, "SigBlk:", signal);
   }
 
