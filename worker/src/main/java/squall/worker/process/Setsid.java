@@ -13,8 +13,14 @@ final class Setsid {
       "setsid exited without waiting for its program, so this is no pass. Use setsid -w, or leave"
           + " it out: a job has a session of its own.";
 
-  private static final Pattern PLAIN = Pattern.compile("\\bsetsid +[\\w./]");
-  private static final Pattern WITH_OPTIONS = Pattern.compile("\\bsetsid +[^\\w./ ]");
+  private static final String PROGRAM = "[\\w./]|[\"'][^-]";
+
+  /** The rest of a shell's command that runs in the background, and so is not the job's own. */
+  private static final String BACKGROUND = "(?:[<>]&|&>|'[^']*'|\"[^\"]*\"|[^;&|#\\n'\"])*+&(?!&)";
+
+  private static final Pattern PLAIN =
+      Pattern.compile("\\bsetsid ++(?=" + PROGRAM + ")(?!" + BACKGROUND + ")");
+  private static final Pattern WITH_OPTIONS = Pattern.compile("\\bsetsid ++(?!" + PROGRAM + ")");
 
   private Setsid() {}
 

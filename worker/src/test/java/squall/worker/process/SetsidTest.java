@@ -14,7 +14,12 @@ import squall.worker.Ending;
 class SetsidTest extends Bench {
   @ParameterizedTest
   @ValueSource(
-      strings = {"exec setsid false", "exec setsid -f sleep 60", "/bin/true && exec setsid false"})
+      strings = {
+        "exec setsid false",
+        "exec setsid -f sleep 60",
+        "/bin/true && exec setsid false",
+        "/bin/true && exec setsid 'false' 'a & b' 2>&1"
+      })
   void oneThatDoesNotWaitCannotPass(String text) throws Exception {
     Ending ending = run(script(text));
     assertThat(ending.exitCode()).isOne();
@@ -28,6 +33,7 @@ class SetsidTest extends Bench {
         "exec setsid --wait sh -c 'setsid sleep 60 &'",
         "setsid true; w=-w; exec setsid $w true",
         "setsid true; exit $?",
+        "/bin/true; setsid sleep 60 2>&1 & s=setsid; exec $s -w true",
         "setsid sleep 60 & exec true"
       })
   void otherUsesPass(String text) throws Exception {
