@@ -27,7 +27,7 @@ Each was run on real processes, before its fix and after.
 | Way | Before | Fix | Cost |
 |---|---|---|---|
 | A Python suite ignores TERM, or takes it by `sigwait` | 24 of 24 verdicts wrong | Those count as handling it. Without threads, only if no process has a handler, since a wrapper may ignore TERM to let its program save | Saves in the grace period |
-| `timeout` passes a checkpoint signal of TERM to the test below it | 6 of 8 wrong | `timeout` is spared that signal | A program below it that takes the signal by `sigwait` hears of it only if no process has a handler, or at the stop |
+| `timeout` passes a checkpoint signal of TERM to the test below it | 6 of 8 wrong | `timeout` is spared that signal | A program below it that takes the signal by `sigwait` hears of it only if `timeout` is the command and no process has a handler, or at the stop |
 | `java ... \| tee` lost its sound save | 3 of 3 lost | A `tee` that is the only other process gets no TERM, so nothing dies. Not if a wrapper outlives TERM, as it may pass that on or save | A `tee` that reads a device lasts until KILL |
 
 A tester, a model, then found three more.
@@ -35,7 +35,7 @@ A tester, a model, then found three more.
 | Way | Before | Fix | Cost |
 |---|---|---|---|
 | An asyncio suite comes to its simulator's death before its handler | Up to 8 of 12 wrong | A process with an epoll or a signalfd counts as one with threads. A loop on plain `poll` or `select` is not recognised | Its sound save on TERM, beside other processes |
-| A checkpoint signal that none handles kills the wrapper, whose trap on `EXIT` stops the simulator | 8 of 8 wrong | The whole job is stopped instead | None known |
+| A checkpoint signal that none handles kills the wrapper, whose trap on `EXIT` stops the simulator | 8 of 8 wrong | The whole job is stopped instead | A save in that trap is dropped if a program with threads runs beside others. Trap the signal itself |
 | The KILL for too much memory reaches the simulator before a suite in another group | Up to 11 of 24 wrong | Saves end before any KILL | None known |
 
 ## A shutdown that sends TERM to all processes
@@ -46,6 +46,21 @@ It kills the test before the worker hears of it, and 9 of 16 Java suites got the
 See `MisjudgedSavesTest.aSuiteWithThreads…`.
 
 **Cost.** Those saves, and an end that follows one, are half a second late. A sound one is dropped too at such a shutdown. A program with threads is looked at every second until it has had company.
+
+## What these fixes broke
+
+A tester, a model, compared them with the last release.
+
+| What broke | Fix |
+|---|---|
+| The half second also put off the stop. A suite that answered its checkpoint signal and then closed its simulator saved that death: 4 of 4 passed falsely | An answer does not wait, and is dropped only for a TERM that is already known. The race with the stop itself is old, and stays |
+| Below `timeout`, a program in `sigwait` never got its checkpoint signal | It gets it if `timeout` is the command and catches the signal. We first did so below any `timeout`, which killed tests that waited for other signals, and their suites saved that |
+| A trap on `EXIT` had the grace period in place of its save time | KILL waits for the save time |
+| A worker with `--job-user` and no `SYS_PTRACE` did not see a `sigwait`, and sent TERM: 4 of 4 saves lost | It looks as the process's owner. Checked on real processes only, as it takes root |
+
+**Still lost.** A shell under `timeout` whose trap waits for a foreground command does not save; the manual says to use `& wait`. A program in `sigwait` below a wrapper's `timeout` may get TERM in place of its signal.
+Saves on TERM are dropped for an asyncio program with a child or a pipe, also a `tee` below `timeout` or a trap on `EXIT`; for a shell suite whose simulator is such a program;
+for a program with threads in `sigwait` before a pipe; and for a job whose processes all ignore TERM. We kept these costs, as a false pass is worse.
 
 ## Open
 

@@ -268,7 +268,7 @@ final class ProcessTree {
     }
     int pid = root.pid();
     List<Integer> members = members();
-    List<Integer> waiting = Recipients.waitingBelowTimeouts(members, signal);
+    List<Integer> waiting = Recipients.waitingBelowTimeout(pid, members, signal);
     if (Processes.blocks(pid, signal) || Processes.ignores(pid, signal) || members.size() == 1) {
       signal.sendTo(pid);
     } else if (waiting.isEmpty()) {

@@ -32,11 +32,16 @@ final class Recipients {
     return Processes.hasHandler(pid, signal) && !isTimeout(pid);
   }
 
-  /** Those that take the signal with no handler, as by sigwait, and would have had it passed on. */
-  static List<Integer> waitingBelowTimeouts(List<Integer> members, Signal signal) {
+  /**
+   * Those that take the signal with no handler, as by sigwait, and would have had it passed on by a
+   * command that is a timeout. Any other timeout may run a test that waits for other signals.
+   */
+  static List<Integer> waitingBelowTimeout(int command, List<Integer> members, Signal signal) {
+    if (!isTimeout(command) || !Processes.hasHandler(command, signal)) {
+      return List.of();
+    }
     return members.stream()
-        .filter(pid -> isTimeout(Processes.parent(pid)) && Processes.blocks(pid, signal))
-        .filter(pid -> members.contains(Processes.parent(pid)))
+        .filter(pid -> Processes.parent(pid) == command && Processes.blocks(pid, signal))
         .toList();
   }
 

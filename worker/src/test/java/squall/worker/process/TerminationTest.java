@@ -140,6 +140,20 @@ class TerminationTest extends Bench {
     assertThat(job.saves).containsOnly("last");
   }
 
+  @Test
+  void aTestBelowASuitesTimeoutIsNotSentTheCheckpointSignalAlone() throws Exception {
+    String test =
+        "use POSIX; $| = 1; my $set = POSIX::SigSet->new(SIGHUP); sigprocmask(SIG_BLOCK, $set);"
+            + " print qq(ready\\n); do { sigpending($set) } until $set->ismember(SIGHUP)";
+    String suite = "timeout 1h perl -e \"$0\"; printf last > new; mv new $SQUALL_CHECKPOINT";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("HUP");
+    Job job = start(command("sh", "-c", suite, test).setSpec(spec));
+    job.saying("ready").run.askToSave();
+    job.end();
+
+    assertThat(job.saves).isEmpty();
+  }
+
   /** The suite has a group of its own, and comes last. */
   @Test
   void aKillForMemoryLetsNoSuiteSaveItsSimulatorsDeath() throws Exception {
