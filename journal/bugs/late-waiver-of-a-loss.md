@@ -14,5 +14,9 @@ Before a server sends a waiver, it carries all partitions' greetings to the home
 
 **Cost.** The entry format 7. A waiver that is under way as a partition's servers all reboot is ignored there too, and the gate asks for it again.
 
+**What that missed.** A tester, a model, sent a waiver just after a reboot. In 4 of 13 tries it got 200, but some partitions ignored it. A new leader answers reads before its roll call is applied,
+so there was no greeting to carry yet. Now each partition first gets an empty order, which comes after its roll call. That costs a waiver one entry in each partition.
+`LostRerunTest.soDoesOneThatComesAfterAReboot…` failed without it.
+
 **What is no bug.** A waiver for a queue goes straight to each partition, and is kept nowhere. A call that is still being repeated when a loss comes, for 10 s by default, may cover it:
 its sender has no answer yet. A repeat by key gets its first answer and changes nothing, unless the loss took the key. Then it is a new waiver.

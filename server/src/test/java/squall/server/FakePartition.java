@@ -23,6 +23,7 @@ import squall.replication.Machine;
 public final class FakePartition {
   private final Loop loop;
   private final Supplier<Machine> opener;
+  private final List<Runnable> heldEntries = new ArrayList<>();
   private Log log = new Log();
   private Memory memory = new Memory();
   private Machine machine;
@@ -30,6 +31,7 @@ public final class FakePartition {
   private long term = 1;
   private boolean down;
   private boolean holdsOwnEntries;
+  private boolean releasesAtNextEntry;
   private int answersToLose;
   private long commitMs;
   private long orderMs;
@@ -73,9 +75,14 @@ public final class FakePartition {
     this.down = down;
   }
 
-  /** Its leader's roll calls and ticks never commit. */
+  /** Its leader's roll calls and ticks do not commit. */
   public void holdOwnEntries() {
     holdsOwnEntries = true;
+  }
+
+  /** Those commit after all, just ahead of the next entry of a server. */
+  public void releaseOwnEntries() {
+    releasesAtNextEntry = true;
   }
 
   /** The next entries of servers are applied, but their senders are told "unknown". */
@@ -121,6 +128,12 @@ public final class FakePartition {
           answersToLose -= lost ? 1 : 0;
           answer.accept(lost ? new Answer.Unknown("its leader changed") : value);
         };
+    if (releasesAtNextEntry) {
+      releasesAtNextEntry = false;
+      holdsOwnEntries = false;
+      heldEntries.forEach(loop::execute);
+      heldEntries.clear();
+    }
     if (!down) {
       loop.execute(() -> loop.schedule(delayMs(command), () -> lossy.accept(apply(command))));
     }
@@ -190,8 +203,11 @@ public final class FakePartition {
 
     @Override
     public void propose(ByteString command, Consumer<Answer> callback) {
-      if (!holdsOwnEntries) {
-        loop.schedule(1, () -> callback.accept(down ? new Answer.Refused("down") : apply(command)));
+      Runnable commit = () -> callback.accept(down ? new Answer.Refused("down") : apply(command));
+      if (holdsOwnEntries) {
+        heldEntries.add(commit);
+      } else {
+        loop.schedule(1, commit);
       }
     }
   }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,12 +155,36 @@ public final class Dependants {
 
   public void hear(long batch, Endings endings, int from) {
     for (DueEvents events : questions.hear(batch, endings, from)) {
+      if (events.getUnjudged()) {
+        dropCoveredBy(events);
+      }
       due.add(events);
       if (BatchIds.isSweep(batch)
           && !events.getUnjudged()
           && Codecs.bitmap(events.getEvents()).first() != ALL) {
         makeDue(events.toBuilder().setJobs(events.getEvents()), RoaringBitmap.bitmapOf(EACH));
       }
+    }
+  }
+
+  /**
+   * Those that need a verdict stay, and each unjudged answer would go through them all again. A
+   * later one frees all that earlier ones would. The oldest goes on, so that one reaches the end.
+   */
+  private void dropCoveredBy(DueEvents latest) {
+    RoaringBitmap covered = Codecs.bitmap(latest.getEvents());
+    List<DueEvents> earlier =
+        due.stream()
+            .filter(other -> other.getUnjudged() && other.getBatch() == latest.getBatch())
+            .filter(other -> other.getHeard() <= latest.getHeard())
+            .filter(other -> RoaringBitmap.intersects(Codecs.bitmap(other.getEvents()), covered))
+            .sorted(Comparator.comparingLong(DueEvents::getHeard))
+            .toList();
+    for (DueEvents other : Iterables.skip(earlier, 1)) {
+      due.remove(other);
+      makeDue(
+          other.toBuilder().clearLastDependant(),
+          RoaringBitmap.andNot(Codecs.bitmap(other.getEvents()), covered));
     }
   }
 

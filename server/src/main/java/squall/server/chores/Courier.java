@@ -87,14 +87,19 @@ public final class Courier {
                     : completedFuture(true));
   }
 
-  /** Completes once a partition has heard all that the others had committed, greetings too. */
+  /**
+   * Completes once a partition has heard all that the others had committed, greetings too. A new
+   * leader answers reads before its roll call has begun a branch, so an empty order goes first.
+   */
   public CompletableFuture<?> collect(int to) {
     return Calls.all(
         IntStream.range(0, partitions.count())
             .filter(from -> from != to)
             .mapToObj(
                 from ->
-                    outbox(from, OutboxQuery.newBuilder())
+                    partitions
+                        .order(from, Order.getDefaultInstance())
+                        .thenCompose(_ -> outbox(from, OutboxQuery.newBuilder()))
                         .thenCompose(
                             outbox -> deliverThrough(new Route(from, to), outbox.getLast())))
             .toList());

@@ -226,6 +226,37 @@ final class LostRerunTest {
     assertThat(ships).allMatch(ship -> desk.get(ship).getCancelReason().contains(sweep));
   }
 
+  /** The jobs come faster than ticks can go through those that wait. */
+  @ParameterizedTest
+  @CsvSource({"5, ''", "1100, ''", "1100, :65"})
+  void thoseThatWaitForTheWaiverAreNotReadAgainForEachThatJoinedThem(int size, String job) {
+    String tests = desk.submit(array("1-" + size));
+    desk.run(_ -> 0);
+    loseAll();
+    List<FakePartition> all =
+        IntStream.range(0, PARTITIONS).mapToObj(desk.cluster::partition).toList();
+    all.forEach(FakePartition::holdOwnEntries);
+    List<String> ships = new ArrayList<>();
+    List<String> reports = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      boolean anyEnd = i % 99 == 0;
+      String id = desk.submit(job("next").setAfter(tests + job).setAfterAny(anyEnd));
+      (anyEnd ? reports : ships).add(id);
+    }
+    long before = all.stream().mapToLong(FakePartition::storeReads).sum();
+
+    all.forEach(FakePartition::releaseOwnEntries);
+    reports.addAll(submitAfter(sweep, true));
+    repair();
+
+    assertThat(all.stream().mapToLong(FakePartition::storeReads).sum() - before)
+        .isLessThan(10L * ships.size());
+    assertThat(desk.run(_ -> 0)).hasSameElementsAs(reports);
+    waiveLoss(id(tests));
+    repair();
+    assertThat(desk.run(_ -> 0)).hasSameElementsAs(ships);
+  }
+
   /** Jobs after a sweep and after its first job, so many that they share partitions. */
   private List<String> submitAfter(String tests, boolean anyEnd) {
     List<String> ids = new ArrayList<>();
@@ -260,6 +291,22 @@ final class LostRerunTest {
   void aWaiverRightAfterALossCoversIt() {
     desk.run(_ -> 0);
     IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).survivingCopy().run());
+
+    assertThat(waiveLoss(id(sweep))).isEqualTo(JOBS);
+
+    repair();
+    assertThat(gate().getSucceeded()).isEqualTo(JOBS);
+  }
+
+  @Test
+  void soDoesOneThatComesAfterARebootAndBeforeTheRollCall() {
+    desk.run(_ -> 0);
+    loseAll();
+    FakePartition far = partitionWith(sweep, 65);
+    far.holdOwnEntries();
+    far.copy().run();
+    desk.cluster.advance(1);
+    far.releaseOwnEntries();
 
     assertThat(waiveLoss(id(sweep))).isEqualTo(JOBS);
 
