@@ -24,9 +24,16 @@ public enum Traffic {
     this.memoryPercent = memoryPercent;
   }
 
-  /** Whether it adds to the load, where the others only keep or end what has begun. */
-  boolean isNewWork() {
-    return this == GRANTS || this == SUBMISSIONS;
+  /**
+   * How many may be in flight just after a timeout. Only new work is held back, and a light load of
+   * submissions must still pass on slow disks.
+   */
+  int narrowestWindow() {
+    return switch (this) {
+      case GRANTS -> 1;
+      case SUBMISSIONS -> 32;
+      case RENEWALS, RESULTS, CHECKPOINTS, LARGE_CHECKPOINTS, ACTIONS -> Integer.MAX_VALUE;
+    };
   }
 
   /** The most that a link has in flight. Checkpoints get one entry's share, however many fly. */

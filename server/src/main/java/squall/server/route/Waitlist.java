@@ -80,9 +80,7 @@ final class Waitlist {
 
   /** An entry has timed out. It may still be in the log, though it no longer counts here. */
   void narrow() {
-    if (traffic.isNewWork()) {
-      window = 1;
-    }
+    window = traffic.narrowestWindow();
   }
 
   /** Called for each command that is answered quickly, this doubles the window in a round trip. */

@@ -104,7 +104,7 @@ final class Backlog {
   private CompletableFuture<OrderReply> heed(
       HandOverReply reply, HandOver submission, List<String> others) {
     if (reply.getFull()) {
-      return failedFuture(limit.full());
+      return failedFuture(limit.fullOrBusy());
     }
     return reply.hasReply() ? completedFuture(reply.getReply()) : sendAgain(submission, others);
   }

@@ -39,9 +39,18 @@ record BacklogLimit(FrontParts parts) {
   }
 
   Refusal full() {
+    return refusal("The backlog has no room for this: it");
+  }
+
+  /** The server that counts does not say which it was. */
+  Refusal fullOrBusy() {
+    return refusal("The backlog has no room for this, or its partition is too busy. The backlog");
+  }
+
+  private Refusal refusal(String opening) {
     String cause =
-        "The backlog has no room for this: it holds %s besides any on their way, and its limit is %d."
-            .formatted(count(parts.board().unfinished(), "unfinished job"), jobs());
+        "%s holds %s besides any on their way, and its limit is %d."
+            .formatted(opening, count(parts.board().unfinished(), "unfinished job"), jobs());
     return Refusal.overloaded(cause, WAIT_MS, parts.loop().random());
   }
 

@@ -98,7 +98,8 @@ final class Staging {
           Order order = Order.newBuilder().setStage(pages).build();
           sent.add(admission.blamingDisks(partition, partitions.order(partition, order)));
         });
-    return Calls.all(sent).thenApply(Staging::answer);
+    CompletableFuture<StageRowsReply> all = Calls.all(sent).thenApply(Staging::answer);
+    return sent.size() > 1 ? Calls.afterSaving(all) : all;
   }
 
   /**
