@@ -8,6 +8,6 @@ Open. Found by a tester, a model, who upgraded from f32f5017 to try the fix of [
 **Cause.** The old rules gave no answer to the stored round. A new dependant joins that round, and `Questions.askAboutAll` asks nobody again.
 
 **Why it is open.** A round does not say under which rules it was asked. To begin it again for each new dependant would let a stream of them keep any round from ending.
-A mark on rounds would tell, but was not tried. No test covers this.
+A mark on rounds would tell, but was not tried. `LostRerunTest.whatNeedsOnlyAnEndStartsThoughAnother…` is expected to fail.
 
 **How to avoid it.** After the upgrade, waive each loss that jobs wait for.

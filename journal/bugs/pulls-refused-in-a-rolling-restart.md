@@ -15,4 +15,4 @@ It would then overrun its `waitMs` by that much in every real outage, and more p
 
 **To avoid it.** Repeat a pull that gets 503. Squall's own workers use a stream, and do not make this call.
 
-**Test.** No test shows it on demand. It came with `python3 -m audit run --seed 11200 --cluster four-tls --lease-seconds 30 --deletes --pipelines --faults rolling-restart`.
+**Test.** `HandoverPullTest` expects the refusal, on simulated time. On real processes it came with `python3 -m audit run --seed 11200 --cluster four-tls --lease-seconds 30 --deletes --pipelines --faults rolling-restart`.

@@ -34,6 +34,7 @@ public final class FakePartition {
   private boolean releasesAtNextEntry;
   private int answersToLose;
   private long commitMs;
+  private byte entryFormat = Entry.FORMAT;
   private long orderMs;
   private long busyUntilMs;
   private int queries;
@@ -88,6 +89,11 @@ public final class FakePartition {
   /** The next entries of servers are applied, but their senders are told "unknown". */
   public void loseAnswers(int entries) {
     answersToLose = entries;
+  }
+
+  /** Later entries are as a release with that format would have logged them. */
+  public void setEntryFormat(int format) {
+    entryFormat = (byte) format;
   }
 
   /** How long each entry of a server takes to commit. */
@@ -152,13 +158,20 @@ public final class FakePartition {
     }
   }
 
-  private Answer apply(ByteString command) {
+  private Answer apply(ByteString proposed) {
+    ByteString command = withFormat(proposed);
     log.entries.add(command);
     ByteString reply = machine.apply(log.entries.size(), command, true);
     if (machine.wantsSave()) {
       machine.save(log.entries.size());
     }
     return new Answer.Value(reply);
+  }
+
+  /** An entry that is replayed keeps an earlier format. */
+  private ByteString withFormat(ByteString entry) {
+    byte[] format = {(byte) Math.min(entryFormat, entry.byteAt(0))};
+    return ByteString.copyFrom(format).concat(entry.substring(1));
   }
 
   private final class Log implements Machine.CommandLog, Machine.Leadership {

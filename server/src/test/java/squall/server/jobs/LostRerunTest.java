@@ -2,6 +2,7 @@ package squall.server.jobs;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -255,6 +257,26 @@ final class LostRerunTest {
     waiveLoss(id(tests));
     repair();
     assertThat(desk.run(_ -> 0)).hasSameElementsAs(ships);
+  }
+
+  /** See journal/bugs/after-any-across-the-upgrade.md. */
+  @Test
+  @Tag("known-issue")
+  void whatNeedsOnlyAnEndStartsThoughAnotherWaitedAtTheUpgrade() {
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).setEntryFormat(6));
+    desk.run(_ -> 0);
+    loseAll();
+    var _ = submitAfter(sweep, false);
+    repair();
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).setEntryFormat(7));
+
+    List<String> reports = submitAfter(sweep, true);
+    repair();
+
+    List<String> started = desk.run(_ -> 0);
+    assertThat(started).isSubsetOf(reports);
+    assertThatThrownBy(() -> assertThat(started).as("all started").containsAll(reports))
+        .hasMessageContaining("all started");
   }
 
   /** Jobs after a sweep and after its first job, so many that they share partitions. */
