@@ -9,6 +9,9 @@ Suspected by a tester, a model, who read the fix of [t4-operator-1](t4-operator-
 **Fix.** The leader sends it again once the server has an eighth more room than at the last try, or after a wait that doubles from five minutes to an hour. Meanwhile its pulses name the server,
 so that the steward looks for another and the status says that room is lacking. See `Crowding`. More room alone would not do as the rule: other files may have taken the room for a while, and given it back.
 
-**Test.** `RoomTest.aReplicaThatDidNotFit…`.
+**What failed.** Seed 90013800 of the simulation filled a disk for a second while a new replica was sent to it. With a terabyte free again, the repair waited five minutes, and broke `RECOVERS`.
+A copy that had taken under a 64th of the room now causes no wait. If the room is truly gone, the next try begins with little, and does.
 
-**Cost.** A replica whose room was taken only for a while comes five minutes later. The wait is kept in memory, so each new leader tries once for itself. A pulse gains a field, within peer protocol 6.
+**Tests.** `RoomTest.aReplicaThatDidNotFit…` and `aReplicaIsSentAgainAtOnce…`.
+
+**Cost.** A large replica whose room was taken only for a while comes five minutes later. The wait is kept in memory, so each new leader tries once for itself. A pulse gains a field, within peer protocol 6.

@@ -100,6 +100,22 @@ class RoomTest {
         90_000, () -> a.view().partitions().stream().noneMatch(p -> p.voters().contains("d")));
   }
 
+  @Test
+  void aReplicaIsSentAgainAtOnceIfOtherFilesTookItsRoomForAMoment() {
+    d.kill();
+    cluster.within(
+        20_000, () -> a.view().partitions().stream().anyMatch(p -> !p.catchingUp().isEmpty()));
+    cluster.world.runFor(500);
+    long capacity = a.host.disk().capacity();
+    rest.forEach(box -> leaveRoom(box, -20_000));
+    cluster.world.runFor(2_000);
+
+    rest.forEach(box -> box.host.disk().setCapacity(capacity));
+
+    cluster.within(
+        90_000, () -> a.view().partitions().stream().noneMatch(p -> p.voters().contains("d")));
+  }
+
   private void addServer() {
     Box added = cluster.newBox("");
     added.start();

@@ -15,6 +15,9 @@ final class Crowding {
   private static final long LONGEST_WAIT_MS = 3_600_000;
   private static final double GROWTH = 1.125;
 
+  /** A copy that had taken under one part in so many of the room was not why it ran out. */
+  private static final long LEAST_SHARE = 64;
+
   /** The room is what the server had when the snapshot began. */
   private record Try(long roomBytes, long waitMs, long notBeforeMs) {}
 
@@ -32,7 +35,11 @@ final class Crowding {
     tries.put(server, new Try(roomOf(server), waitMs, Long.MIN_VALUE));
   }
 
-  void ranOut(String server) {
+  void ranOut(String server, long sentBytes) {
+    Try latest = tries.get(server);
+    if (latest != null && sentBytes < latest.roomBytes() / LEAST_SHARE) {
+      return;
+    }
     tries.computeIfPresent(
         server,
         (_, last) ->

@@ -130,7 +130,7 @@ final class Feed {
     boolean reachable = seat.site.roster.reachable(server);
     afterSnapshot &= reachable && !awaitsRoom() && !report.getKeepingUp();
     if (snapshot != null && lacksRoom()) {
-      seat.crowding.ranOut(server);
+      seat.crowding.ranOut(server, snapshot.sentBytes());
       endSnapshot(limit());
     } else if (awaitsRoom()) {
       close();

@@ -39,6 +39,7 @@ final class SnapshotSender {
 
   private int sequence;
   private long idleMs;
+  private long sentBytes;
   private boolean closed;
 
   private SnapshotSender(Seat seat, Applier applier, String to, int transfer) {
@@ -151,7 +152,12 @@ final class SnapshotSender {
     }
   }
 
+  long sentBytes() {
+    return sentBytes;
+  }
+
   private void send(Chunk chunk) {
+    sentBytes += chunk.getSerializedSize();
     site.snapshotBytesSent.add(chunk.getSerializedSize());
     seat.send(to, Traffic.BULK, seat.envelope().setChunk(chunk));
   }
