@@ -12,3 +12,6 @@ Found by a tester, a model, who exported and deleted a sweep that had passed bef
 
 **Cost.** The entry format 7. A question stays open until it is answered, so the waiver is needed even if those dependants have since gone, or needed only an end.
 A dependant that is submitted in the very moment of the delete may still be cancelled.
+
+**The simulation's check was then wrong.** Seed 90006608 marked a loss, and its last step deleted every queue and required all jobs to be gone. One sweep and its rerun stayed, as the manual now says.
+A sweep's home knows only that somebody has asked about it, not whether they still wait. The simulated operator now waives the loss of just those sweeps and deletes their queue again. Every job must still be gone.

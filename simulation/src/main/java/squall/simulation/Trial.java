@@ -198,6 +198,8 @@ final class Trial {
       nemesis.cause(fault);
     }
     simulation.await("the deletions", () -> wire.isIdle() && nemesis.isDone());
+    steerer.waiveAndDelete(simulation.truth()::awaitsWaiver);
+    simulation.await("the deletions that needed a waiver", wire::isIdle);
     simulation.verifyEmpty();
   }
 

@@ -76,6 +76,13 @@ public final class Truth {
     };
   }
 
+  /** Whether a sweep may not be deleted until a loss is waived. */
+  public boolean awaitsWaiver(String sweep) {
+    long batch = BatchIds.parseSweep(sweep, partitions.size()).orElseThrow();
+    return askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))
+        .anyMatch(reply -> reply.getParts(0).getAwaitsWaiver());
+  }
+
   Counts counts(long batch) {
     Counts.Builder sum = Counts.newBuilder();
     askAll(Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch)))

@@ -3,6 +3,7 @@ package squall.simulation.client;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import squall.api.ActReply;
 import squall.api.ActRequest;
 import squall.api.Job;
@@ -115,6 +116,20 @@ public final class Steerer {
     }
   }
 
+  /**
+   * A queue's delete leaves a sweep that others have asked about, and its reruns, until its loss is
+   * waived.
+   */
+  public void waiveAndDelete(Predicate<String> awaitsWaiver) {
+    for (Receipt receipt : submitter.receipts()) {
+      if (!receipt.sweep().isEmpty() && awaitsWaiver.test(receipt.sweep())) {
+        Selector sweep = Selector.newBuilder().setId(receipt.sweep()).build();
+        Selector queue = Selector.newBuilder().setQueue(receipt.queue()).build();
+        act(Verb.VERB_WAIVE_LOSS, sweep, () -> act(Verb.VERB_DELETE, queue, () -> {}));
+      }
+    }
+  }
+
   /** The reply is checked as a read that follows the cancel. */
   public void cancel(String id) {
     JobRequest request = JobRequest.newBuilder().setId(id).build();
@@ -179,6 +194,7 @@ public final class Steerer {
             .setVerb(verb)
             .setSelector(target)
             .setPriority(verb == Verb.VERB_PRIORITIZE ? stage.between(-1, 2) : 0)
+            .setReason(verb == Verb.VERB_WAIVE_LOSS ? "All runs are known." : "")
             .setKey("act-" + ++keys)
             .build();
     String what =
