@@ -17,4 +17,4 @@ The second fix waited only beside a voter that was lost, empty or known to be ol
 
 **Test.** `FormerVotersTest`. Without the fix, each of its four forms loses an acknowledged command or elects two leaders in one term. The model checker was not run on this clause, which only adds to whom a poll waits for.
 
-**Cost.** With more servers than replicas, reboots that leave no sure majority now wait for servers that hold no copy. An empty disk cannot be trusted, so if it is needed for a majority, the absent server must return or be declared lost; the status first offers a trust there, in vain. So does a replica whose floor was an unsynced tail that is gone. A process restart does not, nor does a reboot while a majority takes part. No format changes.
+**Cost.** With more servers than replicas, reboots that leave no sure majority now wait for servers that hold no copy. An empty disk cannot be trusted, so if it is needed for a majority, the absent server must return or be declared lost; the status first offers a trust there, in vain. So does a replica whose floor was an unsynced tail that is gone. A process restart does not, nor does a reboot while a majority takes part. A server that was added and never started counts too, as a third tester, a model, showed. No format changes.

@@ -18,4 +18,4 @@ On disks with syncs of 1.6 s it acknowledged 3% of that load, against over 80% b
 
 **Test.** `SlowApplierTest`. [Testing](../../docs/testing.md#results) has the scenarios' results with the fix.
 
-**Cost.** After an outage in which entries timed out, a burst takes some round trips to get going, and longer where each takes over a second. Past capacity, calls are refused that used to be saved late. No format changes.
+**Cost.** After an outage in which entries timed out, a burst takes some round trips to get going, and longer where each takes over a second. Past capacity, calls are refused that used to be saved late. On disks with syncs of 1.6 s, a third tester, a model, saw 86% of 200 submissions a second acknowledged, against 85% before the fix. At 400 a second after a stall it was 53% against 72%. Grants fell to 20 from 95. Each is one run. No format changes.

@@ -91,6 +91,28 @@ class RestartLimitsTest {
         .hasMessageContaining("they serve");
   }
 
+  /** See journal/bugs/status-blames-a-sound-server.md. */
+  @Test
+  void afterATrustTheStatusBlamesNoServerThatAnswers() {
+    SimCluster cluster = SimCluster.of(3, 1, 3);
+    Box a = cluster.box("a");
+    Box c = cluster.box("c");
+    c.losePower();
+    cluster.world.runFor(3_000);
+    cluster.write(a, 3);
+    cluster.others(c).forEach(Box::losePower);
+    List.of(a, c).forEach(Box::start);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.trust(c, c)).isInstanceOf(Answer.Value.class);
+    cluster.world.runFor(10_000);
+
+    List<String> problems = c.view().problems();
+    assertThat(problems).anyMatch(text -> text.contains("trust a"));
+    assertThatThrownBy(
+            () -> assertThat(problems).as("blame").noneMatch(it -> it.contains("for server a,")))
+        .hasMessageContaining("blame");
+  }
+
   /** See journal/bugs/parted-histories.md. */
   @Test
   void onlyTheAbsentServerStopsThoughItsHistoryHadATrustToo() {
