@@ -13,7 +13,10 @@ import java.nio.file.Path;
  */
 final class Twin {
   private final Path path;
-  private final boolean isLink;
+
+  /** The path itself, or what it links to: some cleaners go by the age of that. */
+  private final Path file;
+
   private Ages own = Ages.NO_FILES;
   private Ages lastSeen = Ages.NO_FILES;
 
@@ -24,7 +27,7 @@ final class Twin {
 
   Twin(Path path, boolean isLink) {
     this.path = path;
-    this.isLink = isLink;
+    file = isLink ? Path.of(path + ".file") : path;
   }
 
   boolean isTaken() {
@@ -33,6 +36,7 @@ final class Twin {
 
   void remove() {
     path.toFile().delete();
+    file.toFile().delete();
   }
 
   void age(Ages seen, long nowMs) {
@@ -48,6 +52,10 @@ final class Twin {
         lay();
       }
       greatest.date(path);
+      if (!file.equals(path)) {
+        file.toFile().createNewFile();
+        greatest.date(file);
+      }
       own = greatest;
     } catch (IOException _) {
       // The next look tries again, or finds it gone.
@@ -55,10 +63,9 @@ final class Twin {
   }
 
   private void lay() throws IOException {
-    if (isLink) {
-      Files.createSymbolicLink(path, Path.of("/dev/null"));
-    } else {
-      Files.createFile(path);
+    file.toFile().createNewFile();
+    if (!file.equals(path)) {
+      Files.createSymbolicLink(path, file.getFileName());
     }
   }
 }

@@ -55,6 +55,32 @@ class OwnFilesTest extends Bench {
     assertThat(outside("ls work/*/* | grep job-")).isFalse();
   }
 
+  /** The cleaner takes a link if what it points to is over a second older than the job. */
+  @Test
+  void aFreshLinkIsNotLostToACleanerThatFollowsLinks() throws Exception {
+    outside("touch -d '-2 seconds' before");
+    Job job = start(again(script("echo x > a; ln -s a b; " + PAUSE + "cat b")));
+    eventually(() -> outside("find work -name '*.link' | grep ."));
+    onceReady("for it in $(find work -type l); do [ $it -nt before ] || rm $it; done");
+
+    assertThat(job.end().trouble()).isNull();
+  }
+
+  /** See journal/bugs/cleaner-takes-links.md. */
+  @Test
+  @Tag("known-issue")
+  void aFreshLinkToAnOldTestIsLostToSuchACleaner() throws Exception {
+    outside("touch -d 2020-01-01 test; touch -d 2021-01-01 before");
+    Job job = start(again(script("ln -s $DIR/test t; " + PAUSE + "[ ! -e t ]")));
+    eventually(() -> outside("find work -name '*.link' | grep ."));
+    onceReady("for it in $(find work -type l); do [ $it -nt before ] || rm $it; done");
+
+    Ending ending = job.end();
+    assertThat(ending.succeeded()).isTrue();
+    assertThatThrownBy(() -> assertThat(ending.trouble()).as("the loss").isNotNull())
+        .hasMessageContaining("the loss");
+  }
+
   @Test
   void aPassIsVoidIfACleanerTookItsResult() throws Exception {
     Job job = start(again(script("touch -d 2020-01-01 $SQUALL_RESULT; " + PAUSE + ":")));
