@@ -18,3 +18,5 @@ A tester, a model, then found that `setsid "$SUITE"` passed, and that a simulato
 A script file that runs another program and then says `exec setsid ./test` still passes, as does such a command line if `setsid` is followed by an option or an unquoted variable.
 The kernel keeps a process's count of collected children across an exec, and has dropped its arguments by its end, so it looks like `setsid -w`.
 A command that led no group would mend this. That takes a second process for each job, and was not tried.
+
+A later tester, a model, saw two more, once each: `setsid "true"; exec bash w.sh` now fails though `w.sh` uses `-w`, and `/bin/true && setsid -f false` still passes.

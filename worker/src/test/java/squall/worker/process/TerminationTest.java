@@ -154,6 +154,23 @@ class TerminationTest extends Bench {
     assertThat(job.saves).isEmpty();
   }
 
+  /** See journal/bugs/no-slice-below-timeout.md. */
+  @Test
+  @Tag("known-issue")
+  void suchAProgramIsToldThatItsSliceIsOver() throws Exception {
+    String program =
+        "use POSIX; $| = 1; sigprocmask(SIG_BLOCK, POSIX::SigSet->new(SIGHUP));"
+            + " print qq(ready\\n); sleep 60";
+    JobSpec.Builder spec = JobSpec.newBuilder().setCheckpointSignal("HUP");
+    Job job = start(command("timeout", "1h", "perl", "-e", program).setSpec(spec));
+    job.saying("ready").run.askToSaveOrRunOn(60_000);
+    job.run.stop(OUTCOME_RELEASED);
+    job.end();
+
+    assertThatThrownBy(() -> assertThat(job.run.wasToldToSave()).as("it was told").isTrue())
+        .hasMessageContaining("it was told");
+  }
+
   /** The suite has a group of its own, and comes last. */
   @Test
   void aKillForMemoryLetsNoSuiteSaveItsSimulatorsDeath() throws Exception {
