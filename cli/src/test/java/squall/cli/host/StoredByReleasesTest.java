@@ -52,7 +52,8 @@ class StoredByReleasesTest {
     "25e4e1a, true",
     "a1889290, true",
     "b9309d5a, true",
-    "f32f5017, true"
+    "f32f5017, true",
+    "0.3.0, true"
   })
   void onAReleasesDataThisVersionAnswersAsThatReleaseDid(String release, boolean epochsSkip)
       throws Exception {
