@@ -15,3 +15,6 @@ A copy that had taken under a 64th of the room now causes no wait. If the room i
 **Tests.** `RoomTest.aReplicaThatDidNotFit…` and `aReplicaIsSentAgainAtOnce…`.
 
 **Cost.** A large replica whose room was taken only for a while comes five minutes later. The wait is kept in memory, so each new leader tries once for itself. A pulse gains a field, within peer protocol 6.
+
+**Leads.** By a tester's reading, a model's, the room includes the log that can be trimmed, so beside a log of several GiB a copy that does not fit may never cause a wait. Its two runs saw no such loop.
+In one, three servers with logs of 1.4 GiB on disks of 3 GiB ended about 30 MiB below their reserves after their copies, and refused submissions while the status said healthy. That was not repeated or traced.

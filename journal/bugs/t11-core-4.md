@@ -15,3 +15,4 @@ A dependant that is submitted in the very moment of the delete may still be canc
 
 **The simulation's check was then wrong.** Seed 90006608 marked a loss, and its last step deleted every queue and required all jobs to be gone. One sweep and its rerun stayed, as the manual now says.
 A sweep's home knows only that somebody has asked about it, not whether they still wait. The simulated operator now waives the loss of just those sweeps and deletes their queue again. Every job must still be gone.
+A reviewer, a model, agreed that the old check was wrong, and found the new one slightly less strict in seeds that need a waiver: it takes the product's word for which sweeps do, and its second delete covers the whole queue.

@@ -14,7 +14,10 @@ import java.nio.file.Path;
 final class Twin {
   private final Path path;
 
-  /** The path itself, or what it links to: some cleaners go by the age of that. */
+  /**
+   * The path itself, or what it links to: some cleaners go by the age of that. It lies a folder
+   * below, so that one which walks from the top comes to the link first.
+   */
   private final Path file;
 
   private Ages own = Ages.NO_FILES;
@@ -27,7 +30,7 @@ final class Twin {
 
   Twin(Path path, boolean isLink) {
     this.path = path;
-    file = isLink ? Path.of(path + ".file") : path;
+    file = isLink ? Path.of(path + ".to", "file") : path;
   }
 
   boolean isTaken() {
@@ -36,7 +39,10 @@ final class Twin {
 
   void remove() {
     path.toFile().delete();
-    file.toFile().delete();
+    if (!file.equals(path)) {
+      file.toFile().delete();
+      file.resolveSibling("").toFile().delete();
+    }
   }
 
   void age(Ages seen, long nowMs) {
@@ -53,7 +59,7 @@ final class Twin {
       }
       greatest.date(path);
       if (!file.equals(path)) {
-        file.toFile().createNewFile();
+        makeFile();
         greatest.date(file);
       }
       own = greatest;
@@ -63,9 +69,16 @@ final class Twin {
   }
 
   private void lay() throws IOException {
-    file.toFile().createNewFile();
-    if (!file.equals(path)) {
-      Files.createSymbolicLink(path, file.getFileName());
+    if (file.equals(path)) {
+      Files.createFile(path);
+    } else {
+      makeFile();
+      Files.createSymbolicLink(path, file.toAbsolutePath());
     }
+  }
+
+  private void makeFile() throws IOException {
+    file.resolveSibling("").toFile().mkdir();
+    file.toFile().createNewFile();
   }
 }

@@ -66,6 +66,20 @@ class OwnFilesTest extends Bench {
     assertThat(job.end().trouble()).isNull();
   }
 
+  /** As Python's os.walk, it ends a folder before it goes below, here plain files first. */
+  @Test
+  void anOldLinkIsLostToSuchACleaner() throws Exception {
+    outside("touch -d 2020-01-01 test; touch -d 2021-01-01 before");
+    Job job = start(again(script("ln -s $DIR/test t; touch -h -d 2020-01-01 t; " + PAUSE + ":")));
+    eventually(() -> outside("find -L work -name '*.link' -type f -mtime +7 | grep ."));
+    onceReady(
+        "for at in $(find work -type d); do for kind in f l; do"
+            + " for it in $(find $at -maxdepth 1 -type $kind); do"
+            + " if [ -e $it ] && [ $it -ot before ]; then rm $it; fi; done; done; done");
+
+    assertThat(job.end().trouble()).isNotNull().returns(true, Trouble::voidsPass);
+  }
+
   /** See journal/bugs/cleaner-takes-links.md. */
   @Test
   @Tag("known-issue")
