@@ -11,16 +11,20 @@ The machine's load average was 70 to 155 on 32 cores, so the findings about time
 | `ec41ec44`, `32bf886e` | 10 | 429,000 | The limits of the restart rule, restarts of up to 20 s, and a new [skip of epochs after a trust](bugs/trusted-disk-repeats-ids.md) |
 | `b9309d5a` | 11, of which 2 did not reach their end state | 583,000 | Only known issues, and restarts of up to 86 s with five clusters on eight cores. The audit gave [false breaches](bugs/audit-false-breaches.md) |
 | `023c62c0` | 21 | 480,000 | The 10 s of a restart, on four cores but not on eight. A server on a quarter of a core did not catch up |
+| `f32f5017` | Not counted | 428,000 | Known issues only, and a few calls that failed in a rolling restart. Every promise was judged, 16 in part |
+| `b4190d78` | 10 | 184,000 | None by the checkers. A storm's slowest save took 10.6 s against 6, as in two storms before; that was not traced |
 
 No run under load lost an acknowledged job, result, cancel or checkpoint, doubled a result, or passed a gate wrongly. The limits of the restart rule were shown by scripts aimed at them, and two of those give 404 for an acknowledged job.
 
 The third check ran all of the audit's faults, power cuts and a storm of requeues. The fourth did not judge five promises, about hot partitions, overload and starved servers among them. It judged eleven in part, and did not try the known issues of sixteen more.
-The sixth had shorter lists of faults, and did not judge 25 promises, among them those of overload, tokens, confinement and most of the worker's. It did not try the known issues. No product code has changed since `023c62c0`.
+The sixth had shorter lists of faults, and did not judge 25 promises, among them those of overload, tokens, confinement and most of the worker's. It did not try the known issues.
+The last was cut short. It did not judge three promises, about a long absence, a starved server and a spare, and judged 18 in part. It ran no restart with five servers, and did not try the known issues.
 
-Eleven testers found about 60 bugs up to `a1889290`. Nine more then found over 30, of which about half were caused by fixes. The next nine found about 40, again about half in or beside fixes. The last of them still found three, so more are likely.
+Eleven testers found about 60 bugs up to `a1889290`. Nine more then found over 30, of which about half were caused by fixes. The next nine found about 40, again about half in or beside fixes. Fourteen more found about 50 after `f32f5017`, about half of them caused by fixes. The last still found some, so more are likely.
 
-Of 164 cases from the search of 0.2.0, 156 held at `df04a98c`, on a crowded machine. Two need gRPC, which was not installed for that Python. Three need adapting, as their bugs' files say, and two are known issues.
-In the last, Java clients got 590 IDs a second after a rush, of 1,600. It needs five cores of its own, and held when it was run again on an idle machine, at `d4fff54f`.
+Of 164 cases from the search of 0.2.0, 159 held at `b4190d78`. Two are known issues. Three need adapting, as their bugs' files say, and hold once adapted; a reviewer, a model, agreed that those still check their bugs.
+
+30,000 seeds at `4e53e39a` had two failures: [a repair that waited five minutes](bugs/snapshot-that-never-fits.md), which was mended, and [a check that was wrong](bugs/t11-core-4.md). [Testing](../docs/testing.md#results) has the next 30,000, and the last comparison of speed.
 
 ## What the fixes cost in speed
 
