@@ -18,7 +18,7 @@ No run under load lost an acknowledged job, result, cancel or checkpoint, double
 
 The third check ran all of the audit's faults, power cuts and a storm of requeues. The fourth did not judge five promises, about hot partitions, overload and starved servers among them. It judged eleven in part, and did not try the known issues of sixteen more.
 The sixth had shorter lists of faults, and did not judge 25 promises, among them those of overload, tokens, confinement and most of the worker's. It did not try the known issues.
-The last was cut short. It did not judge three promises, about a long absence, a starved server and a spare, and judged 18 in part. It ran no restart with five servers, and did not try the known issues.
+The last was cut short. It did not judge three promises, about a long absence, a starved server and a spare, and judged 19 in part. It ran no restart with five servers, and did not try the known issues.
 
 Eleven testers found about 60 bugs up to `a1889290`. Nine more then found over 30, of which about half were caused by fixes. The next nine found about 40, again about half in or beside fixes. Fourteen more found about 50 after `f32f5017`, about half of them caused by fixes. The last still found some, so more are likely.
 
