@@ -6,12 +6,12 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.client.Channels;
 import squall.client.ConnectionSettings;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
-import squall.worker.Settings;
 import squall.worker.ThreadScheduler;
 import squall.worker.Worker;
+import squall.worker.WorkerConfig;
 import squall.worker.network.NetworkLink;
 
 /**
@@ -31,7 +31,8 @@ void main(String[] args) throws InterruptedException {
             Executors.newSingleThreadScheduledExecutor(), Throwable::printStackTrace);
     NetworkLink link = new NetworkLink(channels, scheduler);
     String name = "timer-" + ProcessHandle.current().pid() + "-" + i;
-    Settings settings = new Settings(name, slots, 0, Map.of(), List.of(), Map.of(), Duration.ZERO);
+    WorkerConfig settings =
+        new WorkerConfig(name, slots, 0, Map.of(), List.of(), Map.of(), Duration.ZERO);
     Runner runner =
         (lease, events) ->
             start(scheduler, scheduler.random().nextLong(shortestMs, longestMs + 1), lease, events);
@@ -59,13 +60,14 @@ Runner.Run start(Scheduler scheduler, long runMs, Lease lease, Runner.Events eve
 }
 
 /** One firmware in twelve fails a seventh of its tests, and one job in 701 fails on any. */
-Ending ending(Lease lease) {
+AttemptResult ending(Lease lease) {
   int index = lease.getIndex();
   String start = "running " + String.join(" ", lease.getCommandList()) + "\n";
   if (lease.getParamsOrDefault("firmware", "").equals("4.2") && index % 7 == 2) {
-    return Ending.exited(1, start + "error: watchdog fired after " + index % 9_000 + " ms\n");
+    return AttemptResult.exited(
+        1, start + "error: watchdog fired after " + index % 9_000 + " ms\n");
   }
   return index % 701 == 700
-      ? Ending.exited(2, start + "error: cannot open /mnt/lab/" + index + "/trace.bin\n")
-      : Ending.exited(0, start + "all 214 checks passed\n");
+      ? AttemptResult.exited(2, start + "error: cannot open /mnt/lab/" + index + "/trace.bin\n")
+      : AttemptResult.exited(0, start + "all 214 checks passed\n");
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import squall.core.command.Grants;
 import squall.core.command.Leases;
 import squall.core.command.Orders;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.Footprints;
 import squall.core.model.Store;
 import squall.core.proto.Commands;
@@ -30,8 +30,8 @@ import squall.core.query.JobViews;
 import squall.core.query.Queries;
 import squall.core.query.Read;
 import squall.core.query.RowFilters;
+import squall.core.state.ApplyContext;
 import squall.core.state.Branches;
-import squall.core.state.Now;
 import squall.core.state.PartitionView;
 import squall.core.state.Started;
 import squall.core.state.State;
@@ -44,7 +44,7 @@ import squall.core.state.StateHashes;
  */
 public final class Partition {
   /** How often a leader is to advance the lease clock while {@link #hasTimers} holds. */
-  public static final int TICK_MS = Now.TICK_MS;
+  public static final int TICK_MS = ApplyContext.TICK_MS;
 
   private final State state;
   private final PartitionView view;
@@ -96,9 +96,9 @@ public final class Partition {
     view.setLossTerm(lossTerm);
   }
 
-  /** Applies one {@link Entry}. Without {@code answering} the replies are not to be used. */
+  /** Applies one {@link EntryLayout}. Without {@code answering} the replies are not to be used. */
   public Replies.Builder apply(long index, ByteString bytes, boolean answering) {
-    Entry entry = Entry.decode(bytes);
+    EntryLayout entry = EntryLayout.decode(bytes);
     Commands commands = entry.commands();
     state.beginEntry(index, bytes, entry);
     Replies.Builder replies = Replies.newBuilder();
@@ -133,7 +133,8 @@ public final class Partition {
    */
   public void endLeases(long wallMs) {
     Commands nothing = Commands.newBuilder().setWallMs(wallMs).build();
-    state.beginEntry(state.now.index(), ByteString.EMPTY, new Entry(Entry.FORMAT, nothing, 0));
+    state.beginEntry(
+        state.now.index(), ByteString.EMPTY, new EntryLayout(EntryLayout.FORMAT, nothing, 0));
     leases.endAll();
     state.policies.sendPermits();
     state.endEntry();

@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import java.util.Map;
 import java.util.Random;
@@ -24,7 +24,7 @@ import squall.core.proto.SweepDefinition;
 
 class BranchesTest {
   private final Random random = new Random(1);
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @ParameterizedTest
   @CsvSource({
@@ -123,13 +123,13 @@ class BranchesTest {
   @CsvSource({"7, true", "6, false"})
   void aLossBeforeTheFirstRollCallCounts(byte format, boolean counts) {
     var sweep = SweepDefinition.newBuilder().setIndexes("1-3").setTotal(3);
-    long old = shard.submit(Shard.sweep(spec(), sweep));
+    long old = shard.submit(TestPartition.sweep(spec(), sweep));
     shard.format = format;
 
     RollCall.Builder call = rollCall(1, 0, 0).setSeed(1).setTerm(100_002).setLossTerm(100_000);
     shard.apply(Commands.newBuilder().setRollCall(call));
 
-    long later = shard.submit(Shard.sweep(spec(), sweep));
+    long later = shard.submit(TestPartition.sweep(spec(), sweep));
     var both = PartsQuery.newBuilder().addBatches(old).addBatches(later);
     assertThat(shard.query(Query.newBuilder().setParts(both)).getPartsList())
         .map(Part::getMayLackRuns)
@@ -138,7 +138,7 @@ class BranchesTest {
 
   @Test
   void anOldSweepsPartThatArrivesAfterABranchSkipsToo() {
-    Shard part = new Shard(1, 2);
+    TestPartition part = new TestPartition(1, 2);
     elect(part, 1, 2, 3);
     restartAll(part);
     BatchHeader.Builder header = BatchHeader.newBuilder().setSpec(spec()).setSubmittedMs(1);
@@ -155,24 +155,25 @@ class BranchesTest {
   /** An addressee that heard the lost history would ignore a notice with one of its numbers. */
   @Test
   void noticesAfterABranchFollowAllThatALostHistorySent() {
-    Shard lost = new Shard(0, 2);
-    Shard restored = new Shard(0, 2);
+    TestPartition lost = new TestPartition(0, 2);
+    TestPartition restored = new TestPartition(0, 2);
     var sweep = SweepDefinition.newBuilder().setIndexes("1-2000").setTotal(2_000).setSpread(true);
     elect(lost, 1, 2, 3);
     elect(restored, 1, 2, 3);
-    lost.order(Shard.sweep(spec(), sweep));
-    long lastHeard = lost.order(Shard.sweep(spec(), sweep)).getNotice();
+    lost.order(TestPartition.sweep(spec(), sweep));
+    long lastHeard = lost.order(TestPartition.sweep(spec(), sweep)).getNotice();
 
     restartAll(restored);
 
-    assertThat(restored.order(Shard.sweep(spec(), sweep)).getNotice()).isGreaterThan(lastHeard);
+    assertThat(restored.order(TestPartition.sweep(spec(), sweep)).getNotice())
+        .isGreaterThan(lastHeard);
   }
 
-  private void restartAll(Shard partition) {
+  private void restartAll(TestPartition partition) {
     elect(partition, random.nextLong(), random.nextLong(), random.nextLong());
   }
 
-  private void elect(Shard partition, long a, long b, long c) {
+  private void elect(TestPartition partition, long a, long b, long c) {
     partition.apply(
         Commands.newBuilder().setRollCall(rollCall(a, b, c).setSeed(random.nextLong())));
   }

@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,7 +11,7 @@ import squall.core.model.BatchIds;
 import squall.core.proto.SweepDefinition;
 
 class FamiliesTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void aFailureDoesNotReadTheRerunsOfOtherTests() {
@@ -48,6 +48,6 @@ class FamiliesTest {
 
   private long submit(String indexes, long original) {
     var sweep = SweepDefinition.newBuilder().setIndexes(indexes).setRerunOf(original);
-    return shard.submit(Shard.sweep(spec(), sweep));
+    return shard.submit(TestPartition.sweep(spec(), sweep));
   }
 }

@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +15,7 @@ import squall.core.proto.Order;
 
 /** A batch that is released while there is no room for one of its lanes. */
 class LaneRoomTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void itTakesNoOtherJobsPlaceInALaneThatItHadLeft() {
@@ -37,7 +37,7 @@ class LaneRoomTest {
   /** Returns the three jobs that wait behind three of its four. */
   private List<JobId> releaseWithoutRoom() {
     IntStream.range(0, 100).forEach(lane -> shard.submitOne(spec().setPriority(-1 - lane)));
-    long batch = shard.submit(Shard.jobs(spec(), 4));
+    long batch = shard.submit(TestPartition.jobs(spec(), 4));
     List<JobId> later = IntStream.range(0, 3).mapToObj(_ -> shard.submitOne(spec())).toList();
     Filter.Builder one = Filter.newBuilder().setIndexes("0");
     shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_PRIORITIZE).setPriority(7).setFilter(one));

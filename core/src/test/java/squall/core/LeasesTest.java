@@ -6,7 +6,7 @@ import static squall.api.JobState.JOB_STATE_FAILED;
 import static squall.api.JobState.JOB_STATE_QUEUED;
 import static squall.api.JobState.JOB_STATE_RUNNING;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 import static squall.core.proto.Ruling.RULING_ACCEPTED;
 import static squall.core.proto.Ruling.RULING_CANCELLED;
 import static squall.core.proto.Ruling.RULING_NO_SUCH_JOB;
@@ -26,7 +26,7 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Verb;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.Commands;
@@ -35,7 +35,7 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Verdict;
 
 class LeasesTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void everyReportOfAReplacedHolderIsRefusedAndChangesNothing() {
@@ -174,7 +174,7 @@ class LeasesTest {
   void anExpiredLeaseIsStaleBeforeAnyNewGrant() {
     JobId job = shard.submitOne(spec());
     Lease lease = shard.lease();
-    shard.advance(Shard.LEASE_MS);
+    shard.advance(TestPartition.LEASE_MS);
     assertThat(shard.job(job).getState()).isEqualTo(JOB_STATE_RUNNING);
     shard.advance(Partition.TICK_MS);
 
@@ -188,7 +188,7 @@ class LeasesTest {
     shard.submitOne(spec());
     Lease lease = shard.lease();
     for (int i = 0; i < 40; i++) {
-      shard.advance(Shard.LEASE_MS - 1_000);
+      shard.advance(TestPartition.LEASE_MS - 1_000);
       assertThat(shard.renew(lease)).isTrue();
     }
     assertThat(shard.complete(lease, 0, "")).isEqualTo(RULING_ACCEPTED);
@@ -240,12 +240,12 @@ class LeasesTest {
     Lease lease =
         Lease.newBuilder().setJobId(shard.submitOne(spec()).toString()).setEpoch(1).build();
     ByteString data = ByteString.copyFromUtf8("good");
-    Commands.Builder start = Commands.newBuilder().addOrders(Shard.jobs(spec(), 1));
+    Commands.Builder start = Commands.newBuilder().addOrders(TestPartition.jobs(spec(), 1));
     start.addGrantsBuilder().setLane(1).setCount(1);
-    partition.apply(1, Entry.encode(start.build(), List.of()), false);
+    partition.apply(1, EntryLayout.encode(start.build(), List.of()), false);
     Commands save = Commands.newBuilder().addSaves(shard.save(lease, 1, data)).build();
-    partition.apply(2, Entry.encode(save, List.of(data)), false);
-    store.log.put(2L, Entry.encode(save, List.of(ByteString.copyFromUtf8("gxod"))));
+    partition.apply(2, EntryLayout.encode(save, List.of(data)), false);
+    store.log.put(2L, EntryLayout.encode(save, List.of(ByteString.copyFromUtf8("gxod"))));
 
     Query read = Query.newBuilder().setCheckpoint(shard.id(lease).toRef()).build();
     assertThatThrownBy(() -> partition.query(read)).hasMessage("Entry 2 is damaged");
@@ -253,9 +253,9 @@ class LeasesTest {
 
   @Test
   void orphansGoAheadOfJobsThatNeverRan() {
-    shard.submit(Shard.jobs(spec(), 1));
+    shard.submit(TestPartition.jobs(spec(), 1));
     Lease orphan = shard.lease();
-    shard.submit(Shard.jobs(spec(), 5));
+    shard.submit(TestPartition.jobs(spec(), 5));
     shard.letLeasesLapse();
 
     assertThat(shard.lease().getJobId()).isEqualTo(orphan.getJobId());
@@ -263,9 +263,9 @@ class LeasesTest {
 
   @Test
   void aMassExpiryComesInSlices() {
-    long batch = shard.submit(Shard.jobs(spec(), 2_500));
+    long batch = shard.submit(TestPartition.jobs(spec(), 2_500));
     assertThat(shard.lease(2_500)).hasSize(2_500);
-    shard.advance(Shard.LEASE_MS + 1_000);
+    shard.advance(TestPartition.LEASE_MS + 1_000);
     assertThat(shard.counts(batch).getQueued()).isEqualTo(1_000);
 
     shard.advance(2_000);

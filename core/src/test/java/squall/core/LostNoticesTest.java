@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
@@ -23,7 +23,7 @@ import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.BatchHeader;
@@ -48,10 +48,10 @@ class LostNoticesTest {
   private static final Act.Builder DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE);
 
   private final Random random = new Random(1);
-  private final List<Shard> shards =
-      IntStream.range(0, 3).mapToObj(number -> new Shard(number, 3)).toList();
-  private final Shard first = shards.get(0);
-  private final Shard second = shards.get(1);
+  private final List<TestPartition> shards =
+      IntStream.range(0, 3).mapToObj(number -> new TestPartition(number, 3)).toList();
+  private final TestPartition first = shards.get(0);
+  private final TestPartition second = shards.get(1);
 
   LostNoticesTest() {
     shards.forEach(this::reboot);
@@ -119,7 +119,7 @@ class LostNoticesTest {
 
     goBack(first, back);
 
-    second.submit(Shard.jobs(spec(), 3));
+    second.submit(TestPartition.jobs(spec(), 3));
     assertThat(second.lease(9)).hasSize(3);
   }
 
@@ -164,7 +164,8 @@ class LostNoticesTest {
   @ParameterizedTest
   @ValueSource(strings = {"job", "sweep", "each"})
   void aDependantStartsThoughItsAnswerWasLost(String kind) {
-    long build = first.submit(Shard.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1")));
+    long build =
+        first.submit(TestPartition.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1")));
     JobId test = dependant(kind, build);
     settle();
     Runnable back = second.copy();
@@ -246,10 +247,13 @@ class LostNoticesTest {
     List<Row> page = Collections.nCopies(64, Row.newBuilder().addValues("4.1").build());
     for (int number = 0; number < shards.size(); number++) {
       StagePages.Builder stage = StagePages.newBuilder().setRowsId(rows).addNumbers(number);
-      shards.get(number).order(Order.newBuilder().setStage(stage.addAllPages(Shard.pages(page))));
+      shards
+          .get(number)
+          .order(Order.newBuilder().setStage(stage.addAllPages(TestPartition.pages(page))));
     }
     var definition = SweepDefinition.newBuilder().setIndexes("1-192").setSpread(true);
-    long sweep = first.submit(Shard.sweep(spec(), definition.setRowsId(rows).addColumns("fw")));
+    long sweep =
+        first.submit(TestPartition.sweep(spec(), definition.setRowsId(rows).addColumns("fw")));
     settle();
     first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_CANCEL));
     settle();
@@ -311,7 +315,7 @@ class LostNoticesTest {
   void aPartThatHadLostTheCancelForTooManyFailuresIsCancelledAgain() {
     var options = SweepOptions.newBuilder().setMaxFailures(1);
     var definition = SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true);
-    long sweep = first.submit(Shard.sweep(spec(), definition.setOptions(options)));
+    long sweep = first.submit(TestPartition.sweep(spec(), definition.setOptions(options)));
     settle();
     Runnable back = second.copy();
     first.complete(first.lease(), 1, "");
@@ -351,7 +355,7 @@ class LostNoticesTest {
     assertThat(shards).allMatch(shard -> shard.counts(lost).getCancelled() == 1);
     assertThat(first.query(Query.newBuilder().setFiles(lost)).getMissing()).isTrue();
     var rerun = SweepDefinition.newBuilder().setIndexes("1").setSpread(true).setRerunOf(lost);
-    assertThat(first.order(Shard.sweep(spec(), rerun)).getRuling())
+    assertThat(first.order(TestPartition.sweep(spec(), rerun)).getRuling())
         .isEqualTo(Ruling.RULING_NO_SUCH_JOB);
     long again = first.submit(order);
     first.act(lost, DELETE);
@@ -366,7 +370,7 @@ class LostNoticesTest {
     Runnable back = shards.get(loser).copy();
     long rerun = rerunAll(sweep);
     runAll();
-    shards.forEach(shard -> shard.format = Entry.FORMAT);
+    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
 
     goBack(shards.get(loser), back);
 
@@ -377,7 +381,7 @@ class LostNoticesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void anEarlierPassDoesNotStandForARerunThatWasLost(int number) {
-    Shard loser = shards.get(number);
+    TestPartition loser = shards.get(number);
     long sweep = passed(SweepOptions.newBuilder());
     Runnable back = loser.copy();
     long rerun = rerunAll(sweep);
@@ -404,7 +408,7 @@ class LostNoticesTest {
     long sweep = passed(SweepOptions.newBuilder().setMaxFailures(1));
     long rerun = rerunAll(sweep);
     Runnable back = second.copy();
-    Shard failing = othersFailure ? shards.get(2) : second;
+    TestPartition failing = othersFailure ? shards.get(2) : second;
     failing.complete(failing.lease(), 1, "");
     settle();
 
@@ -418,7 +422,7 @@ class LostNoticesTest {
   @CsvSource({"5, 0, 0", "5, 1, 0", "5, 2, 0", "4, 2, 1"})
   void norDoesItStartADependantWhileTheLossIsRepaired(byte format, int number, int started) {
     shards.forEach(shard -> shard.format = format);
-    Shard loser = shards.get(number);
+    TestPartition loser = shards.get(number);
     long sweep = passed(SweepOptions.newBuilder());
     Runnable back = loser.copy();
     rerunAll(sweep);
@@ -443,7 +447,7 @@ class LostNoticesTest {
     runAll();
     shards.forEach(shard -> shard.format = 4);
     goBack(second, back);
-    shards.forEach(shard -> shard.format = Entry.FORMAT);
+    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
 
     JobId deploy = dependant("sweep", sweep);
     settle();
@@ -486,14 +490,14 @@ class LostNoticesTest {
     return rerun;
   }
 
-  private static BatchHeader header(Shard home, long sweep) {
+  private static BatchHeader header(TestPartition home, long sweep) {
     PartsQuery.Builder part = PartsQuery.newBuilder().addBatches(sweep).setHeader(true);
     return home.query(Query.newBuilder().setParts(part)).getParts(0).getHeader();
   }
 
   private long passed(SweepOptions.Builder options) {
     var definition = SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true);
-    long sweep = first.submit(Shard.sweep(spec(), definition.setOptions(options)));
+    long sweep = first.submit(TestPartition.sweep(spec(), definition.setOptions(options)));
     settle();
     runAll();
     return sweep;
@@ -505,7 +509,7 @@ class LostNoticesTest {
   }
 
   private List<String> endJobs(int count) {
-    first.submit(Shard.jobs(spec(), count));
+    first.submit(TestPartition.jobs(spec(), count));
     List<Lease> leases = first.lease(count);
     leases.forEach(lease -> first.complete(lease, 0, ""));
     return leases.stream().map(Lease::getJobId).toList();
@@ -520,18 +524,19 @@ class LostNoticesTest {
     String id = BatchIds.sweepText(sweep);
     if (kind.equals("each")) {
       var one = SweepDefinition.newBuilder().setIndexes("1");
-      return new JobId(second.submit(Shard.sweep(spec().setAfterEach(id), one)), 1);
+      return new JobId(second.submit(TestPartition.sweep(spec().setAfterEach(id), one)), 1);
     }
     return second.submitOne(spec().setAfter(kind.equals("job") ? id + ":1" : id));
   }
 
-  private static long spread(Shard home) {
+  private static long spread(TestPartition home) {
     return home.submit(spreadSweep(spec()));
   }
 
   /** It has one job in each partition. */
   private static Order.Builder spreadSweep(JobSpec.Builder spec) {
-    return Shard.sweep(spec, SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true));
+    return TestPartition.sweep(
+        spec, SweepDefinition.newBuilder().setIndexes("1,65,129").setSpread(true));
   }
 
   private void cap(int jobs) {
@@ -549,13 +554,13 @@ class LostNoticesTest {
     settle();
   }
 
-  private void goBack(Shard shard, Runnable back) {
+  private void goBack(TestPartition shard, Runnable back) {
     back.run();
     reboot(shard);
     settle();
   }
 
-  private void reboot(Shard shard) {
+  private void reboot(TestPartition shard) {
     RollCall.Builder call = RollCall.newBuilder().putAllVoters(Map.of("a", random.nextLong()));
     shard.apply(Commands.newBuilder().setRollCall(call.setSeed(random.nextLong())));
   }

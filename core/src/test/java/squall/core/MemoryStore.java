@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.Store;
 
 /** A store and a log in memory. Reading an entry that was released fails the test. */
@@ -73,7 +73,7 @@ public final class MemoryStore implements Store {
   public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
     ByteString entry = Objects.requireNonNull(log.get(index), "The entry was released");
     ByteString part = entry.substring(offset, offset + length);
-    checkState(Entry.checksum(part) == crc32c, "Entry %s is damaged", index);
+    checkState(EntryLayout.checksum(part) == crc32c, "Entry %s is damaged", index);
     return part::toByteArray;
   }
 

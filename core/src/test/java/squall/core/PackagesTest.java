@@ -14,13 +14,13 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
+import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
+import squall.core.state.BatchSettings;
 import squall.core.state.Batches;
 import squall.core.state.Bucket;
 import squall.core.state.LengthIndex;
-import squall.core.state.Now;
 import squall.core.state.PartitionView;
-import squall.core.state.Settings;
 import squall.core.state.Started;
 
 /** Who may write what. */
@@ -74,11 +74,11 @@ final class PackagesTest {
     var views =
         belongToAnyOf(
             PartitionView.class,
-            Now.class,
+            ApplyContext.class,
             Batch.class,
             Batches.Slice.class,
             Bucket.class,
-            Settings.class,
+            BatchSettings.class,
             Started.class,
             LengthIndex.Block.class);
     noClasses()

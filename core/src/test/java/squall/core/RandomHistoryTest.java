@@ -36,8 +36,10 @@ class RandomHistoryTest {
   private static final List<Verb> VERBS =
       List.of(Verb.VERB_CANCEL, Verb.VERB_HOLD, Verb.VERB_RELEASE, Verb.VERB_PRIORITIZE);
 
-  private final List<Shard> shards =
-      IntStream.range(0, PARTITIONS).mapToObj(number -> new Shard(number, PARTITIONS)).toList();
+  private final List<TestPartition> shards =
+      IntStream.range(0, PARTITIONS)
+          .mapToObj(number -> new TestPartition(number, PARTITIONS))
+          .toList();
   private final List<Long> batches = new ArrayList<>();
   private final List<Lease> leases = new ArrayList<>();
   private final List<Runnable> oldDeliveries = new ArrayList<>();
@@ -60,13 +62,13 @@ class RandomHistoryTest {
     }
     shards.forEach(this::deliverAll);
     setCap(0);
-    for (Shard shard : shards) {
+    for (TestPartition shard : shards) {
       batches.stream()
           .filter(batch -> BatchIds.home(batch) == shards.indexOf(shard))
           .forEach(batch -> shard.act(batch, Act.newBuilder().setUnblock(true)));
     }
     shards.forEach(this::deliverAll);
-    for (Shard shard : shards) {
+    for (TestPartition shard : shards) {
       actOnQueue(shard, "capped", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
       actOnQueue(shard, "free", Act.newBuilder().setVerb(Verb.VERB_RELEASE));
       shard.advance(61_000);
@@ -82,7 +84,7 @@ class RandomHistoryTest {
         .doesNotHaveDuplicates();
   }
 
-  private void step(Shard shard) {
+  private void step(TestPartition shard) {
     switch (random.nextInt(17)) {
       case 13 -> actAtOnce(shard);
       case 0, 14, 15 -> submit(shard);
@@ -118,9 +120,9 @@ class RandomHistoryTest {
         .isEqualTo(counts.getQueued() + counts.getRunning());
   }
 
-  private void submit(Shard shard) {
+  private void submit(TestPartition shard) {
     JobSpec.Builder spec =
-        Shard.spec()
+        TestPartition.spec()
             .setQueue(random.nextBoolean() ? "capped" : "free")
             .setAfter(random.nextInt(10) == 0 ? "another" : "")
             .setRetries(random.nextInt(2));
@@ -130,16 +132,16 @@ class RandomHistoryTest {
     batches.add(
         shard.submit(
             switch (random.nextInt(3)) {
-              case 0 -> Shard.jobs(spec, count);
-              case 1 -> Shard.sweep(ofSweep, sweep.setSpread(true));
+              case 0 -> TestPartition.jobs(spec, count);
+              case 1 -> TestPartition.sweep(ofSweep, sweep.setSpread(true));
               default ->
-                  Shard.sweep(
+                  TestPartition.sweep(
                       ofSweep, sweep.setOptions(SweepOptions.newBuilder().setMaxRunning(2)));
             }));
     submitted += count;
   }
 
-  private void lease(Shard shard) {
+  private void lease(TestPartition shard) {
     int before = runningUnderCap();
     leases.addAll(shard.lease(1 + random.nextInt(6)));
     if (cap > 0 && runningUnderCap() > before) {
@@ -152,7 +154,7 @@ class RandomHistoryTest {
       return;
     }
     Lease lease = any(leases.subList(Math.max(0, leases.size() - 20), leases.size()));
-    Shard shard = shards.get(shards.getFirst().id(lease).partition(PARTITIONS));
+    TestPartition shard = shards.get(shards.getFirst().id(lease).partition(PARTITIONS));
     switch (random.nextInt(5)) {
       case 0 -> shard.renew(lease);
       case 1 -> {
@@ -163,7 +165,7 @@ class RandomHistoryTest {
     }
   }
 
-  private void act(Shard shard) {
+  private void act(TestPartition shard) {
     Act.Builder act =
         Act.newBuilder()
             .setVerb(any(VERBS))
@@ -180,7 +182,7 @@ class RandomHistoryTest {
   }
 
   /** Each job must come out as the act on that job alone would leave it. */
-  private void actAtOnce(Shard shard) {
+  private void actAtOnce(TestPartition shard) {
     String queue = random.nextBoolean() ? "capped" : "free";
     Verb verb = any(List.of(Verb.VERB_CANCEL, Verb.VERB_RELEASE, Verb.VERB_PRIORITIZE));
     Act.Builder act = Act.newBuilder().setVerb(verb).setPriority(random.nextInt(3));
@@ -232,7 +234,7 @@ class RandomHistoryTest {
         .build();
   }
 
-  private static void actOnQueue(Shard shard, String queue, Act.Builder act) {
+  private static void actOnQueue(TestPartition shard, String queue, Act.Builder act) {
     shard.order(
         Order.newBuilder().setActOnQueue(ActOnQueue.newBuilder().setQueue(queue).setAct(act)));
   }
@@ -247,9 +249,9 @@ class RandomHistoryTest {
     cap = jobs;
   }
 
-  private void deliverAll(Shard from) {
+  private void deliverAll(TestPartition from) {
     for (int to = 0; to < PARTITIONS; to++) {
-      Shard addressee = shards.get(to);
+      TestPartition addressee = shards.get(to);
       for (Runnable again; (again = from.deliverParcel(addressee)) != null; ) {
         oldDeliveries.add(again);
       }
@@ -264,7 +266,7 @@ class RandomHistoryTest {
         .sum();
   }
 
-  private static List<Job> followAll(Shard shard) {
+  private static List<Job> followAll(TestPartition shard) {
     List<Job> ended = new ArrayList<>();
     QueryReply reply = QueryReply.getDefaultInstance();
     while (!reply.getCaughtUp()) {

@@ -1,9 +1,9 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.jobs;
-import static squall.core.Shard.spec;
-import static squall.core.Shard.sweep;
+import static squall.core.TestPartition.jobs;
+import static squall.core.TestPartition.spec;
+import static squall.core.TestPartition.sweep;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ import squall.core.query.Read;
 
 /** A read may be stopped after any step, and entries may be applied between any two. */
 class ReadStepsTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
   private final Random random = new Random(1);
   private long sweep;
 

@@ -2,7 +2,7 @@ package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,7 +33,7 @@ class RunTimeTest {
   @ParameterizedTest
   @CsvSource({"0, 3600000", "0, -3600000", "1, 3600000", "1, -3600000"})
   void aStepOfTheWallClockIsNotRunTime(int retries, long stepMs) {
-    Shard shard = new Shard();
+    TestPartition shard = new TestPartition();
     shard.stepWallClock(10 * 3_600_000);
     JobId job = shard.submitOne(spec().setRetries(retries));
     Lease lease = shard.lease();
@@ -47,7 +47,7 @@ class RunTimeTest {
 
   @Test
   void anOutageOfTheServersIsRunTime() {
-    Shard shard = new Shard();
+    TestPartition shard = new TestPartition();
     JobId job = shard.submitOne(spec());
     Lease lease = shard.lease();
     shard.advance(1_000);
@@ -68,7 +68,7 @@ class RunTimeTest {
     "0, -1, 3600000"
   })
   void theWorkerTellsAStepOfTheWallClockFromAnOutage(int retries, long ranMs, long expectedMs) {
-    Shard shard = new Shard();
+    TestPartition shard = new TestPartition();
     JobId job = shard.submitOne(spec().setRetries(retries));
     Lease lease = shard.lease();
     shard.advance(6_000);
@@ -103,7 +103,7 @@ class RunTimeTest {
   }
 
   private static long tookMsAcrossAStepAndAnElection(Outcome outcome, long ranMs) {
-    Shard shard = new Shard();
+    TestPartition shard = new TestPartition();
     JobId job = shard.submitOne(spec());
     Lease lease = shard.lease();
     shard.advance(6_000);
@@ -117,7 +117,7 @@ class RunTimeTest {
   }
 
   private static Attempt attempt(int retries, int withheldMs) {
-    Shard shard = new Shard();
+    TestPartition shard = new TestPartition();
     JobId job = shard.submitOne(spec().setRetries(retries));
     Lease lease = shard.lease();
     shard.advance(3_000);

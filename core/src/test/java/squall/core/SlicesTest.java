@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.common.collect.Iterables;
 import java.util.List;
@@ -16,12 +16,12 @@ import squall.core.proto.SweepDefinition;
 class SlicesTest {
   private static final int SLICE_MS = 2_000;
 
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   private long submit(int total) {
     var sweep = SweepDefinition.newBuilder().setTotal(total).setIndexes("1-" + total);
     return shard.submit(
-        Shard.sweep(spec().setCheckpointSignal("USR1").setSliceMs(SLICE_MS), sweep));
+        TestPartition.sweep(spec().setCheckpointSignal("USR1").setSliceMs(SLICE_MS), sweep));
   }
 
   private LaneHint lane() {

@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -37,7 +37,7 @@ final class StoredPoisonTest {
     LIST
   }
 
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   StoredPoisonTest() {
     shard.format = 2;
@@ -67,7 +67,7 @@ final class StoredPoisonTest {
     SweepDefinition.Builder sweep =
         SweepDefinition.newBuilder().setIndexes("1").addColumns("limit");
     sweep.addProduct(Axis.newBuilder().setName("limit").addValues("999999999d".repeat(110)));
-    shard.submit(Shard.sweep(spec().addCommand("test").setTimeoutColumn("limit"), sweep));
+    shard.submit(TestPartition.sweep(spec().addCommand("test").setTimeoutColumn("limit"), sweep));
 
     assertThat(shard.lease().getSpec().getTimeoutMs()).isEqualTo(Durations.LONGEST.toMillis());
   }
@@ -93,12 +93,13 @@ final class StoredPoisonTest {
   void ofTwoColumnsThatDifferOnlyInCaseTheCheckedOneGivesASetting() {
     ByteString id = ByteString.copyFromUtf8("sixteen bytes id");
     StagePages.Builder rows = StagePages.newBuilder().setRowsId(id).addNumbers(0);
-    rows.addAllPages(Shard.pages(List.of(Row.newBuilder().addValues("7").addValues("x").build())));
+    rows.addAllPages(
+        TestPartition.pages(List.of(Row.newBuilder().addValues("7").addValues("x").build())));
     rows.getGroupsBuilder().putByCombination(",,7", Codecs.encode(RoaringBitmap.bitmapOf(1)));
     shard.order(Order.newBuilder().setStage(rows));
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1").setRowsId(id);
     sweep.addColumns("\u0130").addColumns("i").getOptionsBuilder().setPriorityColumn("i");
-    shard.submit(Shard.sweep(spec().addCommand("test"), sweep));
+    shard.submit(TestPartition.sweep(spec().addCommand("test"), sweep));
 
     assertThat(shard.jobs().getFirst().getSpec().getPriority()).isEqualTo(7);
     assertThat(shard.lease().getSpec().getPriority()).isEqualTo(7);

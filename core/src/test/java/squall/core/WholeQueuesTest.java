@@ -22,15 +22,15 @@ class WholeQueuesTest {
   private static final int BATCHES = 2_500;
   private static final int ALL = Integer.MAX_VALUE;
 
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void aCancelShowsAtOnceAndReachesFollowersWithTheTicks() {
-    List<Long> batches = submit(Shard.spec(), BATCHES);
+    List<Long> batches = submit(TestPartition.spec(), BATCHES);
     Lease running = shard.lease();
 
     assertDone(shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL), BATCHES);
-    long later = shard.submit(Shard.jobs(Shard.spec(), 1));
+    long later = shard.submit(TestPartition.jobs(TestPartition.spec(), 1));
 
     assertThat(shard.count(Scope.newBuilder()).getCancelled()).isEqualTo(BATCHES);
     assertThat(shard.counts(batches.getLast()).getCancelled()).isEqualTo(1);
@@ -45,11 +45,11 @@ class WholeQueuesTest {
 
   @Test
   void jobsKeepTheirOrderThroughChangesOfPriority() {
-    List<Long> ordinary = submit(Shard.spec(), BATCHES);
-    List<Long> urgent = submit(Shard.spec().setPriority(9), 10);
+    List<Long> ordinary = submit(TestPartition.spec(), BATCHES);
+    List<Long> urgent = submit(TestPartition.spec().setPriority(9), 10);
 
     assertDone(shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(3), ALL), 2_510);
-    List<Long> later = submit(Shard.spec().setPriority(3), 10);
+    List<Long> later = submit(TestPartition.spec().setPriority(3), 10);
     shard.advance(1_000);
     assertDone(shard.actAtOnce("default", act(Verb.VERB_PRIORITIZE).setPriority(5), ALL), 2_520);
 
@@ -60,7 +60,7 @@ class WholeQueuesTest {
 
   @Test
   void aReleaseFallsBackOnSlicesUnlessEveryHeldBatchIsNamed() {
-    List<Long> batches = submit(Shard.spec(), BATCHES);
+    List<Long> batches = submit(TestPartition.spec(), BATCHES);
     shard.act(batches.get(1_500), act(Verb.VERB_HOLD));
     shard.act(batches.getLast(), act(Verb.VERB_HOLD));
 
@@ -72,8 +72,8 @@ class WholeQueuesTest {
 
   @Test
   void aSmallQueueIsNotKeptWaitingBehindALargeOne() {
-    submit(Shard.spec(), BATCHES);
-    long small = shard.submit(Shard.jobs(Shard.spec().setQueue("small"), 1));
+    submit(TestPartition.spec(), BATCHES);
+    long small = shard.submit(TestPartition.jobs(TestPartition.spec().setQueue("small"), 1));
     shard.actAtOnce("default", act(Verb.VERB_CANCEL), ALL);
     shard.actAtOnce("small", act(Verb.VERB_CANCEL), ALL);
 
@@ -85,7 +85,7 @@ class WholeQueuesTest {
   /** Batches of one job each. */
   private List<Long> submit(JobSpec.Builder spec, int count) {
     Submit.Builder all = Submit.newBuilder();
-    IntStream.range(0, count).forEach(_ -> all.mergeFrom(Shard.jobs(spec, 1).getSubmit()));
+    IntStream.range(0, count).forEach(_ -> all.mergeFrom(TestPartition.jobs(spec, 1).getSubmit()));
     return shard.order(Order.newBuilder().setSubmit(all)).getBatchesList();
   }
 

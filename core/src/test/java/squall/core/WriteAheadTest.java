@@ -1,7 +1,7 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -25,11 +25,11 @@ import squall.core.proto.Verdict;
 final class WriteAheadTest {
   private static final int BATCHES = 3_000;
 
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void checkpointsLeaveTheLogInSlicesWhileJobsGoOn() {
-    shard.submit(Shard.jobs(spec(), 2_000));
+    shard.submit(TestPartition.jobs(spec(), 2_000));
     List<Lease> leases = shard.lease(2_000);
     ByteString old = ByteString.copyFromUtf8("old");
     Commands.Builder saves = Commands.newBuilder();
@@ -44,7 +44,7 @@ final class WriteAheadTest {
     while (!shard.steady.releaseSome(through)) {}
     shard.steady.restart(through);
 
-    shard.advance(Shard.LEASE_MS + 3_000);
+    shard.advance(TestPartition.LEASE_MS + 3_000);
     assertThat(shard.lease(2_000))
         .hasSize(1_999)
         .map(lease -> lease.getCheckpoint().getData().toStringUtf8())
@@ -55,7 +55,7 @@ final class WriteAheadTest {
   @Test
   void aSaveWritesFewKeysHoweverManyJobsHaveEndedSinceTheLast() {
     Commands.Builder submit = Commands.newBuilder();
-    IntStream.range(0, BATCHES).forEach(_ -> submit.addOrders(Shard.jobs(spec(), 2)));
+    IntStream.range(0, BATCHES).forEach(_ -> submit.addOrders(TestPartition.jobs(spec(), 2)));
     shard.apply(submit);
     List<Lease> leases = new ArrayList<>(shard.lease(2 * BATCHES));
     Collections.shuffle(leases, new Random(1));

@@ -5,8 +5,8 @@ import squall.platform.OrderedReads;
 
 /**
  * One replica's ordered map. Reads see all earlier writes. Writes stay in memory until the next
- * {@link Machine#save}, and then reach the disk atomically with the index of the last command
- * applied. The caller gives up the arrays that it passes.
+ * {@link ReplicatedStateMachine#save}, and then reach the disk atomically with the index of the
+ * last command applied. The caller gives up the arrays that it passes.
  */
 public interface Keyspace extends OrderedReads {
   void put(byte[] key, byte[] value);

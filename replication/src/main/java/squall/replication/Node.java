@@ -20,20 +20,20 @@ import squall.platform.Network;
 import squall.platform.Platform;
 import squall.replication.backup.Backups;
 import squall.replication.backup.Shares;
+import squall.replication.directory.ClusterHealth;
 import squall.replication.directory.Directories;
 import squall.replication.directory.DirectoryClient;
 import squall.replication.directory.DirectoryMachine;
-import squall.replication.directory.Health;
+import squall.replication.directory.PlacementController;
 import squall.replication.directory.Receipts;
-import squall.replication.directory.Steward;
 import squall.replication.log.SharedLog;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
-import squall.replication.replica.Marks;
+import squall.replication.replica.NodeContext;
 import squall.replication.replica.Retention;
-import squall.replication.replica.Site;
-import squall.replication.routing.Groups;
+import squall.replication.replica.SyncWatermarks;
 import squall.replication.routing.Inbox;
+import squall.replication.routing.ReplicaGroups;
 import squall.replication.routing.Services;
 import squall.replication.routing.Trust;
 import squall.replication.store.Copies;
@@ -57,19 +57,20 @@ public final class Node implements Cluster {
   private final Copies copies;
   private final Network network;
   private final Gossip gossip;
-  private final Marks marks;
-  private final Site site;
-  private final Groups groups;
+  private final SyncWatermarks marks;
+  private final NodeContext site;
+  private final ReplicaGroups groups;
   private final Services services;
   private final Backups backups;
   private final Retention retention;
   private final DirectoryClient directory;
   private final Trust trust;
-  private final Health health;
+  private final ClusterHealth health;
   private volatile boolean caughtUp;
   private volatile long reserveBytes;
 
-  private Node(Platform platform, NodeConfig config, Machine.Factory machines) throws IOException {
+  private Node(Platform platform, NodeConfig config, ReplicatedStateMachine.Factory machines)
+      throws IOException {
     this.platform = platform;
     this.config = config;
     network = platform.network();
@@ -81,10 +82,10 @@ public final class Node implements Cluster {
     copies = new Copies(roster, identity.getOnlyCopy());
     gossip = new Gossip(control, network, roster, new Self());
     // The control loop has run nothing yet, so its generator is free.
-    marks = new Marks(platform, storage, config.partitions() + 1, control.random());
+    marks = new SyncWatermarks(platform, storage, config.partitions() + 1, control.random());
     Loop reader = platform.newBackgroundLoop("snapshots");
     site =
-        new Site(
+        new NodeContext(
             config.tuning(),
             roster,
             storage,
@@ -92,7 +93,7 @@ public final class Node implements Cluster {
             marks,
             reader,
             withDirectory(machines));
-    groups = new Groups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
+    groups = new ReplicaGroups(platform, roster, site, storage.takeGroups(), gossip::pulseSoon);
     Loop calls = platform.newLoop("services");
     services = new Services(calls, network, roster);
     Shares.serve(services, calls, groups.replicas().subList(0, partitions()), config.tuning());
@@ -100,7 +101,7 @@ public final class Node implements Cluster {
     retention = new Retention(site, platform.disk(), upkeep, groups.replicas());
     directory = new DirectoryClient(control, roster, gossip, groups);
     trust = new Trust(control, roster, services, groups, marks);
-    health = new Health(config.clusterId(), roster);
+    health = new ClusterHealth(config.clusterId(), roster);
   }
 
   /** Writes the one-time founding record. Every founder must be given the same settings. */
@@ -122,13 +123,15 @@ public final class Node implements Cluster {
   }
 
   /** Reads the disk, which blocks. Throws if it is another server's or another version's. */
-  public static Node open(Platform platform, NodeConfig config, Machine.Factory machines)
+  public static Node open(
+      Platform platform, NodeConfig config, ReplicatedStateMachine.Factory machines)
       throws IOException {
     return new Node(platform, config, machines);
   }
 
   /** Opens a node, which joins in at once. */
-  public static Node start(Platform platform, NodeConfig config, Machine.Factory machines)
+  public static Node start(
+      Platform platform, NodeConfig config, ReplicatedStateMachine.Factory machines)
       throws IOException {
     Node node = open(platform, config, machines);
     node.join();
@@ -139,8 +142,8 @@ public final class Node implements Cluster {
    * Opens the machines, replays the log and talks to peers, all on other loops. Calls wait for it.
    */
   public void join() {
-    Steward steward =
-        new Steward(
+    PlacementController steward =
+        new PlacementController(
             control,
             roster,
             config.tuning(),
@@ -365,7 +368,7 @@ public final class Node implements Cluster {
     return Receipts.find(roster.directory(), key);
   }
 
-  private Machine.Factory withDirectory(Machine.Factory machines) {
+  private ReplicatedStateMachine.Factory withDirectory(ReplicatedStateMachine.Factory machines) {
     return (group, loop, state, log) ->
         group < partitions()
             ? machines.open(group, loop, state, log)

@@ -6,10 +6,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import squall.replication.Ledger.Head;
+import squall.replication.HashChainMachine.Head;
 
 /** Checks one partition's promises as they happen, from what its machines and callers see. */
-final class Audit implements Ledger.Witness {
+final class Audit implements HashChainMachine.Witness {
   private final Set<Long> terms = new HashSet<>();
   private final Map<Long, Head> byIndex = new HashMap<>();
   private final Map<Long, Head> byCommand = new HashMap<>();

@@ -49,7 +49,7 @@ class ClusterTest {
   void aSilentLeaderIsReplacedAndCallsToItEndWithinASecondAndAHalf() {
     var cluster = SimCluster.of(5, 10, 3, Tuning.DEFAULT);
     Box leader = cluster.leader(0);
-    Load load = new Load(cluster, cluster.others(leader), 2);
+    SteadyLoad load = new SteadyLoad(cluster, cluster.others(leader), 2);
     cluster.world.runFor(500);
 
     leader.losePower();
@@ -155,7 +155,7 @@ class ClusterTest {
   @Test
   void aRollingRestartFailsNoCall() {
     var cluster = SimCluster.of(3, 12, 3, Tuning.DEFAULT);
-    Load load = new Load(cluster, cluster.boxes(), 2);
+    SteadyLoad load = new SteadyLoad(cluster, cluster.boxes(), 2);
     for (Box box : cluster.boxes()) {
       load.useOnly(cluster.others(box));
       cluster.<Boolean>await(

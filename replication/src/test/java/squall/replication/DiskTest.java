@@ -190,7 +190,7 @@ class DiskTest {
 
   @Test
   void aLeaderWhoseDiskStallsHoldsNoCallUpAndHandsOver() {
-    Load load = new Load(cluster, cluster.boxes(), 3);
+    SteadyLoad load = new SteadyLoad(cluster, cluster.boxes(), 3);
     disk.setStalled(true);
 
     cluster.world.runFor(5000);

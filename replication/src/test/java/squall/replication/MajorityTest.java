@@ -98,7 +98,7 @@ class MajorityTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 30, 700, 1200, 5000, 45_000})
   void oneServerIsGoneAndAnothersProcessRestartsAtAnyMoment(long afterMs) {
-    Load load = new Load(cluster, List.of(c), 2);
+    SteadyLoad load = new SteadyLoad(cluster, List.of(c), 2);
     cluster.world.runFor(500);
     a.losePower();
     cluster.world.runFor(afterMs);

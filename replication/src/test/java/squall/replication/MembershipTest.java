@@ -18,7 +18,7 @@ class MembershipTest {
   void addingAndRemovingServersUnderLoadFailsNoCallAndEndsEven() {
     var cluster = SimCluster.of(3, 12, 3);
     Box a = cluster.box("a");
-    Load load = new Load(cluster, List.of(a, cluster.box("b")), 5);
+    SteadyLoad load = new SteadyLoad(cluster, List.of(a, cluster.box("b")), 5);
 
     for (int i = 0; i < 3; i++) {
       join(cluster, "");
@@ -176,7 +176,7 @@ class MembershipTest {
   void replacingAReplicaWhileAnotherIsCutOffLosesNothing() {
     var cluster = SimCluster.of(3, 4, 3);
     Box a = cluster.box("a");
-    Load load = new Load(cluster, List.of(a), 5);
+    SteadyLoad load = new SteadyLoad(cluster, List.of(a), 5);
     join(cluster, "");
     assertThat(cluster.remove(a, cluster.box("b"), false)).isInstanceOf(Answer.Value.class);
 
@@ -249,7 +249,7 @@ class MembershipTest {
   void aSingleReplicaMovesWithoutLosingACommand() {
     var cluster = SimCluster.of(2, 4, 1);
     Box a = cluster.box("a");
-    Load load = new Load(cluster, List.of(a), 3);
+    SteadyLoad load = new SteadyLoad(cluster, List.of(a), 3);
 
     assertThat(cluster.remove(a, cluster.box("b"), false)).isInstanceOf(Answer.Value.class);
     cluster.within(30_000, () -> a.view().balanced());

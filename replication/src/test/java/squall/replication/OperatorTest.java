@@ -32,7 +32,9 @@ class OperatorTest {
         platform -> {
           try {
             Node.start(
-                    platform, wrong, (_, _, state, log) -> new Ledger(state, log, 1, new Audit()))
+                    platform,
+                    wrong,
+                    (_, _, state, log) -> new HashChainMachine(state, log, 1, new Audit()))
                 .propose(Math.min(3, partitions - 1), bytes("\377"), 5000, Runnable::run, _ -> {});
           } catch (IOException e) {
             throw new UncheckedIOException(e);

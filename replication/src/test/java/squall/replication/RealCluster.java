@@ -27,11 +27,16 @@ final class RealCluster implements Closeable {
   private final Path folder;
   private final int partitions;
   private final Tuning tuning;
-  private final Machine.Factory machines;
+  private final ReplicatedStateMachine.Factory machines;
   private final List<Server> servers = new ArrayList<>();
   private final Map<Integer, Running> running = new HashMap<>();
 
-  RealCluster(Path folder, int founders, int partitions, Tuning tuning, Machine.Factory machines)
+  RealCluster(
+      Path folder,
+      int founders,
+      int partitions,
+      Tuning tuning,
+      ReplicatedStateMachine.Factory machines)
       throws IOException {
     this.folder = folder;
     this.partitions = partitions;

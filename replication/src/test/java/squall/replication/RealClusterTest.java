@@ -17,8 +17,8 @@ class RealClusterTest {
 
   @Test
   void commandsOutlastAnEmptiedDiskAndARestartOfAll(@TempDir Path folder) throws IOException {
-    Machine.Factory ledgers =
-        (_, _, state, log) -> new Ledger(state, log, 100, Ledger.Witness.NONE);
+    ReplicatedStateMachine.Factory ledgers =
+        (_, _, state, log) -> new HashChainMachine(state, log, 100, HashChainMachine.Witness.NONE);
     Tuning small = Tuning.DEFAULT.withLog(1000, 256 << 10);
     try (var cluster = new RealCluster(folder, 3, PARTITIONS, small, ledgers)) {
       cluster.settle();
@@ -29,7 +29,7 @@ class RealClusterTest {
           .forEach(CompletableFuture::join);
       List<Answer> heads = heads(cluster, 0);
       assertThat(heads)
-          .allMatch(head -> Ledger.Head.parse(((Answer.Value) head).bytes()).count() > 0);
+          .allMatch(head -> HashChainMachine.Head.parse(((Answer.Value) head).bytes()).count() > 0);
 
       cluster.stop(2);
       MoreFiles.deleteRecursively(cluster.data(2));

@@ -134,7 +134,7 @@ class ReplicationTrial {
   }
 
   /** Cuts commands into values, under keys that wrap around. With no keyspace it keeps nothing. */
-  private static final class Shelf implements Machine {
+  private static final class Shelf implements ReplicatedStateMachine {
     private static final byte[] COUNT = {-1};
 
     private final @Nullable Keyspace keys;

@@ -27,7 +27,7 @@ class RestartTest {
   @ParameterizedTest
   @EnumSource
   void aBadDiskCatchesUpByItselfUnderLoad(Disk disk) {
-    Load load = new Load(cluster, List.of(a, c), 3);
+    SteadyLoad load = new SteadyLoad(cluster, List.of(a, c), 3);
     cluster.world.runFor(8000);
 
     restartOn(disk);
@@ -65,7 +65,7 @@ class RestartTest {
 
   @Test
   void allServersLosePowerUnderLoadAndRecoverByThemselves() {
-    Load load = new Load(cluster, cluster.boxes(), 1);
+    SteadyLoad load = new SteadyLoad(cluster, cluster.boxes(), 1);
     for (int cut = 0; cut < 5; cut++) {
       cluster.world.runFor(1500);
       cluster.boxes().forEach(Box::losePower);

@@ -36,7 +36,7 @@ final class SimCluster {
     final String name;
     final Host host;
     final Server server;
-    private final Map<Integer, Ledger> ledgers = new HashMap<>();
+    private final Map<Integer, HashChainMachine> ledgers = new HashMap<>();
     private @Nullable Node node;
 
     private Box(String name, String address, String zone) {
@@ -49,7 +49,7 @@ final class SimCluster {
       return requireNonNull(node);
     }
 
-    Ledger ledger(int partition) {
+    HashChainMachine ledger(int partition) {
       return requireNonNull(ledgers.get(partition));
     }
 
@@ -91,8 +91,10 @@ final class SimCluster {
       return await(done -> node().status(clients, done));
     }
 
-    private Machine open(int partition, Loop loop, Keyspace state, Machine.CommandLog log) {
-      Ledger ledger = new Ledger(state, log, KEPT_COMMANDS, audits.get(partition));
+    private ReplicatedStateMachine open(
+        int partition, Loop loop, Keyspace state, ReplicatedStateMachine.CommandLog log) {
+      HashChainMachine ledger =
+          new HashChainMachine(state, log, KEPT_COMMANDS, audits.get(partition));
       ledgers.put(partition, ledger);
       return ledger;
     }
@@ -252,8 +254,8 @@ final class SimCluster {
     ClusterView view = via.view();
     for (PartitionView partition : view.partitions()) {
       assertThat(query(via, partition.partition())).isInstanceOf(Answer.Value.class);
-      within(5000, () -> copies(partition, Ledger::head).size() == 1);
-      assertThat(copies(partition, Ledger::contents)).as("equal replicas").hasSize(1);
+      within(5000, () -> copies(partition, HashChainMachine::head).size() == 1);
+      assertThat(copies(partition, HashChainMachine::contents)).as("equal replicas").hasSize(1);
     }
     return view;
   }
@@ -269,7 +271,8 @@ final class SimCluster {
     return running().stream().filter(box -> listed.contains(box.name)).toList();
   }
 
-  private Set<Ledger.Head> copies(PartitionView partition, Function<Ledger, Ledger.Head> aspect) {
+  private Set<HashChainMachine.Head> copies(
+      PartitionView partition, Function<HashChainMachine, HashChainMachine.Head> aspect) {
     return partition.voters().stream()
         .map(name -> aspect.apply(box(name).ledger(partition.partition())))
         .collect(Collectors.toSet());

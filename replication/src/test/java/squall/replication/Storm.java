@@ -87,7 +87,7 @@ final class Storm {
     world.onHalt(this::halted);
     cluster.boxes().forEach(Box::start);
     cluster.boxes().forEach(box -> backups.put(box, box.host.disk().backup()));
-    Load load = new Load(cluster, cluster.boxes(), 5 + random.nextInt(40));
+    SteadyLoad load = new SteadyLoad(cluster, cluster.boxes(), 5 + random.nextInt(40));
     long meanGapMs = 100L << random.nextInt(6);
     for (long endMs = world.nowMs() + 25_000; world.nowMs() < endMs; ) {
       world.runFor(random.nextLong(2 * meanGapMs));

@@ -8,7 +8,7 @@ import squall.platform.Network.Traffic;
 import squall.platform.sim.SimNetwork;
 import squall.platform.sim.World;
 import squall.replication.SimCluster.Box;
-import squall.replication.log.Entry;
+import squall.replication.log.StoredEntry;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Frame;
 import squall.replication.wire.Membership;
@@ -35,7 +35,9 @@ final class Wires {
 
     boolean changesMembers(Predicate<Membership> how) {
       return message.getAppend().getEntriesList().stream()
-          .map(sent -> new Entry(1, sent.getTerm(), sent.getKind(), sent.getBody()).membership())
+          .map(
+              sent ->
+                  new StoredEntry(1, sent.getTerm(), sent.getKind(), sent.getBody()).membership())
           .anyMatch(membership -> membership != null && how.test(membership));
     }
 

@@ -8,11 +8,11 @@ import java.util.function.BooleanSupplier;
 import squall.platform.KeyValueStore;
 import squall.platform.Loop;
 import squall.replication.Cluster;
-import squall.replication.Machine;
 import squall.replication.NodeConfig;
+import squall.replication.ReplicatedStateMachine;
 import squall.replication.backup.BackupReader;
 import squall.replication.backup.Restore;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.chores.PermitBroker;
 import squall.server.fleet.Disks;
 import squall.server.fleet.FleetsService;
@@ -24,7 +24,7 @@ import squall.server.fleet.SurveyedMachines;
 import squall.server.jobs.JobsService;
 import squall.server.lease.LeasesService;
 import squall.server.lease.Sessions;
-import squall.server.lease.Shepherd;
+import squall.server.lease.WorkerRedirector;
 import squall.server.partition.Comparisons;
 import squall.server.partition.PartitionMachine;
 import squall.server.route.Partitions;
@@ -46,10 +46,10 @@ public final class Front {
     this.loop = loop;
     FrontParts parts = FrontParts.start(loop, cluster, config);
     partitions = parts.partitions();
-    Courier courier = new Courier(parts);
+    OutboxRelay courier = new OutboxRelay(parts);
     sessions = new Sessions(parts);
     new PermitBroker(parts, courier, sessions.dispatcher()).start();
-    new Shepherd(parts, sessions).start();
+    new WorkerRedirector(parts, sessions).start();
     new Heaps(parts).start();
     new Disks(parts).start();
     new Preemptions(parts, sessions).start();
@@ -65,7 +65,7 @@ public final class Front {
   }
 
   /** The state machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
-  public static Machine.Factory machines(
+  public static ReplicatedStateMachine.Factory machines(
       int partitions, int leaseMs, BooleanSupplier diskShort, Comparisons comparisons) {
     return PartitionMachine.factory(partitions, leaseMs, diskShort, comparisons);
   }

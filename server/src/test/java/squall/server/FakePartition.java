@@ -12,21 +12,21 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Finish;
 import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Keyspace;
-import squall.replication.Machine;
+import squall.replication.ReplicatedStateMachine;
 
 /** A real state machine as a partition's only replica, with the faults that a test can give it. */
 public final class FakePartition {
   private final Loop loop;
-  private final Supplier<Machine> opener;
+  private final Supplier<ReplicatedStateMachine> opener;
   private final List<Runnable> heldEntries = new ArrayList<>();
   private Log log = new Log();
   private Memory memory = new Memory();
-  private Machine machine;
+  private ReplicatedStateMachine machine;
   private long boots = 1;
   private long term = 1;
   private boolean down;
@@ -34,12 +34,12 @@ public final class FakePartition {
   private boolean releasesAtNextEntry;
   private int answersToLose;
   private long commitMs;
-  private byte entryFormat = Entry.FORMAT;
+  private byte entryFormat = EntryLayout.FORMAT;
   private long orderMs;
   private long busyUntilMs;
   private int queries;
 
-  FakePartition(int number, Loop loop, Machine.Factory factory) {
+  FakePartition(int number, Loop loop, ReplicatedStateMachine.Factory factory) {
     this.loop = loop;
     opener = () -> factory.open(number, loop, memory, log);
     machine = opener.get();
@@ -114,7 +114,7 @@ public final class FakePartition {
   /** The ends of attempts in its log. */
   public List<Finish> finishes() {
     return log.entries.stream()
-        .flatMap(entry -> Entry.decode(entry).commands().getFinishesList().stream())
+        .flatMap(entry -> EntryLayout.decode(entry).commands().getFinishesList().stream())
         .toList();
   }
 
@@ -146,7 +146,7 @@ public final class FakePartition {
   }
 
   private long delayMs(ByteString command) {
-    long workMs = orderMs * Entry.decode(command).commands().getOrdersCount();
+    long workMs = orderMs * EntryLayout.decode(command).commands().getOrdersCount();
     busyUntilMs = Math.max(busyUntilMs, loop.nowMs()) + workMs;
     return commitMs + busyUntilMs - loop.nowMs();
   }
@@ -174,13 +174,14 @@ public final class FakePartition {
     return ByteString.copyFrom(format).concat(entry.substring(1));
   }
 
-  private final class Log implements Machine.CommandLog, Machine.Leadership {
+  private final class Log
+      implements ReplicatedStateMachine.CommandLog, ReplicatedStateMachine.Leadership {
     final List<ByteString> entries = new ArrayList<>();
 
     @Override
     public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
       ByteString part = entries.get((int) index - 1).substring(offset, offset + length);
-      checkState(Entry.checksum(part) == crc32c, "Entry %s was read wrongly", index);
+      checkState(EntryLayout.checksum(part) == crc32c, "Entry %s was read wrongly", index);
       return part::toByteArray;
     }
 

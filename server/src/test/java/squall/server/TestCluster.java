@@ -16,8 +16,8 @@ import java.util.function.IntFunction;
 import squall.api.Token;
 import squall.core.model.Codecs;
 import squall.platform.sim.World;
-import squall.replication.Machine;
 import squall.replication.Receipt;
+import squall.replication.ReplicatedStateMachine;
 import squall.server.call.Caller;
 import squall.server.host.Divergences;
 
@@ -31,7 +31,7 @@ public final class TestCluster {
 
   private static final long PATIENCE_MS = 600_000;
 
-  final List<FakeCluster> servers = new ArrayList<>();
+  final List<TestClusterPort> servers = new ArrayList<>();
   final List<FakePartition> partitions = new ArrayList<>();
   final Map<String, ByteString> settings = new HashMap<>();
   final Map<Long, Receipt> receipts = new HashMap<>();
@@ -56,14 +56,14 @@ public final class TestCluster {
   public TestCluster(
       long seed, int serverCount, int partitionCount, IntFunction<FrontConfig> configs) {
     world = new World(seed);
-    Machine.Factory machines =
+    ReplicatedStateMachine.Factory machines =
         Front.machines(
             partitionCount, configs.apply(0).leaseMs(), () -> diskShort, new Divergences("only"));
     for (int number = 0; number < partitionCount; number++) {
       partitions.add(new FakePartition(number, world.newLoop("partition " + number), machines));
     }
     for (int number = 0; number < serverCount; number++) {
-      servers.add(new FakeCluster(this, number));
+      servers.add(new TestClusterPort(this, number));
     }
     fronts =
         servers.stream()

@@ -14,7 +14,7 @@ import squall.api.JobState;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.core.model.Codecs;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.simulation.check.Check;
 import squall.simulation.check.ServerLogs;
@@ -267,7 +267,7 @@ public final class Simulation {
           for (int partition = 0;
               process != null && partition < stage.setup().partitions();
               partition++) {
-            var nothing = Entry.encode(Commands.getDefaultInstance(), List.of());
+            var nothing = EntryLayout.encode(Commands.getDefaultInstance(), List.of());
             process.node().propose(partition, nothing, PATIENCE_MS, process.loop(), _ -> {});
           }
           return stage.audit().hasCompared(stage.setup().replicas());

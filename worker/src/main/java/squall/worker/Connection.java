@@ -54,7 +54,7 @@ final class Connection {
   }
 
   private final Scheduler scheduler;
-  private final Link link;
+  private final ServerTransport link;
   private final Owner owner;
   private final Observer observer;
   private final Alarm silence;
@@ -75,7 +75,7 @@ final class Connection {
   private boolean everHeard;
   private boolean moving;
 
-  Connection(Scheduler scheduler, Link link, Owner owner, Observer observer) {
+  Connection(Scheduler scheduler, ServerTransport link, Owner owner, Observer observer) {
     this.observer = observer;
     this.scheduler = scheduler;
     this.link = link;
@@ -259,8 +259,8 @@ final class Connection {
   }
 
   /** One stream. Once replaced it ignores what it hears. */
-  private final class Session implements Link.Listener {
-    private final Link.Stream stream;
+  private final class Session implements ServerTransport.Listener {
+    private final ServerTransport.Stream stream;
     private boolean heard;
     private boolean servedWell;
 

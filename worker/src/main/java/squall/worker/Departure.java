@@ -33,7 +33,7 @@ final class Departure {
   private static final long SAME_WARNING_MS = 3_000;
 
   private final Scheduler scheduler;
-  private final Claims claims;
+  private final HeldLeases claims;
   private final Alarm nextHandBack;
   private final Alarm release;
   private final Alarm exit;
@@ -46,7 +46,7 @@ final class Departure {
 
   private boolean atOnce;
 
-  Departure(Scheduler scheduler, Claims claims, Runnable onTimeUp) {
+  Departure(Scheduler scheduler, HeldLeases claims, Runnable onTimeUp) {
     this.scheduler = scheduler;
     this.claims = claims;
     nextHandBack = new Alarm(scheduler, this::handBackDueJobs);
@@ -75,7 +75,7 @@ final class Departure {
 
   private long longestSaveMs() {
     long longestMs = Limits.DEFAULT_SAVE_TIME_MS;
-    for (Claim claim : claims.all()) {
+    for (HeldLease claim : claims.all()) {
       longestMs = Math.max(longestMs, claim.isInterruptible() ? claim.saveTimeMs : 0);
     }
     return longestMs;
@@ -89,11 +89,11 @@ final class Departure {
   }
 
   private void handBackDueJobs() {
-    for (Claim claim : claims.all()) {
+    for (HeldLease claim : claims.all()) {
       long needsMs = claim.saveTimeMs + MARGIN_MS + (claim.hasFinally ? FINALLY_MS : 0);
       long dueMs = deadlineMs - headStartMs - needsMs;
       if (atOnce || dueMs <= scheduler.nowMs()) {
-        claims.handBacks.require(claim, Claim.LEAVING);
+        claims.handBacks.require(claim, HeldLease.LEAVING);
       } else {
         nextHandBack.setBy(dueMs);
       }

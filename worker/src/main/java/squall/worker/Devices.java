@@ -19,14 +19,14 @@ final class Devices {
   /** By resource. The one that has been free longest is given next. */
   private final Map<String, Deque<String>> free = new HashMap<>();
 
-  private final Map<Claim, Map<String, List<String>>> held = new HashMap<>();
+  private final Map<HeldLease, Map<String, List<String>>> held = new HashMap<>();
 
-  Devices(Settings settings) {
+  Devices(WorkerConfig settings) {
     settings.resources().forEach((name, devices) -> free.put(name, new ArrayDeque<>(devices)));
   }
 
   /** The lease with its devices among its variables, or null if too few are free. */
-  @Nullable Lease take(Claim claim, Lease lease) {
+  @Nullable Lease take(HeldLease claim, Lease lease) {
     if (claim.use.isEmpty()) {
       return lease;
     }
@@ -52,7 +52,7 @@ final class Devices {
     return equipped.build();
   }
 
-  void giveBack(Claim claim) {
+  void giveBack(HeldLease claim) {
     Objects.requireNonNull(held.remove(claim))
         .forEach((name, devices) -> free(name).addAll(devices));
   }

@@ -27,15 +27,15 @@ final class Doubts {
    * @param failure how the job last failed here
    * @param stands a pass stands, as a flaky one
    */
-  record Charge(Ending failure, boolean stands, List<Integer> skipOn) {
+  record Charge(AttemptResult failure, boolean stands, List<Integer> skipOn) {
     /** What to record of an attempt that ended so. */
-    Ending on(Ending ending) {
+    AttemptResult on(AttemptResult ending) {
       return ending.passed(skipOn) && !stands ? failure : ending;
     }
   }
 
   /** Of the last failure it keeps as much as the job's history does. */
-  private record Doubt(Ending last, Spell spell, int times, int epoch) {}
+  private record Doubt(AttemptResult last, Spell spell, int times, int epoch) {}
 
   /** The time between two successes. */
   private static final class Spell {
@@ -46,9 +46,10 @@ final class Doubts {
   private final SequencedMap<String, Doubt> byJob = new LinkedHashMap<>();
   private Spell spell = new Spell();
 
-  void add(LeaseRef lease, Ending failure) {
+  void add(LeaseRef lease, AttemptResult failure) {
     String jobId = lease.getJobId();
-    Ending brief = Ending.of(failure.outcome(), failure.exitCode(), Texts.detail(failure.output()));
+    AttemptResult brief =
+        AttemptResult.of(failure.outcome(), failure.exitCode(), Texts.detail(failure.output()));
     Doubt before =
         byJob.putLast(jobId, new Doubt(brief, spell, timesOf(jobId) + 1, lease.getEpoch()));
     spell.lasting |= before != null && before.spell().equals(spell);
@@ -78,7 +79,7 @@ final class Doubts {
   }
 
   /** A failure whose lease was lost before it could be handed back. This one must carry it. */
-  @Nullable Ending takeUnrecorded(Lease lease) {
+  @Nullable AttemptResult takeUnrecorded(Lease lease) {
     Doubt here = byJob.get(lease.getJobId());
     if (here == null
         || lease.getAttemptsList().stream()
@@ -99,8 +100,8 @@ final class Doubts {
     JobSpec spec = lease.getSpec();
     long used = lease.getAttemptsList().stream().filter(it -> Retries.usesOne(it, spec)).count();
     boolean stands = used < spec.getRetries() || here.spell().lasting;
-    Ending last = here.last();
-    Ending noted = Ending.of(last.outcome(), last.exitCode(), last.output() + NOTE);
+    AttemptResult last = here.last();
+    AttemptResult noted = AttemptResult.of(last.outcome(), last.exitCode(), last.output() + NOTE);
     return new Charge(noted, stands, List.copyOf(spec.getSkipOnList()));
   }
 }

@@ -22,29 +22,29 @@ final class Evictions {
   private static final int PRIORITIES_IN_STATUS = 64;
 
   /** The sort is stable, so of equal jobs the one that has run longest goes, and none starves. */
-  private static final Comparator<Claim> FIRST_TO_GO =
-      comparingInt((Claim claim) -> claim.priority).thenComparingInt(claim -> claim.slots);
+  private static final Comparator<HeldLease> FIRST_TO_GO =
+      comparingInt((HeldLease claim) -> claim.priority).thenComparingInt(claim -> claim.slots);
 
-  private final Room room;
+  private final WorkerCapacity room;
   private final HandBacks handBacks;
-  private final Collection<Claim> claims;
-  private final Consumer<Claim> onRoom;
-  private final Consumer<Claim> onNoRoom;
-  private final Set<Claim> waiting = new LinkedHashSet<>();
+  private final Collection<HeldLease> claims;
+  private final Consumer<HeldLease> onRoom;
+  private final Consumer<HeldLease> onNoRoom;
+  private final Set<HeldLease> waiting = new LinkedHashSet<>();
 
   /** The waiting jobs for which no victims have been chosen yet. */
-  private final Set<Claim> unplanned = new LinkedHashSet<>();
+  private final Set<HeldLease> unplanned = new LinkedHashSet<>();
 
   /** The jobs that are making way, and for which. */
-  private final Map<Claim, Claim> victims = new LinkedHashMap<>();
+  private final Map<HeldLease, HeldLease> victims = new LinkedHashMap<>();
 
   /** {@code claims} is a view of all, oldest first. */
   Evictions(
-      Room room,
+      WorkerCapacity room,
       HandBacks handBacks,
-      Collection<Claim> claims,
-      Consumer<Claim> onRoom,
-      Consumer<Claim> onNoRoom) {
+      Collection<HeldLease> claims,
+      Consumer<HeldLease> onRoom,
+      Consumer<HeldLease> onNoRoom) {
     this.room = room;
     this.handBacks = handBacks;
     this.claims = claims;
@@ -53,12 +53,12 @@ final class Evictions {
   }
 
   /** For a job that preempts, and has taken more room than there was. */
-  void admit(Claim claim) {
+  void admit(HeldLease claim) {
     unplanned.add(claim);
     waiting.add(claim);
   }
 
-  boolean delays(Claim claim) {
+  boolean delays(HeldLease claim) {
     return !waiting.isEmpty() && waiting.contains(claim);
   }
 
@@ -70,9 +70,9 @@ final class Evictions {
     }
     waiting.removeIf(claim -> claim.unstarted == null);
     unplanned.retainAll(waiting);
-    Tally idle = room.spare();
+    ResourceSum idle = room.spare();
     waiting.forEach(claim -> idle.add(claim, 1));
-    for (Claim claim : List.copyOf(waiting)) {
+    for (HeldLease claim : List.copyOf(waiting)) {
       if (idle.covers(claim) && leavesEnough(claim)) {
         idle.add(claim, -1);
         waiting.remove(claim);
@@ -84,18 +84,18 @@ final class Evictions {
   }
 
   /** Whether the jobs that were planned before it keep the idle room that they count on. */
-  private boolean leavesEnough(Claim overtaker) {
-    List<Claim> before =
+  private boolean leavesEnough(HeldLease overtaker) {
+    List<HeldLease> before =
         waiting.stream()
             .takeWhile(it -> unplanned.contains(overtaker) || !it.equals(overtaker))
             .filter(it -> !unplanned.contains(it))
             .toList();
-    Tally left = room.spare();
+    ResourceSum left = room.spare();
     waiting.forEach(claim -> left.add(claim, claim.equals(overtaker) ? 0 : 1));
     victims.forEach(
         (victim, urgent) ->
             left.add(victim, before.contains(urgent) || !waiting.contains(urgent) ? 1 : 0));
-    for (Claim claim : before) {
+    for (HeldLease claim : before) {
       if (!left.covers(claim)) {
         return false;
       }
@@ -105,14 +105,14 @@ final class Evictions {
   }
 
   List<Preemptible> preemptible() {
-    TreeMap<Integer, Tally> byPriority = null;
-    for (Claim claim : claims) {
+    TreeMap<Integer, ResourceSum> byPriority = null;
+    for (HeldLease claim : claims) {
       if (claim.signalled
           && claim.run != null
           && (claim.isStaying() || victims.containsKey(claim))) {
         byPriority = byPriority == null ? new TreeMap<>() : byPriority;
         int priority = claim.isStaying() ? claim.priority : Integer.MIN_VALUE;
-        byPriority.computeIfAbsent(priority, _ -> new Tally()).add(claim, 1);
+        byPriority.computeIfAbsent(priority, _ -> new ResourceSum()).add(claim, 1);
       }
     }
     return byPriority == null
@@ -123,7 +123,7 @@ final class Evictions {
             .toList();
   }
 
-  private static Preemptible describe(int priority, Tally jobs) {
+  private static Preemptible describe(int priority, ResourceSum jobs) {
     Preemptible.Builder level =
         Preemptible.newBuilder()
             .setPriority(priority)
@@ -133,12 +133,12 @@ final class Evictions {
     return level.build();
   }
 
-  private void plan(Claim urgent) {
-    Tally spare = room.spare();
+  private void plan(HeldLease urgent) {
+    ResourceSum spare = room.spare();
     unplanned.forEach(claim -> spare.add(claim, 1));
     victims.keySet().forEach(claim -> spare.add(claim, 1));
     unplanned.remove(urgent);
-    List<Claim> chosen = new ArrayList<>();
+    List<HeldLease> chosen = new ArrayList<>();
     var candidates =
         claims.stream()
             .filter(it -> it.signalled && it.isStaying() && it.priority < urgent.priority)
@@ -153,7 +153,7 @@ final class Evictions {
       onNoRoom.accept(urgent);
       return;
     }
-    for (Claim claim : chosen.reversed()) {
+    for (HeldLease claim : chosen.reversed()) {
       spare.add(claim, -1);
       if (!spare.covers(urgent)) {
         spare.add(claim, 1);

@@ -51,8 +51,8 @@ record Evidence(
       Set<String> resumed =
           ours.stream()
               .map(Failure::claim)
-              .filter(Claim::hasSaved)
-              .map(Claim::jobId)
+              .filter(HeldLease::hasSaved)
+              .map(HeldLease::jobId)
               .collect(Collectors.toSet());
       List<Job> jobs =
           all.stream()

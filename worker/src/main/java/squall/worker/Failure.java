@@ -12,7 +12,7 @@ import squall.api.Outcome;
  *
  * @param ranMs how long its command ran, without its setup, its start and its finally script
  */
-record Failure(Claim claim, Background background, Ending ending, long ranMs) {
+record Failure(HeldLease claim, Background background, AttemptResult ending, long ranMs) {
 
   boolean needsTheSameAs(Failure other) {
     return background.needs().equals(other.background().needs());

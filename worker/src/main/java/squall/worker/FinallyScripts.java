@@ -12,15 +12,15 @@ final class FinallyScripts {
   private static final long PATIENCE_MS = 5_000;
 
   private final Scheduler scheduler;
-  private final Outbox outbox;
+  private final ReportSender outbox;
 
-  FinallyScripts(Scheduler scheduler, Outbox outbox) {
+  FinallyScripts(Scheduler scheduler, ReportSender outbox) {
     this.scheduler = scheduler;
     this.outbox = outbox;
   }
 
   /** See {@link Runner.Events#beforeFinally}. */
-  void onDue(Claim claim, Ending ifLost, Runnable begin) {
+  void onDue(HeldLease claim, AttemptResult ifLost, Runnable begin) {
     if (claim.verdict == null) {
       claim.stop(Outcome.OUTCOME_RELEASED);
       begin.run();
@@ -35,7 +35,7 @@ final class FinallyScripts {
     }
   }
 
-  private void send(Claim claim, Ending ifLost, Runnable then) {
+  private void send(HeldLease claim, AttemptResult ifLost, Runnable then) {
     if (claim.run == null || ifLost.trouble() != null) {
       then.run();
     } else {

@@ -22,7 +22,7 @@ final class HandBacks {
   }
 
   /** Stops a job once it has saved, or else when its save time is over. */
-  void require(Claim claim, Consumer<ReleaseRequest.Builder> mark) {
+  void require(HeldLease claim, Consumer<ReleaseRequest.Builder> mark) {
     if (!claim.isInterruptible() || claim.mustGo) {
       return;
     }
@@ -41,7 +41,7 @@ final class HandBacks {
   }
 
   /** The same, but what is left of the job at the end of its save time gets no grace period. */
-  void requirePromptly(Claim claim, Consumer<ReleaseRequest.Builder> mark) {
+  void requirePromptly(HeldLease claim, Consumer<ReleaseRequest.Builder> mark) {
     require(claim, mark);
     scheduler.schedule(
         claim.saveTimeMs + LATE_MS,
@@ -57,7 +57,7 @@ final class HandBacks {
    *
    * @param onKeptRunning told if it still runs when its save time is over
    */
-  boolean request(Claim claim, Consumer<ReleaseRequest.Builder> mark, Runnable onKeptRunning) {
+  boolean request(HeldLease claim, Consumer<ReleaseRequest.Builder> mark, Runnable onKeptRunning) {
     long waitMs = claim.saveTimeMs + LATE_MS;
     if (!claim.isInterruptible() || claim.mustGo || scheduler.nowMs() < claim.saveDueAtMs) {
       return false;
@@ -77,7 +77,7 @@ final class HandBacks {
     return true;
   }
 
-  private void noteAsked(Claim claim) {
+  private void noteAsked(HeldLease claim) {
     claim.askedToSave = true;
     claim.saveDueAtMs = scheduler.nowMs() + claim.saveTimeMs + LATE_MS;
   }

@@ -81,10 +81,10 @@ final class Judge {
   private final Witness witness;
   private final Observer observer;
   private final IntSupplier busySlots;
-  private final Predicate<Predicate<Claim>> anyRuns;
+  private final Predicate<Predicate<HeldLease>> anyRuns;
   private final Probation probation;
-  private final BiConsumer<Claim, Report> report;
-  private final BiConsumer<Claim, Ending> reportProvisionally;
+  private final BiConsumer<HeldLease, Report> report;
+  private final BiConsumer<HeldLease, AttemptResult> reportProvisionally;
   private final Runnable onChange;
   private final Alarm alarm;
   private final List<Failure> held = new ArrayList<>();
@@ -114,9 +114,9 @@ final class Judge {
       Witness witness,
       Observer observer,
       IntSupplier busySlots,
-      Predicate<Predicate<Claim>> anyRuns,
-      BiConsumer<Claim, Report> report,
-      BiConsumer<Claim, Ending> reportProvisionally,
+      Predicate<Predicate<HeldLease>> anyRuns,
+      BiConsumer<HeldLease, Report> report,
+      BiConsumer<HeldLease, AttemptResult> reportProvisionally,
       Runnable onChange) {
     this.scheduler = scheduler;
     this.witness = witness;
@@ -149,14 +149,14 @@ final class Judge {
     return pausesInARow > 0 && (state != State.WORKING || !held.isEmpty());
   }
 
-  void onCommand(Claim claim, Failure.Background job) {
+  void onCommand(HeldLease claim, Failure.Background job) {
     if (state == State.QUARANTINED) {
       probation.onTry();
       watchTry(claim, job);
     }
   }
 
-  private void watchTry(Claim claim, Failure.Background job) {
+  private void watchTry(HeldLease claim, Failure.Background job) {
     scheduler.schedule(
         QUICK_MS - claim.ranMs(scheduler.nowMs()),
         () -> {
@@ -171,7 +171,7 @@ final class Judge {
         });
   }
 
-  private void onGettingOn(Claim claim, Failure.Background job) {
+  private void onGettingOn(HeldLease claim, Failure.Background job) {
     if (state == State.QUARANTINED && probation.isTelling(claim, job)) {
       observer.onNote("Such jobs get on well here again, so the quarantine is over.");
       alarm.clear();
@@ -179,7 +179,7 @@ final class Judge {
     }
   }
 
-  void onSuccess(Claim claim, Failure.Background job) {
+  void onSuccess(HeldLease claim, Failure.Background job) {
     onGettingOn(claim, job);
     doubts.onSuccess();
     passes.onPassHere(claim);
@@ -198,7 +198,7 @@ final class Judge {
    * Whether a job's saves should stay on this machine for now. A second opinion that resumed from
    * them would only repeat what a broken machine had found.
    */
-  boolean withholdsSaves(Claim claim) {
+  boolean withholdsSaves(HeldLease claim) {
     boolean wary = state != State.WORKING || pausesInARow > 0 || !held.isEmpty();
     long ranMs = claim.ranMs(Math.min(scheduler.nowMs(), claim.endedAtMs));
     return claim.verdict == null
@@ -513,7 +513,7 @@ final class Judge {
   }
 
   private void quarantine(long passed) {
-    Ending example = victims.getLast().ending();
+    AttemptResult example = victims.getLast().ending();
     probation.begin(victims, busySlots.getAsInt());
     enter(State.QUARANTINED);
     String said = Texts.lastLine(example.output());
@@ -557,8 +557,8 @@ final class Judge {
   }
 
   private void handBack(Failure failure) {
-    Ending ending = failure.ending();
-    Claim claim = failure.claim();
+    AttemptResult ending = failure.ending();
+    HeldLease claim = failure.claim();
     doubts.add(claim.ref, ending);
     claim.withheldSave = null;
     report.accept(claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, ending.output(), ending));

@@ -9,21 +9,21 @@ final class Passes {
 
   private final SequencedMap<String, Boolean> passedHere = new LinkedHashMap<>();
 
-  void onPassHere(Claim claim) {
+  void onPassHere(HeldLease claim) {
     note(claim, true);
   }
 
   /** That job had failed here. */
-  void onPassElsewhere(Claim claim) {
+  void onPassElsewhere(HeldLease claim) {
     note(claim, passedHere.getOrDefault(claim.family, false));
   }
 
   /** Whether a job of its sweep has failed here and then passed, and none has passed here. */
-  boolean areAllElsewhere(Claim claim) {
+  boolean areAllElsewhere(HeldLease claim) {
     return !passedHere.getOrDefault(claim.family, true);
   }
 
-  private void note(Claim claim, boolean here) {
+  private void note(HeldLease claim, boolean here) {
     if (claim.jobId().contains(":")) {
       passedHere.putLast(claim.family, here);
       if (passedHere.size() > REMEMBERED) {

@@ -44,12 +44,12 @@ final class Probation {
     return triesLeft > 0 && !resting ? slots : 0;
   }
 
-  boolean isTry(Claim claim) {
+  boolean isTry(HeldLease claim) {
     return claim.commandAtMs >= beganMs;
   }
 
   /** Whether the machine is cleared if this job gets on well. */
-  boolean isTelling(Claim claim, Failure.Background job) {
+  boolean isTelling(HeldLease claim, Failure.Background job) {
     return isTry(claim) && families.contains(job.family());
   }
 

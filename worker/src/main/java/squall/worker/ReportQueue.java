@@ -22,7 +22,7 @@ final class ReportQueue {
   /** What its credit is asked for under, or null if it needs none. */
   private final @Nullable String name;
 
-  private final ArrayDeque<Claim> waiting = new ArrayDeque<>(2);
+  private final ArrayDeque<HeldLease> waiting = new ArrayDeque<>(2);
   private int creditBytes;
   private int spentBytes;
   private boolean asked;
@@ -39,7 +39,7 @@ final class ReportQueue {
   }
 
   /** Moves a claim here, unless it already has its place. */
-  void add(Claim claim) {
+  void add(HeldLease claim) {
     if (!equals(claim.waitsIn)) {
       if (claim.waitsIn != null) {
         claim.waitsIn.waiting.remove(claim);
@@ -75,11 +75,11 @@ final class ReportQueue {
   }
 
   /** Takes the first claim for the message that is being made, if its report may go. */
-  @Nullable Claim poll() {
+  @Nullable HeldLease poll() {
     if (!hasWaiting() || !maySend()) {
       return null;
     }
-    Claim claim = waiting.remove();
+    HeldLease claim = waiting.remove();
     claim.waitsIn = null;
     spentBytes += claim.saveBytes();
     return claim;
@@ -118,7 +118,7 @@ final class ReportQueue {
   /** Of as many saves as one message can take. */
   private int waitingBytes() {
     int bytes = 0;
-    for (Claim claim : waiting) {
+    for (HeldLease claim : waiting) {
       bytes += bytes < WINDOW_BYTES ? claim.saveBytes() : 0;
     }
     return bytes;

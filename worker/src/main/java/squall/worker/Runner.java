@@ -96,7 +96,7 @@ public interface Runner {
      *
      * @param soFar how it ended; its output may be missing
      */
-    default void decided(Ending soFar) {}
+    default void decided(AttemptResult soFar) {}
 
     /**
      * A job that was decided has a finally script to run.
@@ -104,16 +104,16 @@ public interface Runner {
      * @param ifLost what to record if the machine goes before the script has ended
      * @param begin starts the script, and is harmless to repeat
      */
-    default void beforeFinally(Ending ifLost, Runnable begin) {
+    default void beforeFinally(AttemptResult ifLost, Runnable begin) {
       begin.run();
     }
 
     /** What is recorded if the attempt ends so. Unlike the events, this is asked on any thread. */
-    default Ending asRecorded(Ending ending) {
+    default AttemptResult asRecorded(AttemptResult ending) {
       return ending;
     }
 
     /** The last event. Nothing of the job is left, so its slots are free. */
-    void ended(Ending ending);
+    void ended(AttemptResult ending);
   }
 }

@@ -13,7 +13,7 @@ import java.util.Set;
 final class SetupProgress {
   private static final int MOST_PASSED = 16;
 
-  private final Set<Claim> waiting = new HashSet<>();
+  private final Set<HeldLease> waiting = new HashSet<>();
   private final SequencedSet<String> passed = new LinkedHashSet<>();
   private int slots;
 
@@ -25,15 +25,15 @@ final class SetupProgress {
     return passed;
   }
 
-  void await(Claim claim) {
+  void await(HeldLease claim) {
     slots += waiting.add(claim) ? claim.slots : 0;
   }
 
-  void stopAwaiting(Claim claim) {
+  void stopAwaiting(HeldLease claim) {
     slots -= !waiting.isEmpty() && waiting.remove(claim) ? claim.slots : 0;
   }
 
-  void pass(Claim claim, String key) {
+  void pass(HeldLease claim, String key) {
     stopAwaiting(claim);
     if (passed.add(key) && passed.size() > MOST_PASSED) {
       passed.removeFirst();

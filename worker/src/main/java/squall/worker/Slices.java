@@ -32,7 +32,7 @@ public final class Slices {
   private final Scheduler scheduler;
   private final HandBacks handBacks;
   private final Runnable renewNow;
-  private final Map<Claim, Slice> running = new LinkedHashMap<>();
+  private final Map<HeldLease, Slice> running = new LinkedHashMap<>();
 
   /** What the last renewal named. */
   private List<List<Slice>> offered = List.of();
@@ -60,7 +60,7 @@ public final class Slices {
   }
 
   /** A slice that waits for a setup script begins only at {@link #onSetUp}. */
-  void onStart(Claim claim, Lease lease) {
+  void onStart(HeldLease claim, Lease lease) {
     if (lease.getSpec().getSliceMs() > 0) {
       running.put(claim, new Slice(claim, lease));
       if (lease.getSetupKey().isEmpty()) {
@@ -69,7 +69,7 @@ public final class Slices {
     }
   }
 
-  void onSetUp(Claim claim) {
+  void onSetUp(HeldLease claim) {
     Slice slice = running.get(claim);
     if (slice != null) {
       slice.beganMs = scheduler.nowMs();
@@ -87,7 +87,7 @@ public final class Slices {
   }
 
   /** Only time whose work is saved counts against the time limit of later slices. */
-  void onSave(Claim claim) {
+  void onSave(HeldLease claim) {
     Slice slice = running.isEmpty() ? null : running.get(claim);
     if (slice != null) {
       OptionalLong ranMs = claim.run == null ? OptionalLong.empty() : claim.run.ranMsAtLastSave();
@@ -96,7 +96,7 @@ public final class Slices {
     }
   }
 
-  void onEnd(Claim claim) {
+  void onEnd(HeldLease claim) {
     running.remove(claim);
   }
 
@@ -140,7 +140,7 @@ public final class Slices {
 
   /** One attempt of such a job. */
   private final class Slice {
-    private final Claim claim;
+    private final HeldLease claim;
     private final long lengthMs;
     private final long spentBeforeMs;
 
@@ -155,7 +155,7 @@ public final class Slices {
     private boolean saving;
     private boolean savedSinceAsked;
 
-    Slice(Claim claim, Lease lease) {
+    Slice(HeldLease claim, Lease lease) {
       this.claim = claim;
       lengthMs = lease.getSpec().getSliceMs();
       spentBeforeMs = spentMs(lease);

@@ -61,7 +61,7 @@ final class StraySignals {
   }
 
   /** What the job's history is to say of an exit that was no verdict. */
-  String detail(Ending exit) {
+  String detail(AttemptResult exit) {
     return "it exited with code "
         + exit.exitCode()
         + (swept ? AFTER_SWEEP : " as its machine was leaving");

@@ -19,7 +19,7 @@ final class Streak {
   }
 
   void add(Failure failure) {
-    Claim claim = failure.claim();
+    HeldLease claim = failure.claim();
     if (claim.jobId().contains(":")) {
       if (!isOf(claim)) {
         clear();
@@ -36,7 +36,7 @@ final class Streak {
     jobIds.clear();
   }
 
-  boolean isOf(Claim claim) {
+  boolean isOf(HeldLease claim) {
     return claim.family.equals(sweep);
   }
 

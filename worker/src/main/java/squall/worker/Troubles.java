@@ -25,15 +25,18 @@ final class Troubles {
   private static final String VOID_PASS =
       "squall: its exit code does not count as a pass, as it may have found nothing to run.\n";
 
-  private final Throttle throttle;
+  private final SlotThrottle throttle;
   private final Witness witness;
   private final IntSupplier busySlots;
-  private final BiConsumer<Claim, Report> report;
+  private final BiConsumer<HeldLease, Report> report;
   private String blamedFamily = "";
   private int blamedInARow;
 
   Troubles(
-      Throttle throttle, Witness witness, IntSupplier busySlots, BiConsumer<Claim, Report> report) {
+      SlotThrottle throttle,
+      Witness witness,
+      IntSupplier busySlots,
+      BiConsumer<HeldLease, Report> report) {
     this.throttle = throttle;
     this.witness = witness;
     this.busySlots = busySlots;
@@ -78,15 +81,16 @@ final class Troubles {
     blamedInARow = family.equals(blamedFamily) ? blamedInARow + 1 : 1;
     blamedFamily = family;
     throttle.forgive();
-    Ending ending = failure.ending();
+    AttemptResult ending = failure.ending();
     if (isVoidPass(failure)) {
-      ending = Ending.of(Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS);
+      ending =
+          AttemptResult.of(Outcome.OUTCOME_FAILED, -1, Texts.detail(ending.output()) + VOID_PASS);
     }
     report.accept(failure.claim(), failure.claim().completion(ending));
   }
 
   private static boolean isVoidPass(Failure failure) {
-    Ending ending = failure.ending();
+    AttemptResult ending = failure.ending();
     return ending.trouble() != null
         && ending.trouble().voidsPass()
         && ending.passed(failure.claim().skipOn);
@@ -96,7 +100,7 @@ final class Troubles {
   private void handBack(Failure failure, Trouble trouble) {
     Outcome outcome =
         trouble.mayBeJobsDoing() ? Outcome.OUTCOME_MACHINE_IN_DOUBT : Outcome.OUTCOME_RELEASED;
-    Claim claim = failure.claim();
+    HeldLease claim = failure.claim();
     String detail = (trouble.mayBeJobsDoing() ? IN_DOUBT : "") + trouble.what();
     report.accept(claim, claim.release(outcome, detail, failure.ending()));
   }

@@ -16,9 +16,9 @@ import squall.api.WorkerMessage;
 import squall.api.WorkerStatus;
 
 /**
- * A worker without its processes and sockets: it pulls leases over a {@link Link}, has a {@link
- * Runner} run them, and reports. It has no thread of its own, so thousands fit in one JVM, on real
- * or simulated time. Call it only on its {@link Scheduler}.
+ * A worker without its processes and sockets: it pulls leases over a {@link ServerTransport}, has a
+ * {@link Runner} run them, and reports. It has no thread of its own, so thousands fit in one JVM,
+ * on real or simulated time. Call it only on its {@link Scheduler}.
  *
  * <p>Events only change state. One task then gathers all that they left to say into one message.
  */
@@ -36,12 +36,12 @@ public final class Worker {
   /** A server that answers renewals but sits on a report for this long is left. */
   private static final long STUCK_REPORT_MS = 20_000;
 
-  private final Settings settings;
+  private final WorkerConfig settings;
   private final Scheduler scheduler;
   private final Observer observer;
   private final Connection connection;
   private final Renewals renewals;
-  private final Claims claims;
+  private final HeldLeases claims;
   private final Departure departure;
   private final Alarm idle;
   private final Alarm statusDue;
@@ -60,9 +60,9 @@ public final class Worker {
 
   /** Makes a worker that does nothing until it is started. */
   public Worker(
-      Settings settings,
+      WorkerConfig settings,
       Scheduler scheduler,
-      Link link,
+      ServerTransport link,
       Runner runner,
       Witness witness,
       Observer observer) {
@@ -71,7 +71,8 @@ public final class Worker {
     this.observer = observer;
     connection = new Connection(scheduler, link, new Ear(), observer);
     renewals = new Renewals(scheduler, connection, this::flushSoon);
-    claims = new Claims(settings, scheduler, runner, witness, observer, renewals, this::flushSoon);
+    claims =
+        new HeldLeases(settings, scheduler, runner, witness, observer, renewals, this::flushSoon);
     departure = new Departure(scheduler, claims, () -> exit(new Exit.Left()));
     idle = new Alarm(scheduler, this::onIdle);
     statusDue = new Alarm(scheduler, this::onStatusDue);

@@ -23,7 +23,7 @@ import squall.api.JobState;
 import squall.api.Outcome;
 
 class BadMachineTest {
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
 
   @ParameterizedTest
@@ -102,7 +102,7 @@ class BadMachineTest {
     Map<String, String> rare = Map.of("board", "rare");
     var _ =
         new FakeMachine(
-            cluster, new Settings("rig", 4, 0, rare, List.of(), Map.of(), Duration.ZERO));
+            cluster, new WorkerConfig("rig", 4, 0, rare, List.of(), Map.of(), Duration.ZERO));
     List<FakeJob> jobs = failing(10);
     jobs.forEach(job -> job.spec.putAllRequire(rare));
     time.advance(420_000);
@@ -473,7 +473,7 @@ class BadMachineTest {
 
   @Test
   void workersThatShareANameGiveEachOtherASecondOpinion() {
-    IntStream.range(0, 2).forEach(_ -> new FakeMachine(cluster, Settings.of("twin", 4)));
+    IntStream.range(0, 2).forEach(_ -> new FakeMachine(cluster, WorkerConfig.of("twin", 4)));
     List<FakeJob> jobs = failing(800);
     time.advance(10_000);
 
@@ -658,7 +658,7 @@ class BadMachineTest {
     Map<String, String> rare = Map.of("board", "rare");
     var _ =
         new FakeMachine(
-            cluster, new Settings("rig", 4, 0, rare, List.of(), Map.of(), Duration.ZERO));
+            cluster, new WorkerConfig("rig", 4, 0, rare, List.of(), Map.of(), Duration.ZERO));
     start(1);
     List<FakeJob> jobs = cluster.sweep(8 + failures + 12, 500);
     jobs.forEach(job -> job.spec.putAllRequire(rare));
@@ -923,7 +923,7 @@ class BadMachineTest {
 
   private FakeMachine startWith(String name, Map<String, String> labels) {
     return new FakeMachine(
-        cluster, new Settings(name, 4, 0, labels, List.of(), Map.of(), Duration.ZERO));
+        cluster, new WorkerConfig(name, 4, 0, labels, List.of(), Map.of(), Duration.ZERO));
   }
 
   private void fillAMachineFor(long ms) {

@@ -17,7 +17,7 @@ class CreditTest {
   private static final String LARGE = "x".repeat(100_000);
   private static final String SMALL = "x".repeat(1_000);
 
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
   private final FakeMachine machine = new FakeMachine(cluster, 4);
   private final List<FakeJob> jobs = cluster.sweep(4, 3_600_000);
@@ -85,7 +85,7 @@ class CreditTest {
     time.advance(100);
     machine.copies.get(1).save(SMALL);
     machine.copies.get(2).save(SMALL);
-    machine.copies.get(2).endIn(10, Ending.exited(1, "failed"));
+    machine.copies.get(2).endIn(10, AttemptResult.exited(1, "failed"));
     time.advance(5_000);
 
     assertThat(sequences()).containsExactly(1L, 0L, 1L, 0L);
@@ -120,7 +120,7 @@ class CreditTest {
       time.advance(10);
     }
     machine.copies.get(2).save(SMALL);
-    machine.copies.get(2).endIn(10, Ending.exited(1, "failed"));
+    machine.copies.get(2).endIn(10, AttemptResult.exited(1, "failed"));
     time.advance(100);
     assertThat(jobs.get(2).outcomes()).containsExactly(OUTCOME_FAILED);
     assertThat(sequences()).containsExactly(0L, 0L, 1L, 0L);

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.JobState;
 
 class EvictionsTest {
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeMachine machine = new FakeMachine(cluster, 1);
 
   private FakeJob lease(int priority, boolean preempt) {

@@ -12,12 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import squall.api.Order;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
-import squall.worker.FakeCluster.Health;
+import squall.worker.FakeServers.Health;
 
 class FailoverTest {
   private static final long HOUR = 3_600_000;
 
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
 
   @ParameterizedTest
@@ -95,7 +95,7 @@ class FailoverTest {
     FakeMachine machine = new FakeMachine(cluster, 1);
     cluster.submit(HOUR);
     time.advance(100);
-    IntStream.range(0, FakeCluster.SERVERS).forEach(cluster::kill);
+    IntStream.range(0, FakeServers.SERVERS).forEach(cluster::kill);
     time.advance(600_000);
 
     assertThat(machine.running()).isOne();
@@ -133,7 +133,7 @@ class FailoverTest {
     FakeMachine machine = new FakeMachine(cluster, 1);
     time.advance(100);
     int first = machine.session().server;
-    int other = (first + 1) % FakeCluster.SERVERS;
+    int other = (first + 1) % FakeServers.SERVERS;
 
     for (String url : List.of("http://stranger", "http://s" + other, "http://s" + first)) {
       machine.session().reply(ServerMessage.newBuilder().setEmptierServer(url));
@@ -148,7 +148,7 @@ class FailoverTest {
     List<FakeMachine> machines = start(700);
     time.advance(50_000);
 
-    int[] byServer = new int[FakeCluster.SERVERS];
+    int[] byServer = new int[FakeServers.SERVERS];
     int[] byHalfSecond = new int[10];
     for (FakeMachine machine : machines) {
       byServer[machine.session().server]++;

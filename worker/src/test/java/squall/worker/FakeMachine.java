@@ -16,7 +16,7 @@ final class FakeMachine implements Runner {
 
   final FakeTime.Cpu process;
   final Worker worker;
-  final List<FakeCluster.Session> sessions = new ArrayList<>();
+  final List<FakeServers.Session> sessions = new ArrayList<>();
   final List<Copy> copies = new ArrayList<>();
   @Nullable Exit exit;
   boolean broken;
@@ -47,13 +47,13 @@ final class FakeMachine implements Runner {
   long stopMs = 10;
   long saveMs = 500;
   private long setUpAtMs = Long.MAX_VALUE;
-  private final FakeCluster cluster;
+  private final FakeServers cluster;
 
-  FakeMachine(FakeCluster cluster, int slots) {
-    this(cluster, Settings.of("machine" + cluster.sessions.size(), slots));
+  FakeMachine(FakeServers cluster, int slots) {
+    this(cluster, WorkerConfig.of("machine" + cluster.sessions.size(), slots));
   }
 
-  FakeMachine(FakeCluster cluster, Settings settings) {
+  FakeMachine(FakeServers cluster, WorkerConfig settings) {
     this.cluster = cluster;
     process = cluster.time.new Cpu();
     worker =
@@ -67,7 +67,7 @@ final class FakeMachine implements Runner {
     worker.start();
   }
 
-  FakeCluster.Session session() {
+  FakeServers.Session session() {
     return sessions.getLast();
   }
 
@@ -91,35 +91,37 @@ final class FakeMachine implements Runner {
     copies.add(copy);
     if (running() > roomForJobs) {
       copy.ended = true;
-      Ending unstarted = Ending.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "");
+      AttemptResult unstarted = AttemptResult.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "");
       process.execute(() -> events.ended(unstarted.with(new Trouble("no descriptors", false))));
     } else if (lacksProgram) {
-      copy.endIn(1, Ending.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "no such program"));
+      copy.endIn(1, AttemptResult.of(Outcome.OUTCOME_LAUNCH_FAILED, 127, "no such program"));
     } else if (job.diskNeed > disk) {
-      copy.endIn(job.runMs, Ending.exited(1, "").with(new Trouble("the disk is full", true)));
+      copy.endIn(
+          job.runMs, AttemptResult.exited(1, "").with(new Trouble("the disk is full", true)));
     } else if (setupMs > 0) {
       setUpAtMs = Math.min(setUpAtMs, cluster.time.nowMs() + setupMs);
       long waitMs = Math.max(0, setUpAtMs - cluster.time.nowMs());
       process.schedule(waitMs, events::setUp);
-      copy.endIn(waitMs + (broken ? 10 : job.runMs), Ending.exited(broken ? 1 : job.exitCode, ""));
+      copy.endIn(
+          waitMs + (broken ? 10 : job.runMs), AttemptResult.exited(broken ? 1 : job.exitCode, ""));
     } else if (job.executions <= job.earlyFailures) {
-      copy.endIn(10, Ending.exited(1, "data miscompare"));
+      copy.endIn(10, AttemptResult.exited(1, "data miscompare"));
     } else if (broken && !lease.getSetupKey().isEmpty()) {
-      copy.endIn(10, Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
+      copy.endIn(10, AttemptResult.of(Outcome.OUTCOME_SETUP_FAILED, 1, "no image"));
     } else if (lease.getCheckpoint().getData().toStringUtf8().equals(ALL_FAILED)) {
-      copy.endIn(10, Ending.exited(1, ALL_FAILED));
+      copy.endIn(10, AttemptResult.exited(1, ALL_FAILED));
     } else if (broken && savesFailures) {
       long ms = failMs.getAsLong();
       process.schedule(ms - 1, () -> copy.save(ALL_FAILED));
-      copy.endIn(ms, Ending.exited(1, ALL_FAILED));
+      copy.endIn(ms, AttemptResult.exited(1, ALL_FAILED));
     } else if (broken) {
       if (startMs > 0) {
         events.starting();
         process.schedule(startMs, events::started);
       }
-      copy.endIn(startMs + failMs.getAsLong(), Ending.exited(1, "disk is read-only\n"));
+      copy.endIn(startMs + failMs.getAsLong(), AttemptResult.exited(1, "disk is read-only\n"));
     } else {
-      copy.endIn(job.runMs, Ending.exited(job.exitCode, "done"));
+      copy.endIn(job.runMs, AttemptResult.exited(job.exitCode, "done"));
     }
     return copy;
   }
@@ -146,7 +148,7 @@ final class FakeMachine implements Runner {
       }
     }
 
-    void endIn(long ms, Ending ending) {
+    void endIn(long ms, AttemptResult ending) {
       process.schedule(
           ms,
           () -> {
@@ -166,7 +168,7 @@ final class FakeMachine implements Runner {
           });
     }
 
-    private void tidy(Ending ending) {
+    private void tidy(AttemptResult ending) {
       if (!tidying) {
         tidying = true;
         process.schedule(tidyMs, () -> events.ended(ending));
@@ -187,7 +189,7 @@ final class FakeMachine implements Runner {
     public void stop(Outcome reason) {
       stoppedFor = reason;
       interrupted = true;
-      endIn(stopMs, Ending.exited(143, ""));
+      endIn(stopMs, AttemptResult.exited(143, ""));
     }
 
     @Override

@@ -12,7 +12,7 @@ import squall.api.WorkerMessage;
 
 /** On a large fleet the servers ask workers to say the same in fewer messages. */
 class GatheringTest {
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
   private final FakeMachine machine = new FakeMachine(cluster, 25);
   private final List<FakeJob> jobs = cluster.sweep(25, 3_600_000);
@@ -42,7 +42,7 @@ class GatheringTest {
   void aResultDoesNotWaitBehindAGatheringCheckpoint() {
     FakeMachine.Copy copy = machine.copies.getFirst();
     copy.save("last");
-    copy.endIn(10, Ending.exited(1, "failed"));
+    copy.endIn(10, AttemptResult.exited(1, "failed"));
     time.advance(30);
 
     assertThat(jobs.getFirst().checkpoint.getSequence()).isOne();

@@ -21,7 +21,7 @@ import squall.api.ServerMessage;
 class LeavingTest {
   private static final long HOUR = 3_600_000;
 
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
   private final FakeMachine machine = new FakeMachine(cluster, 4);
 
@@ -165,7 +165,7 @@ class LeavingTest {
     FakeJob job = saver();
     time.advance(100);
     machine.worker.leave(Duration.ZERO);
-    machine.copies.getFirst().endIn(50, Ending.exited(0, "saved"));
+    machine.copies.getFirst().endIn(50, AttemptResult.exited(0, "saved"));
     time.advance(1_000);
     assertThat(job.outcomes()).containsExactly(OUTCOME_RELEASED);
   }
@@ -227,8 +227,8 @@ class LeavingTest {
   @Test
   void idleTimeCountsFromTheLastJob() {
     machine.worker.leave(Duration.ZERO);
-    Settings settings =
-        new Settings("thrifty", 1, 0, Map.of(), List.of(), Map.of(), Duration.ofMinutes(1));
+    WorkerConfig settings =
+        new WorkerConfig("thrifty", 1, 0, Map.of(), List.of(), Map.of(), Duration.ofMinutes(1));
     FakeMachine thrifty = new FakeMachine(cluster, settings);
     time.advance(50_000);
     cluster.submit(100_000);

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job is failed for killing machines only if six of them vanished under it. */
 class LossesTest {
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
   private final FakeJob job = cluster.submit(3_600_000);
 
@@ -48,7 +48,8 @@ class LossesTest {
   @ValueSource(booleans = {false, true})
   void sixMachinesThatVanishFailIt(boolean oneName) {
     for (int i = 0; i < 7; i++) {
-      FakeMachine machine = new FakeMachine(cluster, Settings.of(oneName ? "rig" : "rig" + i, 1));
+      FakeMachine machine =
+          new FakeMachine(cluster, WorkerConfig.of(oneName ? "rig" : "rig" + i, 1));
       time.advance(1_000);
       machine.worker.vanish();
       time.advance(40_000);
@@ -61,11 +62,11 @@ class LossesTest {
   void aJobThatThisNameHasLostStartsOnlyAfterARenewalAndSaysIfItNeverDid() {
     job.holder = "rig";
     job.endAttempt(OUTCOME_LOST, job.state);
-    FakeMachine machine = new FakeMachine(cluster, Settings.of("rig", 1));
+    FakeMachine machine = new FakeMachine(cluster, WorkerConfig.of("rig", 1));
     while (job.epoch == 0) {
       time.advance(1);
     }
-    cluster.health[machine.session().server] = FakeCluster.Health.BUSY;
+    cluster.health[machine.session().server] = FakeServers.Health.BUSY;
     time.advance(100);
     machine.worker.leave(Duration.ZERO);
     time.advance(100);

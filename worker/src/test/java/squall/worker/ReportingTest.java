@@ -19,7 +19,7 @@ import squall.api.WorkerMessage;
 class ReportingTest {
   private static final long HOUR = 3_600_000;
 
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
   private final FakeMachine machine = new FakeMachine(cluster, 4);
 
@@ -106,7 +106,7 @@ class ReportingTest {
     machine.copies.get(0).save("x".repeat(1 << 20));
     time.advance(10);
     machine.copies.get(1).save("small");
-    machine.copies.get(2).endIn(1, Ending.exited(0, ""));
+    machine.copies.get(2).endIn(1, AttemptResult.exited(0, ""));
     time.advance(10);
 
     assertThat(machine.reports())

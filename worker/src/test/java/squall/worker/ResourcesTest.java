@@ -12,11 +12,11 @@ import squall.api.WorkerMessage;
 class ResourcesTest {
   private static final String VARIABLE = "SQUALL_RESOURCE_GPU";
 
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeMachine machine =
       new FakeMachine(
           cluster,
-          new Settings(
+          new WorkerConfig(
               "gpus",
               8,
               0,

@@ -16,7 +16,7 @@ import squall.api.Outcome;
 
 /** A TERM that was not meant for one job gives it no verdict, and keeps none from it for ever. */
 class StraySignalsTest {
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
 
   @Test
@@ -95,7 +95,7 @@ class StraySignalsTest {
     FakeMachine machine = machine();
     FakeJob job = cluster.submit(60_000);
     time.advance(1_000);
-    machine.copies.getFirst().endIn(exitInMs, Ending.exited(0, ""));
+    machine.copies.getFirst().endIn(exitInMs, AttemptResult.exited(0, ""));
     time.advance(heardInMs);
     machine.worker.onJobsSignalled();
     time.advance(100_000);
@@ -123,7 +123,7 @@ class StraySignalsTest {
     for (int i = 0; i < 10; i++) {
       FakeMachine machine = machine();
       machine.worker.onJobsSignalled();
-      machine.copies.getFirst().endIn(0, Ending.exited(0, ""));
+      machine.copies.getFirst().endIn(0, AttemptResult.exited(0, ""));
       machine.worker.leave(Duration.ofMinutes(2));
       time.advance(5_000);
     }

@@ -20,7 +20,7 @@ import squall.api.Outcome;
 
 /** Trouble on a machine is never a verdict, and a verdict that was earned is never erased. */
 class VerdictsTest {
-  private final FakeCluster cluster = new FakeCluster(1);
+  private final FakeServers cluster = new FakeServers(1);
   private final FakeTime time = cluster.time;
 
   @ParameterizedTest
@@ -58,7 +58,7 @@ class VerdictsTest {
     FakeJob job = cluster.submit(60_000);
     time.advance(1_000);
     machine.copies.getFirst().save("last");
-    machine.copies.getFirst().endIn(0, Ending.exited(0, ""));
+    machine.copies.getFirst().endIn(0, AttemptResult.exited(0, ""));
     time.advance(0);
     machine.worker.shutDown();
     time.advance(2_000);
@@ -257,7 +257,7 @@ class VerdictsTest {
     for (int attempt = 0; attempt < 5; attempt++) {
       time.advance(30_000);
       Trouble loss = new Trouble("its files are gone", true, voidsPass);
-      machine.copies.getLast().endIn(0, Ending.exited(exitCode, "").with(loss));
+      machine.copies.getLast().endIn(0, AttemptResult.exited(exitCode, "").with(loss));
     }
     time.advance(5_000);
 
@@ -272,7 +272,7 @@ class VerdictsTest {
       job.endAttempt(Outcome.OUTCOME_MACHINE_IN_DOUBT, "no such library", JOB_STATE_QUEUED);
     }
     Trouble loss = new Trouble("its folder was removed", true);
-    machine(1).copies.getFirst().endIn(0, Ending.exited(1, "").with(loss));
+    machine(1).copies.getFirst().endIn(0, AttemptResult.exited(1, "").with(loss));
     time.advance(700_000);
 
     assertThat(job.state).isEqualTo(JOB_STATE_SUCCEEDED);

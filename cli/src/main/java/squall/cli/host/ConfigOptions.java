@@ -8,8 +8,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import squall.cli.Terminal;
+import squall.server.host.config.NamedValues;
 import squall.server.host.config.ServerConfig;
-import squall.server.host.config.Settings;
 
 /** How a command finds one server's settings: a file, then variables, then flags. */
 final class ConfigOptions {
@@ -67,7 +67,7 @@ final class ConfigOptions {
     }
     return Optional.of(
         ServerConfig.read(
-            Settings.read(named)
+            NamedValues.read(named)
                 .withEnvironment(terminal.environment())
                 .withFlags(overrides)
                 .withFlags(flags)));

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import squall.cli.Main;
-import squall.server.host.config.Settings;
+import squall.server.host.config.NamedValues;
 
 /**
  * The background processes of a local cluster. Each is known by its command line, which names the
@@ -51,7 +51,7 @@ public final class Processes {
     builder
         .environment()
         .keySet()
-        .removeIf(name -> NOT_INHERITED.contains(name) || Settings.isVariable(name));
+        .removeIf(name -> NOT_INHERITED.contains(name) || NamedValues.isVariable(name));
     return builder.start();
   }
 

@@ -24,8 +24,8 @@ import squall.cli.Terminal;
 import squall.cli.host.Logs;
 import squall.server.host.SquallServer;
 import squall.server.host.config.ClusterFolder;
+import squall.server.host.config.NamedValues;
 import squall.server.host.config.ServerConfig;
-import squall.server.host.config.Settings;
 
 /**
  * The run from which the build makes the servers' ahead-of-time cache. The server that is trained
@@ -68,7 +68,7 @@ final class ServerTraining {
     command.environment().keySet().removeIf(name -> name.startsWith("SQUALL_"));
     Process trained = command.start();
     try {
-      SquallServer.start(ServerConfig.read(Settings.read(folder.serverConfig("peer"))));
+      SquallServer.start(ServerConfig.read(NamedValues.read(folder.serverConfig("peer"))));
       awaitHealth(trained);
       runScenario();
       callAsJson();

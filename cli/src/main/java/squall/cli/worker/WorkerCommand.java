@@ -28,7 +28,7 @@ import squall.cli.ExitCode;
 import squall.cli.Terminal;
 import squall.cli.select.Pairs;
 import squall.client.ConnectionSettings;
-import squall.worker.Settings;
+import squall.worker.WorkerConfig;
 import squall.worker.linux.Hardware;
 import squall.worker.notice.Cloud;
 import squall.worker.process.Environments;
@@ -199,7 +199,7 @@ public final class WorkerCommand implements Callable<Integer> {
   }
 
   private int work() throws IOException, InterruptedException {
-    Settings settings = settings();
+    WorkerConfig settings = settings();
     RunnerSettings running = runnerSettings(settings.name());
     WorkerProcess.Notices notices = notices();
     ConnectionSettings cluster = connection.workerSettings();
@@ -210,7 +210,7 @@ public final class WorkerCommand implements Callable<Integer> {
         .run(cluster, HiddenPaths.guardedToken(connection), notices, rehearsal);
   }
 
-  private Settings settings() throws IOException {
+  private WorkerConfig settings() throws IOException {
     if (slots < 1 || slots > Limits.SLOTS) {
       throw CliException.usage("--slots must be from 1 to %d, not %d.", Limits.SLOTS, slots);
     }
@@ -223,7 +223,7 @@ public final class WorkerCommand implements Callable<Integer> {
     // A tenth is left for the system, the worker, and jobs that reserve nothing.
     long memoryMib =
         memory != null ? Sizes.mebibytes(memory) : (Hardware.memoryBytes() >> 20) * 9 / 10;
-    return new Settings(
+    return new WorkerConfig(
         name != null ? name : Hardware.hostName() + "-" + ProcessHandle.current().pid(),
         slots,
         Math.clamp(memoryMib, 1, Integer.MAX_VALUE),

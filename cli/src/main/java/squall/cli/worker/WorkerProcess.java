@@ -23,10 +23,10 @@ import squall.rig.fleet.Rehearsal;
 import squall.worker.Exit;
 import squall.worker.Observer;
 import squall.worker.Scheduler;
-import squall.worker.Settings;
 import squall.worker.StallWatch;
 import squall.worker.ThreadScheduler;
 import squall.worker.Worker;
+import squall.worker.WorkerConfig;
 import squall.worker.linux.Self;
 import squall.worker.linux.StopSignals;
 import squall.worker.network.NetworkLink;
@@ -41,7 +41,7 @@ final class WorkerProcess implements Observer {
   record Notices(Cloud cloud, URI base) {}
 
   private final Terminal terminal;
-  private final Settings settings;
+  private final WorkerConfig settings;
   private final RunnerSettings running;
   private final Scheduler scheduler;
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
@@ -49,7 +49,7 @@ final class WorkerProcess implements Observer {
   private boolean signalled;
   private boolean warned;
 
-  WorkerProcess(Terminal terminal, Settings settings, RunnerSettings running) {
+  WorkerProcess(Terminal terminal, WorkerConfig settings, RunnerSettings running) {
     this.terminal = terminal;
     this.settings = settings;
     this.running = running;

@@ -18,7 +18,7 @@ import squall.core.query.RowFilters;
 import squall.core.query.Selection;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
-import squall.core.state.Ledger;
+import squall.core.state.JobTransitions;
 import squall.core.state.State;
 
 /**
@@ -29,10 +29,10 @@ final class Actions {
   private static final int BATCHES_IN_SLICE = 1_000;
 
   private final State state;
-  private final Submissions submissions;
+  private final BatchCommands submissions;
   private final RowFilters rowFilters;
 
-  Actions(State state, Submissions submissions, RowFilters rowFilters) {
+  Actions(State state, BatchCommands submissions, RowFilters rowFilters) {
     this.rowFilters = rowFilters;
     this.state = state;
     this.submissions = submissions;
@@ -147,7 +147,7 @@ final class Actions {
   }
 
   private long apply(Act act, Batch batch, RoaringBitmap among, Selection selection) {
-    Ledger ledger = state.ledger;
+    JobTransitions ledger = state.ledger;
     if (act.getVerb() == Verb.VERB_RELEASE) {
       state.dependants.beforeRelease(batch);
     }

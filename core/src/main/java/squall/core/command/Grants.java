@@ -6,12 +6,12 @@ import squall.core.model.Lengths;
 import squall.core.proto.Grant;
 import squall.core.proto.Granted;
 import squall.core.query.JobViews;
+import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.Bucket;
+import squall.core.state.JobTransitions;
 import squall.core.state.Lane;
-import squall.core.state.Ledger;
-import squall.core.state.Now;
 import squall.core.state.QueueState;
 import squall.core.state.Queues;
 import squall.core.state.Started;
@@ -27,10 +27,10 @@ public final class Grants {
   /** About what a set of indexes takes for each stretch of 65,536 in which it has any. */
   private static final int CONTAINER_BYTES = 100;
 
-  private final Now now;
+  private final ApplyContext now;
   private final Batches batches;
   private final Queues queues;
-  private final Ledger ledger;
+  private final JobTransitions ledger;
   private final JobViews views;
   private Consumer<RuntimeException> onFailure =
       failure -> {
@@ -40,7 +40,8 @@ public final class Grants {
   private long bytesLeft;
   private int skipsLeft;
 
-  public Grants(Now now, Batches batches, Queues queues, Ledger ledger, JobViews views) {
+  public Grants(
+      ApplyContext now, Batches batches, Queues queues, JobTransitions ledger, JobViews views) {
     this.now = now;
     this.batches = batches;
     this.queues = queues;

@@ -14,12 +14,12 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Save;
 import squall.core.proto.Verdict;
 import squall.core.query.JobViews;
+import squall.core.state.ApplyContext;
 import squall.core.state.Batch;
 import squall.core.state.Batches;
 import squall.core.state.Checkpoints;
 import squall.core.state.FailureLimits;
-import squall.core.state.Ledger;
-import squall.core.state.Now;
+import squall.core.state.JobTransitions;
 import squall.core.state.Records;
 import squall.core.state.Started;
 import squall.core.state.Timers;
@@ -42,18 +42,18 @@ public final class Leases {
 
   private static final int DETAIL_BYTES = 1_024;
 
-  private final Now now;
+  private final ApplyContext now;
   private final Batches batches;
-  private final Ledger ledger;
+  private final JobTransitions ledger;
   private final Timers timers;
   private final Checkpoints checkpoints;
   private final Records records;
   private final FailureLimits failureLimits;
 
   public Leases(
-      Now now,
+      ApplyContext now,
       Batches batches,
-      Ledger ledger,
+      JobTransitions ledger,
       Timers timers,
       Checkpoints checkpoints,
       Records records,

@@ -24,11 +24,11 @@ import squall.core.state.State;
  */
 final class LostSweeps {
   private final State state;
-  private final Submissions submissions;
+  private final BatchCommands submissions;
   private final BiConsumer<Batch, Act> actOn;
 
   /** At a sweep's home, {@code actOn} acts on all its parts. */
-  LostSweeps(State state, Submissions submissions, BiConsumer<Batch, Act> actOn) {
+  LostSweeps(State state, BatchCommands submissions, BiConsumer<Batch, Act> actOn) {
     this.state = state;
     this.submissions = submissions;
     this.actOn = actOn;

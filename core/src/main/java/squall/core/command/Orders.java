@@ -23,7 +23,7 @@ import squall.core.state.State;
 public final class Orders {
   private final State state;
   private final Leases leases;
-  private final Submissions submissions;
+  private final BatchCommands submissions;
   private final Actions actions;
   private final LostSweeps lostSweeps;
   private final Prerequisites.Gate gate;
@@ -33,7 +33,7 @@ public final class Orders {
     this.state = state;
     Selection all = rowFilters.selection(Filter.getDefaultInstance());
     gate = (family, ended) -> new Family(family).notPassed(ended, all);
-    submissions = new Submissions(state, gate);
+    submissions = new BatchCommands(state, gate);
     actions = new Actions(state, submissions, rowFilters);
     lostSweeps = new LostSweeps(state, submissions, this::settle);
   }

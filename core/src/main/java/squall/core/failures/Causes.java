@@ -69,7 +69,7 @@ public final class Causes {
   }
 
   Found find(Result result) {
-    String given = Messages.tidy(fieldOf(result));
+    String given = FailureMessages.tidy(fieldOf(result));
     if (!given.isEmpty()) {
       return new Found(given, given);
     }
@@ -77,8 +77,8 @@ public final class Causes {
     if (matched != null) {
       return matched;
     }
-    String line = Messages.tellingLine(result.getOutput());
-    return new Found(Messages.mask(line), line);
+    String line = FailureMessages.tellingLine(result.getOutput());
+    return new Found(FailureMessages.mask(line), line);
   }
 
   private String fieldOf(Result result) {
@@ -97,7 +97,7 @@ public final class Causes {
 
   private @Nullable Found match(Pattern wanted, String output) {
     String end = output.substring(Math.max(0, output.length() - bytesAtOnce()));
-    for (String line : Messages.withoutColours(end).lines().toList().reversed()) {
+    for (String line : FailureMessages.withoutColours(end).lines().toList().reversed()) {
       Matcher match = wanted.matcher(line);
       if (match.find()) {
         String captured =
@@ -105,7 +105,7 @@ public final class Causes {
                 .mapToObj(match::group)
                 .filter(Objects::nonNull)
                 .collect(joining(" "));
-        return new Found(Messages.tidy(captured), Messages.tidy(line));
+        return new Found(FailureMessages.tidy(captured), FailureMessages.tidy(line));
       }
     }
     return null;

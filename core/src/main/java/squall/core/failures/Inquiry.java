@@ -45,13 +45,13 @@ public final class Inquiry {
 
   private final Jobs jobs;
   private final Causes causes;
-  private final Groups groups;
+  private final FailureGroups groups;
   private final Roaring64NavigableMap passedInRerun = new Roaring64NavigableMap();
 
   private Inquiry(Jobs jobs, Causes causes) {
     this.jobs = jobs;
     this.causes = causes;
-    groups = new Groups(causes);
+    groups = new FailureGroups(causes);
   }
 
   /** Throws an IllegalArgumentException, for the user to read, if the request is bad. */
@@ -81,7 +81,7 @@ public final class Inquiry {
       done = done.thenCompose(_ -> explain(failed, this::addEarlier));
     }
     done = done.thenCompose(_ -> explain(asked, groups::addUnexplained));
-    Traits all = new Traits(SAMPLE_JOBS);
+    CommonTraits all = new CommonTraits(SAMPLE_JOBS);
     Scope ended = Scopes.inStates(scope, "succeeded", "failed");
     return done.thenCompose(_ -> groups.isEmpty() ? completedFuture(true) : sample(ended, all::add))
         .thenApply(_ -> groups.largest(limit, all));

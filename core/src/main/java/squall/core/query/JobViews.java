@@ -31,9 +31,9 @@ import squall.core.model.Templates;
 import squall.core.proto.Ended;
 import squall.core.proto.Verdict;
 import squall.core.state.Batch;
+import squall.core.state.BatchSettings;
 import squall.core.state.Bucket;
 import squall.core.state.PartitionView;
-import squall.core.state.Settings;
 import squall.core.state.Started;
 
 /** Describes jobs as users and workers see them. It changes nothing. */
@@ -53,7 +53,7 @@ public final class JobViews {
 
   /** Every replica works it out, without building the lease. Earlier releases left out columns. */
   public long leaseBytesAtMost(Started job) {
-    Settings settings = job.batch.settings();
+    BatchSettings settings = job.batch.settings();
     return settings.leaseBytesAtMost()
         + (state.now().format() < 3 ? 0 : settings.columnBytes())
         + job.checkpointSize()

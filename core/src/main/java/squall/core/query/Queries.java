@@ -41,8 +41,8 @@ public final class Queries {
       case COUNT -> count(query.getCount());
       case SELECT -> new IndexScan(state, rowFilters, query.getSelect());
       case OLDEST -> new OldestScan(state, rowFilters, query.getOldest());
-      case FOLLOW -> new JournalReader(state, rowFilters, query.getFollow());
-      case TAIL -> new JournalTail(state, query.getTail());
+      case FOLLOW -> new CompletionLogRead(state, rowFilters, query.getFollow());
+      case TAIL -> new CompletionLogTail(state, query.getTail());
       case PARTS -> new PartsRead(state, query.getParts());
       case SWEEPS -> new SweepsRead(state, query.getSweeps());
       default -> inOneStep(reply -> answer(query, reply));

@@ -69,6 +69,6 @@ final class Attempts {
   }
 
   private static byte[] key(Started job) {
-    return Keys.attempts(job.batch.id, job.index);
+    return TableKeys.attempts(job.batch.id, job.index);
   }
 }

@@ -85,7 +85,7 @@ public final class Batch {
   /** It waits for its `after`, so its buckets are in no lane. */
   boolean blocked;
 
-  /** It reflects the {@link Decrees} up to this entry of the log. */
+  /** It reflects the {@link PendingQueueActions} up to this entry of the log. */
   long asOf;
 
   /** Jobs that a decree has cancelled, and that the journal has yet to list. */
@@ -222,7 +222,7 @@ public final class Batch {
     return settings().header;
   }
 
-  public Settings settings() {
+  public BatchSettings settings() {
     return cache.of(this);
   }
 

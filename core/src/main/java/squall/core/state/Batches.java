@@ -61,7 +61,7 @@ public final class Batches {
 
   private final Store store;
   private final Tallies tallies;
-  private final Decrees decrees;
+  private final PendingQueueActions decrees;
   private final Long2ObjectMap<Batch> active = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Batch> recent = new Long2ObjectLinkedOpenHashMap<>();
   private final Queue<Batch> dirty = new ArrayDeque<>();
@@ -75,7 +75,7 @@ public final class Batches {
   private long deletedSinceSaveBytes;
 
   /** Recent batches may take {@code cacheBytes}, and their settings as much again. */
-  Batches(Store store, Tallies tallies, Decrees decrees, long cacheBytes) {
+  Batches(Store store, Tallies tallies, PendingQueueActions decrees, long cacheBytes) {
     this.cacheBytes = cacheBytes;
     this.store = store;
     settings = new SettingsCache(store, cacheBytes);
@@ -94,7 +94,7 @@ public final class Batches {
   /** Do not keep a batch that is not {@link #changed} while finding others: it may be read anew. */
   public @Nullable Batch find(long id) {
     Batch batch = inMemory(id);
-    return batch != null ? batch : load(id, store.get(Keys.progress(id)), this::storedHeader);
+    return batch != null ? batch : load(id, store.get(TableKeys.progress(id)), this::storedHeader);
   }
 
   /** Null unless the batch is here and has that job. */
@@ -108,8 +108,8 @@ public final class Batches {
     if (slice.ids().isEmpty()) {
       return 0;
     }
-    ReadAhead headers = new ReadAhead(store, Keys::header, slice.ids());
-    ReadAhead progress = new ReadAhead(store, Keys::progress, slice.ids());
+    ReadAhead headers = new ReadAhead(store, TableKeys::header, slice.ids());
+    ReadAhead progress = new ReadAhead(store, TableKeys::progress, slice.ids());
     long sum = 0;
     for (long id : slice.ids().toLongArray()) {
       Batch batch = inMemory(id);
@@ -139,10 +139,10 @@ public final class Batches {
     BatchProgress first = small ? progress.toBuilder().setHeader(header).build() : progress;
     Batch batch = new Batch(id, header, first, settings, started);
     if (!small) {
-      store.put(Keys.header(id), header.toByteArray());
+      store.put(TableKeys.header(id), header.toByteArray());
     }
     // A slice must find its key at once, and the cache its header.
-    store.put(Keys.progress(id), first.toByteArray());
+    store.put(TableKeys.progress(id), first.toByteArray());
     store.put(inQueue(batch), batch.hasEnded() ? ENDED : OPEN);
     changed(batch);
     return batch;
@@ -150,15 +150,15 @@ public final class Batches {
 
   /** Keeps the bitmap of a spread sweep's indexes, for a partition that may lose its part. */
   public void keepIndexes(long sweep, ByteString bitmap) {
-    store.put(Keys.sweepIndexes(sweep), bitmap.toByteArray());
+    store.put(TableKeys.sweepIndexes(sweep), bitmap.toByteArray());
   }
 
   public void dropIndexes(long sweep) {
-    store.delete(Keys.sweepIndexes(sweep));
+    store.delete(TableKeys.sweepIndexes(sweep));
   }
 
   public Optional<ByteString> keptIndexes(long sweep) {
-    return Optional.ofNullable(store.get(Keys.sweepIndexes(sweep))).map(ByteString::copyFrom);
+    return Optional.ofNullable(store.get(TableKeys.sweepIndexes(sweep))).map(ByteString::copyFrom);
   }
 
   /** Counts the memory of a batch that is {@link #changed}, after its sets have grown. */
@@ -194,9 +194,9 @@ public final class Batches {
     unpin(batch);
     removeRecent(batch.id);
     if (!batch.holdsHeader) {
-      store.delete(Keys.header(batch.id));
+      store.delete(TableKeys.header(batch.id));
     }
-    store.delete(Keys.progress(batch.id));
+    store.delete(TableKeys.progress(batch.id));
     store.delete(inQueue(batch));
     if (BatchIds.isSpread(batch.id)) {
       dropIndexes(batch.id);
@@ -204,15 +204,15 @@ public final class Batches {
     // A scan costs more than all the rest, and a queue may have a million batches to delete.
     int pages = batch.header().hasSweep() ? 0 : Math.ceilDiv(batch.total, Limits.ROWS_IN_PAGE);
     for (int page = 0; page < pages; page++) {
-      store.delete(Keys.commands(batch.id, page));
+      store.delete(TableKeys.commands(batch.id, page));
     }
     deletedSinceSaveBytes += (long) DELETED_JOB_BYTES * batch.total;
-    deleteAll(Keys.allEnded(batch.id));
+    deleteAll(TableKeys.allEnded(batch.id));
     if (batch.waivers != null) {
       batch.waivers.delete(store, batch.id);
     }
     if (batch.spec().getKeepCheckpoint()) {
-      deleteAll(Keys.allCheckpoints(batch.id));
+      deleteAll(TableKeys.allCheckpoints(batch.id));
     }
   }
 
@@ -223,7 +223,7 @@ public final class Batches {
         () -> keys.size() < KEYS_DELETED_ONE_BY_ONE && deletedSinceSaveBytes < enoughBytes;
     store.scan(
         prefix,
-        Keys.after(prefix),
+        TableKeys.after(prefix),
         (key, value) -> {
           keys.add(key);
           deletedSinceSaveBytes += value.length;
@@ -232,7 +232,7 @@ public final class Batches {
     if (few.getAsBoolean()) {
       keys.forEach(store::delete);
     } else {
-      store.deleteRange(prefix, Keys.after(prefix));
+      store.deleteRange(prefix, TableKeys.after(prefix));
     }
   }
 
@@ -242,8 +242,8 @@ public final class Batches {
   /** A slice of a queue's batches, or with an empty name of all. */
   public Slice slice(String queue, long from, int limit, boolean openOnly) {
     ByteString name = ByteString.copyFromUtf8(queue);
-    byte[] first = queue.isEmpty() ? Keys.progress(from) : Keys.inQueue(name, from);
-    byte[] end = Keys.after(queue.isEmpty() ? Keys.BATCHES : Keys.queue(name));
+    byte[] first = queue.isEmpty() ? TableKeys.progress(from) : TableKeys.inQueue(name, from);
+    byte[] end = TableKeys.after(queue.isEmpty() ? TableKeys.BATCHES : TableKeys.queue(name));
     LongList ids = new LongArrayList();
     var scan =
         new Object() {
@@ -255,11 +255,11 @@ public final class Batches {
         end,
         (key, value) -> {
           if (ids.size() + scan.passedOver / 16 >= limit) {
-            scan.next = Keys.lastNumber(key);
+            scan.next = TableKeys.lastNumber(key);
           } else if (openOnly && !queue.isEmpty() && value[0] == ENDED[0]) {
             scan.passedOver++;
           } else {
-            ids.add(Keys.lastNumber(key));
+            ids.add(TableKeys.lastNumber(key));
           }
           return scan.next == 0;
         });
@@ -334,7 +334,7 @@ public final class Batches {
     if (batch.dirty) {
       batch.dirty = false;
       decrees.stamp(batch);
-      store.put(Keys.progress(batch.id), batch.progress().toByteArray());
+      store.put(TableKeys.progress(batch.id), batch.progress().toByteArray());
       tallies.update(batch, batch.storedCounts());
       if (batch.hasStarted()) {
         recount(batch);
@@ -369,7 +369,7 @@ public final class Batches {
   }
 
   private byte @Nullable [] storedHeader(long id) {
-    return store.get(Keys.header(id));
+    return store.get(TableKeys.header(id));
   }
 
   private @Nullable Batch load(
@@ -397,6 +397,6 @@ public final class Batches {
   }
 
   private static byte[] inQueue(Batch batch) {
-    return Keys.inQueue(ByteString.copyFromUtf8(batch.queue()), batch.id);
+    return TableKeys.inQueue(ByteString.copyFromUtf8(batch.queue()), batch.id);
   }
 }

@@ -64,7 +64,7 @@ public final class Branches {
     }
   }
 
-  public static void hearWelcome(Notice welcome, Now now) {
+  public static void hearWelcome(Notice welcome, ApplyContext now) {
     if (welcome.getWelcome() == now.branch.getSeed()) {
       List<Integer> rest =
           now.branch.getUnwelcomedList().stream()
@@ -79,7 +79,7 @@ public final class Branches {
    * sweep that is older than this branch, however late it arrives here. Notices come in order, so a
    * sweep is newer if its home has welcomed the branch.
    */
-  public static int ofNewBatch(long id, long submittedMs, Now now) {
+  public static int ofNewBatch(long id, long submittedMs, ApplyContext now) {
     boolean isNewer =
         now.branch.getGreeted()
             ? !now.branch.getUnwelcomedList().contains(BatchIds.home(id))
@@ -88,7 +88,7 @@ public final class Branches {
   }
 
   /** Whether a notice may be from before its sender heard of this branch, and so of its loss. */
-  public static boolean mayBeFromBefore(Notice notice, Now now) {
+  public static boolean mayBeFromBefore(Notice notice, ApplyContext now) {
     return now.branch.getUnwelcomedList().contains(notice.getFrom());
   }
 
@@ -167,7 +167,7 @@ public final class Branches {
    * skips shrink as branches add up, so the serial numbers never run out.
    */
   private static void begin(long seed, boolean first, State state) {
-    Now now = state.now;
+    ApplyContext now = state.now;
     int number = first ? 0 : now.branch.getNumber() + 1;
     long most = (BatchIds.SERIALS - state.lastBatch) / (first ? 2 : SKIP_DIVISOR + number);
     state.lastBatch += Math.floorMod(Long.rotateLeft(seed, Integer.SIZE), most);
@@ -188,7 +188,7 @@ public final class Branches {
     }
   }
 
-  private static void descend(Branch parent, Now now) {
+  private static void descend(Branch parent, ApplyContext now) {
     List<PastBranch> earlier = earlier(parent);
     now.branch =
         now.branch.toBuilder()
@@ -203,7 +203,7 @@ public final class Branches {
   }
 
   private static void greet(State state) {
-    Now now = state.now;
+    ApplyContext now = state.now;
     List<Integer> others =
         IntStream.range(0, now.partitions).filter(other -> other != now.partition).boxed().toList();
     now.branch = now.branch.toBuilder().setGreeted(true).addAllUnwelcomed(others).build();

@@ -18,7 +18,7 @@ public final class Checkpoints {
   private static final int MOVES_IN_SLICE = 512;
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final StartedJobs started;
 
   /** No job's checkpoint is in an entry up to this one. */
@@ -28,7 +28,7 @@ public final class Checkpoints {
   private long movingThrough;
   private int nextPage;
 
-  Checkpoints(Store store, Now now, StartedJobs started) {
+  Checkpoints(Store store, ApplyContext now, StartedJobs started) {
     this.started = started;
     this.store = store;
     this.now = now;
@@ -42,7 +42,8 @@ public final class Checkpoints {
   }
 
   Checkpoint readStored(long batch, int index, long sequence) {
-    return checkpoint(sequence, Objects.requireNonNull(store.get(Keys.checkpoint(batch, index))));
+    return checkpoint(
+        sequence, Objects.requireNonNull(store.get(TableKeys.checkpoint(batch, index))));
   }
 
   /** For a job that ends. The bytes are copied at once, so that they bring on the next save. */
@@ -97,12 +98,12 @@ public final class Checkpoints {
   }
 
   private void copy(Started job, BiConsumer<byte[], Supplier<byte[]>> put) {
-    put.accept(Keys.checkpoint(job.batchId(), job.index), inLog(job));
+    put.accept(TableKeys.checkpoint(job.batchId(), job.index), inLog(job));
   }
 
   void drop(Started job) {
     if (job.checkpointStored()) {
-      store.delete(Keys.checkpoint(job.batch.id, job.index));
+      store.delete(TableKeys.checkpoint(job.batch.id, job.index));
     }
   }
 

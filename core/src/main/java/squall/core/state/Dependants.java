@@ -53,19 +53,19 @@ public final class Dependants {
   private static final byte[] NOTHING = {};
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final Batches batches;
   private final Queues queues;
-  private final Ledger ledger;
+  private final JobTransitions ledger;
   private final Questions questions;
   private final ArrayDeque<DueEvents> due;
 
   Dependants(
       Store store,
-      Now now,
+      ApplyContext now,
       Batches batches,
       Queues queues,
-      Ledger ledger,
+      JobTransitions ledger,
       Questions questions,
       List<DueEvents> due) {
     this.store = store;
@@ -88,7 +88,7 @@ public final class Dependants {
   public void add(Batch dependant) {
     List<After> afters = dependant.blocked ? After.of(dependant.spec()) : List.of();
     if (afters.size() > 1) {
-      store.put(Keys.unmet(dependant.id), Ints.toByteArray(afters.size()));
+      store.put(TableKeys.unmet(dependant.id), Ints.toByteArray(afters.size()));
     }
     for (After after : afters) {
       JobId job = JobId.parse(after.id(), now.partitions);
@@ -114,7 +114,7 @@ public final class Dependants {
 
   private void enlist(long prerequisite, int event, Batch dependant, boolean anyEnd) {
     Waiting waiting = Waiting.newBuilder().setAsked(questions.next()).setAnyEnd(anyEnd).build();
-    store.put(Keys.dependant(prerequisite, event, dependant.id), waiting.toByteArray());
+    store.put(TableKeys.dependant(prerequisite, event, dependant.id), waiting.toByteArray());
   }
 
   /** Posts this entry's questions. */
@@ -127,18 +127,21 @@ public final class Dependants {
     List<byte[]> keys = new ArrayList<>();
     store.scan(
         from.toByteArray(),
-        Keys.after(Keys.DEPENDANTS),
+        TableKeys.after(TableKeys.DEPENDANTS),
         (key, _) -> keys.add(key.clone()) && keys.size() <= limit);
     Map<Long, RoaringBitmap> jobs = new TreeMap<>();
     Set<Long> sweeps = new TreeSet<>();
     for (byte[] key : Iterables.limit(keys, limit)) {
-      long prerequisite = Keys.dependantsPrerequisite(key);
-      int event = Keys.dependantsEvent(key);
+      long prerequisite = TableKeys.dependantsPrerequisite(key);
+      int event = TableKeys.dependantsEvent(key);
       if (event == ALL) {
         sweeps.add(prerequisite);
       } else if (prerequisite != ROOM) {
         jobs.computeIfAbsent(prerequisite, _ -> new RoaringBitmap())
-            .or(event == EACH ? awaitingJobs(Keys.lastNumber(key)) : RoaringBitmap.bitmapOf(event));
+            .or(
+                event == EACH
+                    ? awaitingJobs(TableKeys.lastNumber(key))
+                    : RoaringBitmap.bitmapOf(event));
       }
     }
     jobs.forEach(questions::askAboutJobs);
@@ -236,14 +239,14 @@ public final class Dependants {
     Slice(DueEvents.Builder due, RoaringBitmap events, int limit) {
       int event = events.first();
       store.scan(
-          Keys.dependant(due.getBatch(), event, due.getLastDependant() + 1),
-          Keys.dependant(due.getBatch(), events.last(), Long.MAX_VALUE),
+          TableKeys.dependant(due.getBatch(), event, due.getLastDependant() + 1),
+          TableKeys.dependant(due.getBatch(), events.last(), Long.MAX_VALUE),
           (key, value) -> {
-            if (Keys.dependantsEvent(key) != event) {
-              nextEvent = Integer.toUnsignedLong(Keys.dependantsEvent(key));
+            if (TableKeys.dependantsEvent(key) != event) {
+              nextEvent = Integer.toUnsignedLong(TableKeys.dependantsEvent(key));
               return false;
             }
-            dependants.put(Keys.lastNumber(key), Codecs.parse(Waiting.parser(), value));
+            dependants.put(TableKeys.lastNumber(key), Codecs.parse(Waiting.parser(), value));
             return dependants.size() < limit;
           });
       if (dependants.size() == limit) {
@@ -261,7 +264,7 @@ public final class Dependants {
         return;
       }
     }
-    store.delete(Keys.dependant(events.getBatch(), event, id));
+    store.delete(TableKeys.dependant(events.getBatch(), event, id));
     if (event == EACH) {
       return;
     }
@@ -300,19 +303,19 @@ public final class Dependants {
 
   /** One of a batch's prerequisites has ended. Returns whether it was the last. */
   private boolean countDown(long dependant) {
-    byte[] stored = store.get(Keys.unmet(dependant));
+    byte[] stored = store.get(TableKeys.unmet(dependant));
     int left = stored == null ? 0 : Ints.fromByteArray(stored) - 1;
     if (left > 1) {
-      store.put(Keys.unmet(dependant), Ints.toByteArray(left));
+      store.put(TableKeys.unmet(dependant), Ints.toByteArray(left));
     } else if (left == 1) {
-      store.delete(Keys.unmet(dependant));
+      store.delete(TableKeys.unmet(dependant));
     }
     return left == 0;
   }
 
   /** Returns false if it waits again for the same room, as those behind it would. */
   private boolean tryForRoom(int event, long id, BiConsumer<Batch, Act> act) {
-    store.delete(Keys.dependant(ROOM, event, id));
+    store.delete(TableKeys.dependant(ROOM, event, id));
     Batch dependant = batches.find(id);
     if (dependant == null || !dependant.blocked) {
       return true;
@@ -349,7 +352,7 @@ public final class Dependants {
     int needed =
         room == LaneRoom.LANE_ROOM_FOR_ALL_VALUE ? room : queues.roomNeeded(batch).getNumber();
     if (room > needed) {
-      store.put(Keys.dependant(ROOM, needed, batch.id), NOTHING);
+      store.put(TableKeys.dependant(ROOM, needed, batch.id), NOTHING);
     }
     return room > needed;
   }

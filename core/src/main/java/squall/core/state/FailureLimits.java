@@ -16,12 +16,13 @@ import squall.core.proto.Notice;
  */
 public final class FailureLimits {
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final Batches batches;
-  private final Ledger ledger;
-  private final Outbox outbox;
+  private final JobTransitions ledger;
+  private final NoticeOutbox outbox;
 
-  FailureLimits(Store store, Now now, Batches batches, Ledger ledger, Outbox outbox) {
+  FailureLimits(
+      Store store, ApplyContext now, Batches batches, JobTransitions ledger, NoticeOutbox outbox) {
     this.store = store;
     this.now = now;
     this.batches = batches;
@@ -66,7 +67,7 @@ public final class FailureLimits {
       // The counts that led to a cancel stay, to show which partition has lost some since.
       if (!counts.getAnnounced() || now.format < 5) {
         counts.setByPartition(from, failures);
-        store.put(Keys.failureCounts(sweep), counts.build().toByteArray());
+        store.put(TableKeys.failureCounts(sweep), counts.build().toByteArray());
       }
       enforce(batch);
     }
@@ -83,7 +84,7 @@ public final class FailureLimits {
 
   public void deleted(Batch batch) {
     if (limit(batch) > 0) {
-      store.delete(Keys.failureCounts(batch.id));
+      store.delete(TableKeys.failureCounts(batch.id));
     }
   }
 
@@ -93,7 +94,7 @@ public final class FailureLimits {
     failures += counts.getByPartitionList().stream().mapToLong(Integer::longValue).sum();
     if (failures >= limit(batch) && !counts.getAnnounced()) {
       outbox.post(cancelNotice(batch));
-      store.put(Keys.failureCounts(batch.id), counts.setAnnounced(true).build().toByteArray());
+      store.put(TableKeys.failureCounts(batch.id), counts.setAnnounced(true).build().toByteArray());
     }
     return failures;
   }
@@ -107,7 +108,7 @@ public final class FailureLimits {
   }
 
   private FailureCounts.Builder counts(long sweep) {
-    byte[] stored = store.get(Keys.failureCounts(sweep));
+    byte[] stored = store.get(TableKeys.failureCounts(sweep));
     return stored == null
         ? FailureCounts.newBuilder().addAllByPartition(Collections.nCopies(now.partitions, 0))
         : Codecs.parse(FailureCounts.parser(), stored).toBuilder();

@@ -129,9 +129,10 @@ public final class Families {
   void complete(Store store) {
     LongList spread = new LongArrayList();
     store.scan(
-        Keys.BATCHES,
-        Keys.after(Keys.BATCHES),
-        (key, _) -> !BatchIds.isSpread(Keys.lastNumber(key)) || spread.add(Keys.lastNumber(key)));
+        TableKeys.BATCHES,
+        TableKeys.after(TableKeys.BATCHES),
+        (key, _) ->
+            !BatchIds.isSpread(TableKeys.lastNumber(key)) || spread.add(TableKeys.lastNumber(key)));
     for (long id : spread.toLongArray()) {
       add(Objects.requireNonNull(batches.find(id)));
     }

@@ -153,7 +153,7 @@ public final class Lane {
   }
 
   private void storeLast() {
-    store.put(Keys.laneBlock(id, farEnd++), takeLast().toByteArray());
+    store.put(TableKeys.laneBlock(id, farEnd++), takeLast().toByteArray());
   }
 
   private void refill() {
@@ -168,13 +168,13 @@ public final class Lane {
 
   private LaneBlock takeNext() {
     if (stretches.isEmpty()) {
-      return farFirst < farEnd ? takeStored(Keys.laneBlock(id, farFirst++)) : takeLast();
+      return farFirst < farEnd ? takeStored(TableKeys.laneBlock(id, farFirst++)) : takeLast();
     }
     LaneStretch stretch = stretches.removeFirst();
     if (stretch.getFirst() + 1 < stretch.getEnd()) {
       stretches.addFirst(stretch.toBuilder().setFirst(stretch.getFirst() + 1).build());
     }
-    return takeStored(Keys.laneBlock(stretch.getLane(), stretch.getFirst()));
+    return takeStored(TableKeys.laneBlock(stretch.getLane(), stretch.getFirst()));
   }
 
   private LaneBlock takeStored(byte[] key) {
@@ -202,10 +202,10 @@ public final class Lane {
 
   private void delete(long lane, long first, long end) {
     if (end - first > DELETED_ONE_BY_ONE) {
-      store.deleteRange(Keys.laneBlock(lane, first), Keys.laneBlock(lane, end));
+      store.deleteRange(TableKeys.laneBlock(lane, first), TableKeys.laneBlock(lane, end));
     } else {
       for (long position = first; position < end; position++) {
-        store.delete(Keys.laneBlock(lane, position));
+        store.delete(TableKeys.laneBlock(lane, position));
       }
     }
   }

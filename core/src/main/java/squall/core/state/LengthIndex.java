@@ -64,15 +64,15 @@ public final class LengthIndex {
         });
     blocks.forEach(
         (number, rows) ->
-            store.put(Keys.lengthBlock(rowsId, number), Codecs.encode(rows).toByteArray()));
+            store.put(TableKeys.lengthBlock(rowsId, number), Codecs.encode(rows).toByteArray()));
   }
 
   /** Visits a sweep's blocks from a number on, until the visitor says false. */
   void scan(Batch sweep, int from, Predicate<Block> visitor) {
     ByteString rowsId = sweep.header().getSweep().getRowsId();
     store.scan(
-        Keys.lengthBlock(rowsId, from),
-        Keys.lengthBlock(rowsId, END),
+        TableKeys.lengthBlock(rowsId, from),
+        TableKeys.lengthBlock(rowsId, END),
         (key, rows) -> {
           byte[] number = Arrays.copyOfRange(key, key.length - Integer.BYTES, key.length);
           return visitor.test(new Block(Ints.fromByteArray(number), decode(rows)));
@@ -101,7 +101,7 @@ public final class LengthIndex {
   }
 
   private RoaringBitmap stored(ByteString rowsId, int number) {
-    return decode(store.get(Keys.lengthBlock(rowsId, number)));
+    return decode(store.get(TableKeys.lengthBlock(rowsId, number)));
   }
 
   private static RoaringBitmap decode(byte @Nullable [] rows) {

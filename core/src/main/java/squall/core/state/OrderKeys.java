@@ -24,9 +24,9 @@ public final class OrderKeys {
   private static final int EARLIER_CALLS_KEPT = 16;
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
 
-  OrderKeys(Store store, Now now) {
+  OrderKeys(Store store, ApplyContext now) {
     this.store = store;
     this.now = now;
   }
@@ -62,7 +62,8 @@ public final class OrderKeys {
       next.addAllEarlierCalls(
           Iterables.skip(earlier, Math.max(0, earlier.size() - EARLIER_CALLS_KEPT)));
       store.put(
-          Keys.orderKey(order.getKey()), next.setRepeatedMs(now.wallMs()).build().toByteArray());
+          TableKeys.orderKey(order.getKey()),
+          next.setRepeatedMs(now.wallMs()).build().toByteArray());
     }
   }
 
@@ -92,7 +93,7 @@ public final class OrderKeys {
     } else {
       return total;
     }
-    store.put(Keys.orderKey(order.getKey()), record.build().toByteArray());
+    store.put(TableKeys.orderKey(order.getKey()), record.build().toByteArray());
     return total;
   }
 
@@ -113,12 +114,12 @@ public final class OrderKeys {
       forgetSomeFreed();
     }
     if (!isGone) {
-      store.put(Keys.orderKey(key), record.toByteArray());
+      store.put(TableKeys.orderKey(key), record.toByteArray());
     } else if (record.getCall() != 0 && now.wallMs() - lastCalledMs < LATE_COPY_MS) {
-      store.put(Keys.orderKey(key), record.toByteArray());
-      store.put(Keys.freedKey(now.wallMs(), key), Longs.toByteArray(record.getCall()));
+      store.put(TableKeys.orderKey(key), record.toByteArray());
+      store.put(TableKeys.freedKey(now.wallMs(), key), Longs.toByteArray(record.getCall()));
     } else {
-      store.delete(Keys.orderKey(key));
+      store.delete(TableKeys.orderKey(key));
     }
   }
 
@@ -126,15 +127,15 @@ public final class OrderKeys {
   private void forgetSomeFreed() {
     List<Map.Entry<byte[], Long>> old = new ArrayList<>();
     store.scan(
-        Keys.freedKey(0, ByteString.EMPTY),
-        Keys.freedKey(Math.max(0, now.wallMs() - LATE_COPY_MS), ByteString.EMPTY),
+        TableKeys.freedKey(0, ByteString.EMPTY),
+        TableKeys.freedKey(Math.max(0, now.wallMs() - LATE_COPY_MS), ByteString.EMPTY),
         (entry, call) ->
             old.add(Map.entry(entry.clone(), Longs.fromByteArray(call))) && old.size() < 2);
     for (Map.Entry<byte[], Long> entry : old) {
-      ByteString key = Keys.hashInFreedKey(entry.getKey());
+      ByteString key = TableKeys.hashInFreedKey(entry.getKey());
       KeyRecord record = find(key);
       if (record != null && isFreed(record) && record.getCall() == entry.getValue()) {
-        store.delete(Keys.orderKey(key));
+        store.delete(TableKeys.orderKey(key));
       }
       store.delete(entry.getKey());
     }
@@ -145,7 +146,7 @@ public final class OrderKeys {
   }
 
   private @Nullable KeyRecord find(ByteString key) {
-    byte[] stored = key.isEmpty() ? null : store.get(Keys.orderKey(key));
+    byte[] stored = key.isEmpty() ? null : store.get(TableKeys.orderKey(key));
     return stored == null ? null : Codecs.parse(KeyRecord.parser(), stored);
   }
 }

@@ -51,7 +51,7 @@ public final class PartitionView {
     return state.prerequisites.awaitsWaiver(sweep);
   }
 
-  public Now now() {
+  public ApplyContext now() {
     return state.now;
   }
 
@@ -203,7 +203,7 @@ public final class PartitionView {
   }
 
   public void scanActions(long from, BiPredicate<byte[], byte[]> visitor) {
-    state.store.scan(Keys.action(from), Keys.after(Keys.ACTIONS), visitor);
+    state.store.scan(TableKeys.action(from), TableKeys.after(TableKeys.ACTIONS), visitor);
   }
 
   /**
@@ -211,9 +211,9 @@ public final class PartitionView {
    */
   public void scanLateActions(long batch, LongPredicate visitor) {
     state.store.scan(
-        Keys.lateAction(batch + 1, 0),
-        Keys.after(Keys.LATE_ACTIONS),
-        (key, _) -> visitor.test(Keys.lastNumber(key)));
+        TableKeys.lateAction(batch + 1, 0),
+        TableKeys.after(TableKeys.LATE_ACTIONS),
+        (key, _) -> visitor.test(TableKeys.lastNumber(key)));
   }
 
   /** Brings a slice's batches into the cache, with one scan of the store. */

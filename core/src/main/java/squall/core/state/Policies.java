@@ -19,11 +19,11 @@ public final class Policies {
 
   private static final int MOST_UNDER_WAY = 32;
 
-  private final Now now;
+  private final ApplyContext now;
   private final Queues queues;
-  private final Outbox outbox;
+  private final NoticeOutbox outbox;
 
-  Policies(Now now, Queues queues, Outbox outbox) {
+  Policies(ApplyContext now, Queues queues, NoticeOutbox outbox) {
     this.now = now;
     this.queues = queues;
     this.outbox = outbox;

@@ -29,17 +29,22 @@ public final class Prerequisites {
   }
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final Batches batches;
   private final Families families;
-  private final Outbox outbox;
-  private final Losses losses;
+  private final NoticeOutbox outbox;
+  private final SweepLosses losses;
 
   /** By batch: the jobs that this entry has ended, and that somebody may wait for. */
   private final Map<Long, RoaringBitmap> ended = new TreeMap<>();
 
   Prerequisites(
-      Store store, Now now, Batches batches, Families families, Outbox outbox, Losses losses) {
+      Store store,
+      ApplyContext now,
+      Batches batches,
+      Families families,
+      NoticeOutbox outbox,
+      SweepLosses losses) {
     this.store = store;
     this.now = now;
     this.batches = batches;
@@ -53,7 +58,7 @@ public final class Prerequisites {
     families.placeFailures();
     Batch batch = batches.find(id);
     if (batch == null) {
-      byte[] record = store.get(Keys.deleted(id));
+      byte[] record = store.get(TableKeys.deleted(id));
       RoaringBitmap bad = record == null ? events : Codecs.bitmap(ByteString.copyFrom(record));
       tell(partition, id, events, bad, Endings.newBuilder().setForgotten(record == null));
       return;
@@ -83,7 +88,7 @@ public final class Prerequisites {
   }
 
   public boolean wasDeleted(long batch) {
-    return store.get(Keys.deleted(batch)) != null;
+    return store.get(TableKeys.deleted(batch)) != null;
   }
 
   void ended(Batch batch, int index) {
@@ -121,7 +126,7 @@ public final class Prerequisites {
     RoaringBitmap over = decided(family, bad, gate);
     bad.andNot(over);
     bad.or(unsuccessful(family, over, gate));
-    store.put(Keys.deleted(batch.id), Codecs.encode(bad).toByteArray());
+    store.put(TableKeys.deleted(batch.id), Codecs.encode(bad).toByteArray());
     batch.awaited.forEach(
         (to, events) -> tell(to, batch.id, events, bad, Endings.newBuilder().setWaited(true)));
   }

@@ -35,6 +35,6 @@ final class ProvisionalResults {
   }
 
   private static byte[] key(Started job) {
-    return Keys.provisionalResult(job.batch.id, job.index);
+    return TableKeys.provisionalResult(job.batch.id, job.index);
   }
 }

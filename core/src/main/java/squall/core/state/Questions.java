@@ -33,13 +33,13 @@ final class Questions {
   private static final int MOST_UNEVEN_ROUNDS = 1_000;
 
   private final Store store;
-  private final Now now;
-  private final Outbox outbox;
+  private final ApplyContext now;
+  private final NoticeOutbox outbox;
 
   /** The events that this entry is to ask about, by partition and batch. */
   private final Map<Integer, Map<Long, RoaringBitmap>> unsent = new TreeMap<>();
 
-  Questions(Store store, Now now, Outbox outbox) {
+  Questions(Store store, ApplyContext now, NoticeOutbox outbox) {
     this.store = store;
     this.now = now;
     this.outbox = outbox;
@@ -66,7 +66,7 @@ final class Questions {
       ask(BatchIds.home(sweep), sweep, RoaringBitmap.bitmapOf(ALL));
       return;
     }
-    byte[] stored = store.get(Keys.round(sweep));
+    byte[] stored = store.get(TableKeys.round(sweep));
     if (stored == null) {
       beginRound(sweep, 0);
       return;
@@ -75,13 +75,13 @@ final class Questions {
     if (hasAllAnswers(round)) {
       beginRound(sweep, 0);
     } else if (!round.getJoined() && next() > round.getAsked()) {
-      store.put(Keys.round(sweep), round.toBuilder().setJoined(true).build().toByteArray());
+      store.put(TableKeys.round(sweep), round.toBuilder().setJoined(true).build().toByteArray());
     }
   }
 
   /** The same, but gives up the round that is under way, whose answers may never come. */
   void askAgainAboutAll(long sweep) {
-    store.delete(Keys.round(sweep));
+    store.delete(TableKeys.round(sweep));
     askAboutAll(sweep);
   }
 
@@ -95,7 +95,7 @@ final class Questions {
     if (now.format >= 4) {
       IntStream.range(0, now.partitions).forEach(round::addSilent);
     }
-    store.put(Keys.round(sweep), round.build().toByteArray());
+    store.put(TableKeys.round(sweep), round.build().toByteArray());
     for (int partition = 0; partition < now.partitions; partition++) {
       ask(partition, sweep, RoaringBitmap.bitmapOf(ALL));
     }
@@ -152,7 +152,7 @@ final class Questions {
       Endings endings,
       int from,
       List<DueEvents> decided) {
-    byte[] stored = store.get(Keys.round(sweep));
+    byte[] stored = store.get(TableKeys.round(sweep));
     if (stored == null) {
       return;
     }
@@ -183,10 +183,10 @@ final class Questions {
       round.setUneven(round.getUneven() || differs).setMembers(endings.getMembers());
     }
     if (!hasAllAnswers(round)) {
-      store.put(Keys.round(sweep), round.build().toByteArray());
+      store.put(TableKeys.round(sweep), round.build().toByteArray());
       return;
     }
-    store.delete(Keys.round(sweep));
+    store.delete(TableKeys.round(sweep));
     if (round.getUneven() && !round.getWaited()) {
       if (round.getUnevenBefore() < MOST_UNEVEN_ROUNDS) {
         beginRound(sweep, round.getUnevenBefore() + 1);
@@ -207,7 +207,7 @@ final class Questions {
     if (round.getWaited() || round.getJoined()) {
       beginRound(sweep, 0);
     } else if (!allJudged) {
-      store.put(Keys.round(sweep), round.build().toByteArray());
+      store.put(TableKeys.round(sweep), round.build().toByteArray());
     }
   }
 

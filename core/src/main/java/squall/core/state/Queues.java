@@ -30,7 +30,7 @@ public final class Queues {
   private static final int FEW_LANES = 100;
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final Map<String, QueueState> queues = new LinkedHashMap<>();
   private final Long2ObjectMap<Lane> lanes = new Long2ObjectLinkedOpenHashMap<>();
   private final Map<LaneKey, Lane> lanesByKey = new HashMap<>();
@@ -46,7 +46,7 @@ public final class Queues {
   private long changedAt;
   private long laneBytes;
 
-  Queues(Store store, Now now, Image image) {
+  Queues(Store store, ApplyContext now, Image image) {
     this.store = store;
     this.now = now;
     totals = image.getTotals().toBuilder();

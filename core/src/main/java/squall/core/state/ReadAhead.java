@@ -28,7 +28,7 @@ final class ReadAhead {
         keyOf.apply(ids.getLong(0)),
         keyOf.apply(ids.getLong(ids.size() - 1) + 1),
         (key, value) -> {
-          values.put(Keys.lastNumber(key), value);
+          values.put(TableKeys.lastNumber(key), value);
           bytes += value.length;
           return values.size() < 2 * ids.size() && bytes < MAX_BYTES;
         });

@@ -69,7 +69,7 @@ public final class Records {
       boolean alone = !group.equals(lastAsked);
       lastAsked = group;
       // Most jobs end apart from their neighbours, and so have a piece in their own name.
-      byte[] own = alone ? store.get(Keys.ended(batch, index)) : null;
+      byte[] own = alone ? store.get(TableKeys.ended(batch, index)) : null;
       if (own != null) {
         return Codecs.parse(Ended.parser(), Codecs.parse(EndedPiece.parser(), own).getRecords(0));
       }
@@ -85,13 +85,13 @@ public final class Records {
    */
   public void addLastWords(long batch, int index, String text) {
     if (!text.isEmpty() && lastWords(batch, index).isEmpty()) {
-      store.put(Keys.lastWords(batch, index), text.getBytes(UTF_8));
+      store.put(TableKeys.lastWords(batch, index), text.getBytes(UTF_8));
     }
   }
 
   /** Empty if none have come. */
   String lastWords(long batch, int index) {
-    byte[] stored = store.get(Keys.lastWords(batch, index));
+    byte[] stored = store.get(TableKeys.lastWords(batch, index));
     return stored == null ? "" : new String(stored, UTF_8);
   }
 
@@ -133,7 +133,7 @@ public final class Records {
     while (unsaved.size() > pieces) {
       var oldest = unsaved.pollFirstEntry();
       byte[] bytes = oldest.getValue().toByteArray();
-      store.put(Keys.ended(oldest.getKey().batch, oldest.getValue().firstIndex()), bytes);
+      store.put(TableKeys.ended(oldest.getKey().batch, oldest.getValue().firstIndex()), bytes);
       unsavedBytes = Math.max(0, unsavedBytes - bytes.length);
       cachedBatch = cachedBatch == oldest.getKey().batch ? 0 : cachedBatch;
     }
@@ -143,8 +143,8 @@ public final class Records {
     cached.clear();
     cachedBatch = 0;
     store.scan(
-        Keys.ended(batch, (long) group << GROUP_SHIFT),
-        Keys.ended(batch, (group + 1L) << GROUP_SHIFT),
+        TableKeys.ended(batch, (long) group << GROUP_SHIFT),
+        TableKeys.ended(batch, (group + 1L) << GROUP_SHIFT),
         (_, piece) -> {
           for (ByteString bytes : Codecs.parse(EndedPiece.parser(), piece).getRecordsList()) {
             cached.put(indexOf(bytes), bytes);

@@ -24,19 +24,19 @@ public final class Repairs {
   private static final int DEPENDANTS_IN_TICK = 2_000;
   private static final int BATCHES_IN_TICK = 1_000;
 
-  private final Now now;
+  private final ApplyContext now;
   private final Batches batches;
   private final Queues queues;
-  private final Outbox outbox;
+  private final NoticeOutbox outbox;
   private final Policies policies;
   private final Dependants dependants;
   private final StoredRepairs.Builder left;
 
   Repairs(
-      Now now,
+      ApplyContext now,
       Batches batches,
       Queues queues,
-      Outbox outbox,
+      NoticeOutbox outbox,
       Policies policies,
       Dependants dependants,
       StoredRepairs stored) {
@@ -60,7 +60,7 @@ public final class Repairs {
   }
 
   public void begin() {
-    left.setDependantsFrom(ByteString.copyFrom(Keys.DEPENDANTS))
+    left.setDependantsFrom(ByteString.copyFrom(TableKeys.DEPENDANTS))
         .setPoliciesAfter("")
         .setBatchesFrom(0);
     if (now.partition == Permits.BANK) {

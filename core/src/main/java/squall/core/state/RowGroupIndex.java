@@ -52,17 +52,17 @@ final class RowGroupIndex {
         }
       }
     }
-    store.put(Keys.rowGroups(rowsId, newPages.getFirst()), fresh.build().toByteArray());
+    store.put(TableKeys.rowGroups(rowsId, newPages.getFirst()), fresh.build().toByteArray());
     if (combinations.size() > known) {
       store.put(
-          Keys.combinations(rowsId),
+          TableKeys.combinations(rowsId),
           Staged.newBuilder().addAllCombinations(combinations).build().toByteArray());
     }
   }
 
   /** As in {@link Staged}. */
   List<String> combinations(ByteString rowsId) {
-    byte[] stored = store.get(Keys.combinations(rowsId));
+    byte[] stored = store.get(TableKeys.combinations(rowsId));
     return stored == null ? List.of() : Codecs.parse(Staged.parser(), stored).getCombinationsList();
   }
 
@@ -77,8 +77,8 @@ final class RowGroupIndex {
             .build();
     Map<String, RoaringBitmap> byCombination = new HashMap<>();
     store.scan(
-        Keys.rowGroups(sweep.getRowsId(), 0),
-        Keys.rowGroups(sweep.getRowsId(), Integer.MAX_VALUE),
+        TableKeys.rowGroups(sweep.getRowsId(), 0),
+        TableKeys.rowGroups(sweep.getRowsId(), Integer.MAX_VALUE),
         (_, stored) -> {
           Codecs.parse(RowGroups.parser(), stored)
               .getByCombinationMap()

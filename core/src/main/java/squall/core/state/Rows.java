@@ -33,12 +33,12 @@ public final class Rows {
   private static final byte[] NOTHING = {};
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final PageCache cache;
   private final LengthIndex lengths;
   private final RowGroupIndex groups;
 
-  Rows(Store store, Now now, LengthIndex lengths, RowGroupIndex groups) {
+  Rows(Store store, ApplyContext now, LengthIndex lengths, RowGroupIndex groups) {
     this.groups = groups;
     this.lengths = lengths;
     this.store = store;
@@ -48,7 +48,7 @@ public final class Rows {
 
   public void putCommands(long batch, List<ByteString> pages) {
     for (int page = 0; page < pages.size(); page++) {
-      store.put(Keys.commands(batch, page), pages.get(page).toByteArray());
+      store.put(TableKeys.commands(batch, page), pages.get(page).toByteArray());
     }
   }
 
@@ -60,12 +60,12 @@ public final class Rows {
     ByteString id = batch.header().getSweep().getRowsId();
     return id.isEmpty()
         ? List.of()
-        : text(cache.row(Keys.rowsPage(id, JobId.sweepPage(index)), place(index - 1)));
+        : text(cache.row(TableKeys.rowsPage(id, JobId.sweepPage(index)), place(index - 1)));
   }
 
   /** One page of a sweep's rows, as it is stored. Empty if there is none. */
   byte[] page(Batch sweep, int number) {
-    byte[] page = store.get(Keys.rowsPage(sweep.header().getSweep().getRowsId(), number));
+    byte[] page = store.get(TableKeys.rowsPage(sweep.header().getSweep().getRowsId(), number));
     return page == null ? NOTHING : page;
   }
 
@@ -76,7 +76,7 @@ public final class Rows {
   }
 
   private static byte[] commandsKey(Batch batch, int index) {
-    return Keys.commands(batch.id, index / Limits.ROWS_IN_PAGE);
+    return TableKeys.commands(batch.id, index / Limits.ROWS_IN_PAGE);
   }
 
   private static List<String> text(ByteString row) {
@@ -107,7 +107,7 @@ public final class Rows {
     for (int i = 0; i < staged.getNumbersCount(); i++) {
       if (pages.checkedAdd(staged.getNumbers(i))) {
         newPages.add(staged.getNumbers(i));
-        store.put(Keys.rowsPage(id, staged.getNumbers(i)), staged.getPages(i).toByteArray());
+        store.put(TableKeys.rowsPage(id, staged.getNumbers(i)), staged.getPages(i).toByteArray());
         if (i < byPage.size()) {
           newLengths.put(staged.getNumbers(i), byPage.get(i));
         }
@@ -135,7 +135,7 @@ public final class Rows {
       int number = staged.getNumbers(i);
       if (pages.contains(number)
           && !Arrays.equals(
-              store.get(Keys.rowsPage(staged.getRowsId(), number)),
+              store.get(TableKeys.rowsPage(staged.getRowsId(), number)),
               staged.getPages(i).toByteArray())) {
         return true;
       }
@@ -184,8 +184,8 @@ public final class Rows {
   private void dropAbandoned() {
     List<ByteString> unclaimed = new ArrayList<>();
     store.scan(
-        Keys.UNCLAIMED_ROWS,
-        Keys.after(Keys.UNCLAIMED_ROWS),
+        TableKeys.UNCLAIMED_ROWS,
+        TableKeys.after(TableKeys.UNCLAIMED_ROWS),
         (key, _) -> unclaimed.add(ByteString.copyFrom(key).substring(1)) && unclaimed.size() < 100);
     for (ByteString id : unclaimed) {
       RowsRecord record = record(id);
@@ -197,21 +197,21 @@ public final class Rows {
   }
 
   private RowsRecord record(ByteString id) {
-    byte[] stored = store.get(Keys.rows(id));
+    byte[] stored = store.get(TableKeys.rows(id));
     return Codecs.parse(RowsRecord.parser(), stored == null ? NOTHING : stored);
   }
 
   /** Rows go when no sweep uses them and none is about to. */
   private void write(ByteString id, RowsRecord.Builder record) {
     if (record.hasStagedAtMs()) {
-      store.put(Keys.unclaimedRows(id), NOTHING);
+      store.put(TableKeys.unclaimedRows(id), NOTHING);
     } else {
-      store.delete(Keys.unclaimedRows(id));
+      store.delete(TableKeys.unclaimedRows(id));
     }
     if (record.getUsers() > 0 || record.hasStagedAtMs()) {
-      store.put(Keys.rows(id), record.build().toByteArray());
+      store.put(TableKeys.rows(id), record.build().toByteArray());
     } else {
-      store.deleteRange(Keys.rows(id), Keys.after(Keys.rows(id)));
+      store.deleteRange(TableKeys.rows(id), TableKeys.after(TableKeys.rows(id)));
       cache.clear();
     }
   }

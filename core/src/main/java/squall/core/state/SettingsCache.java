@@ -20,13 +20,13 @@ final class SettingsCache {
 
   private final Store store;
   private final long maxBytes;
-  private final Long2ObjectLinkedOpenHashMap<Settings> cached =
+  private final Long2ObjectLinkedOpenHashMap<BatchSettings> cached =
       new Long2ObjectLinkedOpenHashMap<>();
   private long bytes;
 
   // The last one used, which is usually the next one wanted.
   private long lastBatch;
-  private @Nullable Settings last;
+  private @Nullable BatchSettings last;
 
   SettingsCache(Store store, long maxBytes) {
     this.maxBytes = maxBytes;
@@ -34,14 +34,14 @@ final class SettingsCache {
   }
 
   /** The batch must be in the store, or have been used just now. */
-  Settings of(Batch batch) {
-    Settings found = batch.id == lastBatch ? last : cached.getAndMoveToLast(batch.id);
+  BatchSettings of(Batch batch) {
+    BatchSettings found = batch.id == lastBatch ? last : cached.getAndMoveToLast(batch.id);
     return found == null ? add(batch.id, read(batch)) : use(batch.id, found);
   }
 
-  Settings add(long batch, BatchHeader header) {
-    Settings settings = new Settings(header);
-    Settings before = cached.putAndMoveToLast(batch, settings);
+  BatchSettings add(long batch, BatchHeader header) {
+    BatchSettings settings = new BatchSettings(header);
+    BatchSettings before = cached.putAndMoveToLast(batch, settings);
     bytes += Footprints.of(header) - (before == null ? 0 : Footprints.of(before.header));
     while (bytes > maxBytes && cached.size() > MIN_ENTRIES) {
       bytes -= Footprints.of(cached.removeFirst().header);
@@ -49,7 +49,7 @@ final class SettingsCache {
     return use(batch, settings);
   }
 
-  private Settings use(long batch, Settings settings) {
+  private BatchSettings use(long batch, BatchSettings settings) {
     lastBatch = batch;
     last = settings;
     return settings;
@@ -59,7 +59,7 @@ final class SettingsCache {
     if (batch.headerBytes != null) {
       return Codecs.parse(BatchHeader.parser(), batch.headerBytes);
     }
-    byte[] key = batch.holdsHeader ? Keys.progress(batch.id) : Keys.header(batch.id);
+    byte[] key = batch.holdsHeader ? TableKeys.progress(batch.id) : TableKeys.header(batch.id);
     byte[] stored = Objects.requireNonNull(store.get(key), "A batch's header is missing");
     return batch.holdsHeader
         ? Codecs.parse(BatchProgress.parser(), stored).getHeader()

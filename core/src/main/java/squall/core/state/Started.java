@@ -59,7 +59,7 @@ public final class Started {
   }
 
   /** It keeps its shipment until its holder has been heard from. */
-  void beginAttempt(String worker, Now now) {
+  void beginAttempt(String worker, ApplyContext now) {
     setPhase(Phase.PHASE_RUNNING);
     page.setWorker(row, WORKERS.intern(worker));
     set(Column.STARTED_WALL_MS, now.wallMs);
@@ -91,7 +91,7 @@ public final class Started {
   }
 
   /** The data is at this offset of the entry that is being applied. */
-  void acceptCheckpoint(Save save, Now now, int offset) {
+  void acceptCheckpoint(Save save, ApplyContext now, int offset) {
     set(Column.CHECKPOINT_SEQUENCE, save.getSequence());
     set(Column.CHECKPOINT_SIZE, save.getSize());
     set(Column.CHECKPOINT_CRC, save.getCrc32C());

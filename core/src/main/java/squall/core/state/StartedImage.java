@@ -40,9 +40,9 @@ public final class StartedImage {
     return (long) started.size() * BYTES_FOR_A_JOB;
   }
 
-  void restore(Ledger ledger) {
+  void restore(JobTransitions ledger) {
     for (int number = 0; number < chunks; number++) {
-      byte[] chunk = Objects.requireNonNull(store.get(Keys.startedChunk(number)));
+      byte[] chunk = Objects.requireNonNull(store.get(TableKeys.startedChunk(number)));
       Codecs.parse(StartedChunk.parser(), chunk).getJobsList().forEach(ledger::restore);
     }
   }
@@ -52,7 +52,7 @@ public final class StartedImage {
     int chunksBefore = chunks;
     chunks = write(store::putLater, Started::encode);
     for (int unused = chunks; unused < chunksBefore; unused++) {
-      store.delete(Keys.startedChunk(unused));
+      store.delete(TableKeys.startedChunk(unused));
     }
   }
 
@@ -73,7 +73,7 @@ public final class StartedImage {
       BiConsumer<byte[], Supplier<byte[]>> put, Function<Started, StoredStarted.Builder> encoder) {
     int written = 0;
     for (List<Supplier<StartedPage>> pages : Lists.partition(started.freeze(), PAGES_IN_CHUNK)) {
-      put.accept(Keys.startedChunk(written++), () -> encode(pages, encoder));
+      put.accept(TableKeys.startedChunk(written++), () -> encode(pages, encoder));
     }
     return written;
   }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import squall.api.Action;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.Footprints;
 import squall.core.model.Store;
 import squall.core.proto.BatchHeader;
@@ -24,26 +24,26 @@ public final class State {
   private static final long MIN_UNSAVED_BYTES = 2 << 20;
 
   public final Store store;
-  public final Now now;
+  public final ApplyContext now;
   final Tallies tallies;
-  public final Decrees decrees;
+  public final PendingQueueActions decrees;
   public final Batches batches;
   public final Families families;
   public final Queues queues;
   public final Timers timers;
   public final Records records;
-  public final Journal journal;
-  public final JournalPruner pruner;
+  public final CompletionLog journal;
+  public final CompletionLogPruner pruner;
   public final Checkpoints checkpoints;
-  public final Ledger ledger;
+  public final JobTransitions ledger;
   public final WholeQueues wholeQueues;
   public final Rows rows;
   final LengthIndex lengths;
-  public final ShippedFiles files;
+  public final StoredFiles files;
   public final OrderKeys keys;
   public final Watches watches;
-  public final Outbox outbox;
-  public final Losses losses;
+  public final NoticeOutbox outbox;
+  public final SweepLosses losses;
   public final Prerequisites prerequisites;
   public final Dependants dependants;
   public final FailureLimits failureLimits;
@@ -70,7 +70,7 @@ public final class State {
   public State(int partition, int partitions, Store store) {
     this.store = store;
     Image image = readImage(partition, store);
-    now = new Now(partition, partitions);
+    now = new ApplyContext(partition, partitions);
     now.index = image.getAppliedIndex();
     now.clockMs = image.getClockMs();
     now.stoodClockMs = image.getStoodClockMs();
@@ -80,24 +80,24 @@ public final class State {
     actionsReached = image.getActionsReached();
     now.branch = image.getBranch();
     tallies = new Tallies(store, Tallies.areCompleteIn(image));
-    decrees = new Decrees(now, image.getDecreesList());
+    decrees = new PendingQueueActions(now, image.getDecreesList());
     batches = new Batches(store, tallies, decrees, Footprints.cacheBytes(partitions));
     families = new Families(batches);
     queues = new Queues(store, now, image);
     timers = new Timers(batches.started(), now);
     records = new Records(store);
-    journal = new Journal(store, image.getTotals().getEnded() - image.getUnlisted());
-    pruner = new JournalPruner(store, journal, image.getPruning());
+    journal = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
+    pruner = new CompletionLogPruner(store, journal, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());
     attempts = new Attempts(store);
     provisionalResults = new ProvisionalResults(store);
-    outbox = new Outbox(store, now, queues, image.getOutbox());
-    losses = new Losses(store, now);
+    outbox = new NoticeOutbox(store, now, queues, image.getOutbox());
+    losses = new SweepLosses(store, now);
     prerequisites = new Prerequisites(store, now, batches, families, outbox, losses);
     lengths = new LengthIndex(store);
     RowGroupIndex rowGroups = new RowGroupIndex(store);
     ledger =
-        new Ledger(
+        new JobTransitions(
             now,
             batches,
             queues,
@@ -115,7 +115,7 @@ public final class State {
     failureLimits = new FailureLimits(store, now, batches, ledger, outbox);
     wholeQueues = new WholeQueues(batches, queues, tallies, journal, decrees, prerequisites);
     rows = new Rows(store, now, lengths, rowGroups);
-    files = new ShippedFiles(store);
+    files = new StoredFiles(store);
     keys = new OrderKeys(store, now);
     watches = new Watches(store, now, queues);
 
@@ -129,7 +129,7 @@ public final class State {
     }
   }
 
-  public void beginEntry(long index, ByteString bytes, Entry decoded) {
+  public void beginEntry(long index, ByteString bytes, EntryLayout decoded) {
     now.beginEntry(index, bytes, decoded);
   }
 
@@ -139,7 +139,7 @@ public final class State {
   }
 
   public void record(Action action) {
-    store.put(Keys.action(actions++), action.toByteArray());
+    store.put(TableKeys.action(actions++), action.toByteArray());
     oldActions = now.format < 4 ? actions : oldActions;
   }
 
@@ -159,7 +159,7 @@ public final class State {
       actionsReached = whole ? count : actionsReached;
     } else if (count > 0 && now.format >= 5) {
       long nextBatch = BatchIds.of(lastBatch + 1, 0, false, false);
-      store.put(Keys.lateAction(nextBatch, count - 1), new byte[0]);
+      store.put(TableKeys.lateAction(nextBatch, count - 1), new byte[0]);
     }
   }
 
@@ -222,11 +222,11 @@ public final class State {
     queues.save(image);
     byte[] bytes = image.build().toByteArray();
     imageBytes = bytes.length;
-    store.put(Keys.IMAGE, bytes);
+    store.put(TableKeys.IMAGE, bytes);
   }
 
   private static Image readImage(int partition, Store store) {
-    byte[] stored = store.get(Keys.IMAGE);
+    byte[] stored = store.get(TableKeys.IMAGE);
     if (stored == null) {
       return Image.getDefaultInstance();
     }

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.core.model.Codecs;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Ended;
 import squall.core.proto.JournalBlock;
@@ -171,7 +171,7 @@ public final class StateHashes {
   }
 
   private static int add(Hasher hasher, ByteString bytes) {
-    hasher.putInt(Entry.checksum(bytes));
+    hasher.putInt(EntryLayout.checksum(bytes));
     return bytes.size();
   }
 }

@@ -74,12 +74,12 @@ public final class SweepLists {
         query.getLateAtMs() != 0
             ? Kind.WITH_DEADLINE
             : query.getUnfinished() ? Kind.UNFINISHED : Kind.ALL;
-    byte[] list = Keys.sweeps(query.getQueueBytes(), kind.number);
+    byte[] list = TableKeys.sweeps(query.getQueueBytes(), kind.number);
     store.scan(
-        before == 0 ? list : Keys.sweep(list, before - 1),
-        Keys.after(list),
+        before == 0 ? list : TableKeys.sweep(list, before - 1),
+        TableKeys.after(list),
         (key, entry) ->
-            visitor.test(~Keys.lastNumber(key), Codecs.parse(ListedSweep.parser(), entry)));
+            visitor.test(~TableKeys.lastNumber(key), Codecs.parse(ListedSweep.parser(), entry)));
   }
 
   private static ListedSweep entry(Batch sweep) {
@@ -113,7 +113,8 @@ public final class SweepLists {
 
   private static List<byte[]> keys(Batch sweep, Kind kind) {
     return List.of(
-        Keys.sweep(Keys.sweeps(ByteString.EMPTY, kind.number), sweep.id),
-        Keys.sweep(Keys.sweeps(ByteString.copyFromUtf8(sweep.queue()), kind.number), sweep.id));
+        TableKeys.sweep(TableKeys.sweeps(ByteString.EMPTY, kind.number), sweep.id),
+        TableKeys.sweep(
+            TableKeys.sweeps(ByteString.copyFromUtf8(sweep.queue()), kind.number), sweep.id));
   }
 }

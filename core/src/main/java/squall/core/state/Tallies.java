@@ -129,7 +129,7 @@ final class Tallies {
   }
 
   private static byte[] key(String queue) {
-    return Keys.tally(ByteString.copyFromUtf8(queue));
+    return TableKeys.tally(ByteString.copyFromUtf8(queue));
   }
 
   private static void replace(Counts.Builder sum, Counts before, Counts now) {

@@ -25,7 +25,7 @@ public final class Timers {
   }
 
   private final StartedJobs started;
-  private final Now now;
+  private final ApplyContext now;
   private final PriorityQueue<Due> soon = new PriorityQueue<>();
 
   /** Every deadline up to here is in {@code soon}, among others that no longer hold. */
@@ -33,7 +33,7 @@ public final class Timers {
 
   private int lookAheadMs = MIN_LOOK_AHEAD_MS;
 
-  Timers(StartedJobs started, Now now) {
+  Timers(StartedJobs started, ApplyContext now) {
     this.started = started;
     this.now = now;
   }

@@ -28,7 +28,7 @@ final class Waivers {
 
   /** None of these jobs may have one yet. */
   void add(Store store, long batch, RoaringBitmap waived, Waiver waiver) {
-    store.put(Keys.waiver(batch, byNumber.size()), waiver.toByteArray());
+    store.put(TableKeys.waiver(batch, byNumber.size()), waiver.toByteArray());
     list(waived);
   }
 
@@ -38,13 +38,13 @@ final class Waivers {
     while (!byNumber.get(number).contains(index)) {
       number++;
     }
-    byte[] stored = store.get(Keys.waiver(batch, number));
+    byte[] stored = store.get(TableKeys.waiver(batch, number));
     return Codecs.parse(Waiver.parser(), Objects.requireNonNull(stored, "A waiver is missing"));
   }
 
   void delete(Store store, long batch) {
     for (int number = 0; number < byNumber.size(); number++) {
-      store.delete(Keys.waiver(batch, number));
+      store.delete(TableKeys.waiver(batch, number));
     }
   }
 

@@ -18,10 +18,10 @@ public final class Watches {
   private static final int CONVERTED_IN_TICK = 500;
 
   private final Store store;
-  private final Now now;
+  private final ApplyContext now;
   private final Queues queues;
 
-  Watches(Store store, Now now, Queues queues) {
+  Watches(Store store, ApplyContext now, Queues queues) {
     this.store = store;
     this.now = now;
     this.queues = queues;
@@ -46,15 +46,15 @@ public final class Watches {
     if (now.format >= 3) {
       return;
     }
-    byte[] stored = store.get(Keys.watch(batch));
+    byte[] stored = store.get(TableKeys.watch(batch));
     Watch.Builder before =
         stored == null ? Watch.newBuilder() : Codecs.parse(Watch.parser(), stored).toBuilder();
     Watch watch = change.apply(before.setBatch(batch)).build();
     boolean wanted = !watch.getAfter().isEmpty() || watch.getMaxFailures() > 0;
     if (wanted) {
-      store.put(Keys.watch(batch), watch.toByteArray());
+      store.put(TableKeys.watch(batch), watch.toByteArray());
     } else if (stored != null) {
-      store.delete(Keys.watch(batch));
+      store.delete(TableKeys.watch(batch));
     }
     Totals.Builder totals = queues.changeTotals();
     totals.setWatches(totals.getWatches() + (wanted ? 1 : 0) - (stored == null ? 0 : 1));
@@ -71,11 +71,11 @@ public final class Watches {
     }
     List<Watch> taken = new ArrayList<>();
     store.scan(
-        Keys.WATCHES,
-        Keys.after(Keys.WATCHES),
+        TableKeys.WATCHES,
+        TableKeys.after(TableKeys.WATCHES),
         (_, watch) ->
             taken.add(Codecs.parse(Watch.parser(), watch)) && taken.size() < CONVERTED_IN_TICK);
-    taken.forEach(watch -> store.delete(Keys.watch(watch.getBatch())));
+    taken.forEach(watch -> store.delete(TableKeys.watch(watch.getBatch())));
     queues.changeTotals().setWatches(queues.watches() - taken.size());
     return taken;
   }

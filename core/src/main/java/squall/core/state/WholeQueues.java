@@ -18,8 +18,8 @@ import squall.core.proto.Totals;
 /**
  * Cancels, releases or reprioritises a whole queue in one step, however many batches it has. Those
  * with started jobs, or with jobs set aside, are acted on one by one. For the rest, lanes and
- * counts change in bulk and a {@linkplain Decrees decree} is left, which ticks then carry to the
- * store.
+ * counts change in bulk and a {@linkplain PendingQueueActions decree} is left, which ticks then
+ * carry to the store.
  */
 public final class WholeQueues {
   /** Nobody but a follower waits for these, so they are kept to a few milliseconds. */
@@ -28,16 +28,16 @@ public final class WholeQueues {
   private final Batches batches;
   private final Queues queues;
   private final Tallies tallies;
-  private final Journal journal;
-  private final Decrees decrees;
+  private final CompletionLog journal;
+  private final PendingQueueActions decrees;
   private final Prerequisites prerequisites;
 
   WholeQueues(
       Batches batches,
       Queues queues,
       Tallies tallies,
-      Journal journal,
-      Decrees decrees,
+      CompletionLog journal,
+      PendingQueueActions decrees,
       Prerequisites prerequisites) {
     this.batches = batches;
     this.queues = queues;

@@ -20,16 +20,17 @@ class MessagesTest {
         "run 3fa85f64-5717-4562-b3fc-2c963f66afa6 defaced | run <n> defaced"
       })
   void numbersAndPathsAreMasked(String line, String masked) {
-    assertThat(Messages.mask(line)).isEqualTo(masked);
+    assertThat(FailureMessages.mask(line)).isEqualTo(masked);
   }
 
   @Test
   void theCauseIsPreferredToWhatFollowsIt() {
     assertThat(
-            Messages.tellingLine("a.c:1: error: no x\nusing defaults\nmake: *** [all] Error 2\n"))
+            FailureMessages.tellingLine(
+                "a.c:1: error: no x\nusing defaults\nmake: *** [all] Error 2\n"))
         .isEqualTo("a.c:1: error: no x");
     assertThat(
-            Messages.tellingLine(
+            FailureMessages.tellingLine(
                 "\u001b[31mIOException: gone\u001b[0m\r\n\tat A.fail(A.java:3)\r\n"))
         .isEqualTo("IOException: gone");
   }
@@ -51,22 +52,23 @@ class MessagesTest {
   void aRunnersSummaryIsPassedOver(String runner, String cause) throws IOException {
     String output = Resources.toString(Resources.getResource("failures/" + runner + ".txt"), UTF_8);
 
-    assertThat(Messages.tellingLine(output)).isEqualTo(cause);
+    assertThat(FailureMessages.tellingLine(output)).isEqualTo(cause);
   }
 
   @Test
   void aShortCauseIsNotTakenForASummary() {
-    assertThat(Messages.tellingLine("error count reset\ncalibration failed\n1 test failed\n"))
+    assertThat(
+            FailureMessages.tellingLine("error count reset\ncalibration failed\n1 test failed\n"))
         .isEqualTo("calibration failed");
-    assertThat(Messages.tellingLine("booting\nE_NO_DEVICE\n")).isEqualTo("E_NO_DEVICE");
-    assertThat(Messages.tellingLine("booting\nerror 17\n")).isEqualTo("error 17");
+    assertThat(FailureMessages.tellingLine("booting\nE_NO_DEVICE\n")).isEqualTo("E_NO_DEVICE");
+    assertThat(FailureMessages.tellingLine("booting\nerror 17\n")).isEqualTo("error 17");
   }
 
   @Test
   void withNoAlarmTheLastWordsAreTaken() {
-    assertThat(Messages.tellingLine("one\n10%\rexpected 3, got 4\n\nFAILED\n"))
+    assertThat(FailureMessages.tellingLine("one\n10%\rexpected 3, got 4\n\nFAILED\n"))
         .isEqualTo("expected 3, got 4");
-    assertThat(Messages.tellingLine("FAILED")).isEqualTo("FAILED");
-    assertThat(Messages.tellingLine("\n")).isEmpty();
+    assertThat(FailureMessages.tellingLine("FAILED")).isEqualTo("FAILED");
+    assertThat(FailureMessages.tellingLine("\n")).isEmpty();
   }
 }

@@ -1,7 +1,7 @@
 package squall.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -12,7 +12,7 @@ import squall.api.Lease;
 import squall.api.Row;
 import squall.api.SweepOptions;
 import squall.api.Verb;
-import squall.core.Shard;
+import squall.core.TestPartition;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
@@ -25,7 +25,7 @@ import squall.core.proto.SweepDefinition;
 class BatchesTest {
   private static final ByteString ROWS = ByteString.copyFromUtf8("sixteen bytes id");
 
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   private static Order.Builder keyed(Order.Builder order, String digest) {
     return order.setKey(ByteString.copyFromUtf8("key")).setDigest(ByteString.copyFromUtf8(digest));
@@ -48,12 +48,12 @@ class BatchesTest {
         IntStream.rangeClosed(1, count)
             .mapToObj(i -> Row.newBuilder().addValues("test " + i).addValues("fw" + i % 3).build())
             .toList();
-    List<ByteString> pages = Shard.pages(rows);
+    List<ByteString> pages = TestPartition.pages(rows);
     StagePages.Builder stage = StagePages.newBuilder().setRowsId(ROWS).addAllPages(pages);
     IntStream.range(0, pages.size()).forEach(stage::addNumbers);
     shard.order(Order.newBuilder().setStage(stage));
     return shard.submit(
-        Shard.sweep(
+        TestPartition.sweep(
             spec().addCommand("{test}/{FW}/{index}/{other}"),
             indexes("1-" + count).setRowsId(ROWS).addColumns("test").addColumns("fw")));
   }
@@ -62,7 +62,7 @@ class BatchesTest {
   void anActionOnAQueueFindsItsSavedBatchesHoweverFarApartTheyLie() {
     List<Long> batches =
         IntStream.range(0, 30)
-            .mapToObj(i -> shard.submit(Shard.jobs(spec().setQueue("q" + i % 3), 2)))
+            .mapToObj(i -> shard.submit(TestPartition.jobs(spec().setQueue("q" + i % 3), 2)))
             .toList();
     shard.restless.restart(0);
     ActOnQueue.Builder cancel =
@@ -76,10 +76,10 @@ class BatchesTest {
 
   @Test
   void aRepeatedKeyMakesNoSecondJobAndAnotherDigestIsRefused() {
-    long batch = shard.submit(keyed(Shard.jobs(spec(), 3), "same"));
+    long batch = shard.submit(keyed(TestPartition.jobs(spec(), 3), "same"));
 
-    assertThat(shard.submit(keyed(Shard.jobs(spec(), 3), "same"))).isEqualTo(batch);
-    assertThat(shard.order(keyed(Shard.jobs(spec(), 4), "other")).getRuling())
+    assertThat(shard.submit(keyed(TestPartition.jobs(spec(), 3), "same"))).isEqualTo(batch);
+    assertThat(shard.order(keyed(TestPartition.jobs(spec(), 4), "other")).getRuling())
         .isEqualTo(Ruling.RULING_KEY_CONFLICT);
     assertThat(shard.lease(10)).hasSize(3);
   }
@@ -87,7 +87,7 @@ class BatchesTest {
   @Test
   void jobsLeaveInTheOrderInWhichTheyCameEachWithItsOwnCommand() {
     List<Long> batches =
-        IntStream.range(0, 12).mapToObj(_ -> shard.submit(Shard.jobs(spec(), 70))).toList();
+        IntStream.range(0, 12).mapToObj(_ -> shard.submit(TestPartition.jobs(spec(), 70))).toList();
 
     List<Lease> leases = shard.lease(12 * 70);
     for (int i = 0; i < 12 * 70; i++) {
@@ -98,7 +98,7 @@ class BatchesTest {
 
   @Test
   void threeMillionJobsAreStoredAndCancelledAsARange() {
-    long sweep = shard.submit(Shard.sweep(spec().addCommand("x"), indexes("1-3000000")));
+    long sweep = shard.submit(TestPartition.sweep(spec().addCommand("x"), indexes("1-3000000")));
 
     assertThat(shard.act(sweep, act(Verb.VERB_CANCEL, "3-3000000")).getChanged())
         .isEqualTo(2_999_998);
@@ -109,7 +109,7 @@ class BatchesTest {
 
   @Test
   void heldJobsStayPutAndUrgentOnesGoFirst() {
-    long sweep = shard.submit(Shard.sweep(spec().addCommand("x"), indexes("1-9")));
+    long sweep = shard.submit(TestPartition.sweep(spec().addCommand("x"), indexes("1-9")));
     shard.act(sweep, act(Verb.VERB_HOLD, "1-3,9"));
     shard.act(sweep, act(Verb.VERB_PRIORITIZE, "8-9").setPriority(5));
 
@@ -148,7 +148,7 @@ class BatchesTest {
         indexes("1-4")
             .addProduct(Axis.newBuilder().setName("a").addValues("x").addValues("y"))
             .addProduct(Axis.newBuilder().setName("b").addValues("1").addValues("2"));
-    shard.submit(Shard.sweep(spec().addCommand("{a}{b}"), product));
+    shard.submit(TestPartition.sweep(spec().addCommand("{a}{b}"), product));
 
     assertThat(shard.lease(4))
         .extracting(l -> l.getCommand(0))
@@ -158,7 +158,7 @@ class BatchesTest {
   @Test
   void aSweepNeverRunsMoreThanItsCap() {
     var capped = indexes("1-9").setOptions(SweepOptions.newBuilder().setMaxRunning(2));
-    shard.submit(Shard.sweep(spec().addCommand("x"), capped));
+    shard.submit(TestPartition.sweep(spec().addCommand("x"), capped));
     List<Lease> first = shard.lease(9);
 
     assertThat(first).hasSize(2);
@@ -170,7 +170,7 @@ class BatchesTest {
   @Test
   void aSweepIsCancelledAtItsLimitOfFailures() {
     var limited = indexes("1-9").setOptions(SweepOptions.newBuilder().setMaxFailures(2));
-    long sweep = shard.submit(Shard.sweep(spec().addCommand("x"), limited));
+    long sweep = shard.submit(TestPartition.sweep(spec().addCommand("x"), limited));
     shard.complete(shard.lease(), 1, "");
     assertThat(shard.counts(sweep).getCancelled()).isZero();
     shard.complete(shard.lease(), 1, "");
@@ -199,7 +199,7 @@ class BatchesTest {
 
     assertThat(shard.act(sweep, act(Verb.VERB_DELETE, "")).getChanged()).isEqualTo(200);
     shard.restless.restart(0);
-    assertThat(shard.restless.store.keys.remove(Keys.deleted(sweep))).isEmpty();
+    assertThat(shard.restless.store.keys.remove(TableKeys.deleted(sweep))).isEmpty();
     assertThat(shard.restless.store.keys.keySet()).allMatch(key -> key[0] == 'I' || key[0] == 'J');
     assertThat(shard.submitOne(spec()).batch()).isGreaterThan(sweep);
   }
@@ -218,7 +218,8 @@ class BatchesTest {
   @Test
   void sweepOfAnEarlierReleaseKeepsTheBracesInItsVariables() {
     shard.submit(
-        Shard.sweep(spec().putEnv("A", "{index}"), SweepDefinition.newBuilder().setIndexes("1")));
+        TestPartition.sweep(
+            spec().putEnv("A", "{index}"), SweepDefinition.newBuilder().setIndexes("1")));
 
     assertThat(shard.lease().getSpec().getEnvOrThrow("A")).isEqualTo("{index}");
   }

@@ -1,7 +1,7 @@
 package squall.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -15,7 +15,7 @@ import squall.api.Job;
 import squall.api.Lease;
 import squall.api.Outcome;
 import squall.api.Verb;
-import squall.core.Shard;
+import squall.core.TestPartition;
 import squall.core.proto.Act;
 import squall.core.proto.ActOnQueue;
 import squall.core.proto.Commands;
@@ -26,13 +26,14 @@ import squall.core.proto.Verdict;
 
 /** Deleted jobs leave next to nothing in the store. */
 final class DeletingTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void theJournalLetsGoOfDeletedJobsAndStillListsTheRest() {
     Commands.Builder submit = Commands.newBuilder();
-    IntStream.range(0, 900).forEach(_ -> submit.addOrders(Shard.jobs(spec().setQueue("old"), 6)));
-    shard.apply(submit.addOrders(Shard.jobs(spec(), 40)));
+    IntStream.range(0, 900)
+        .forEach(_ -> submit.addOrders(TestPartition.jobs(spec().setQueue("old"), 6)));
+    shard.apply(submit.addOrders(TestPartition.jobs(spec(), 40)));
     List<Lease> leases = new ArrayList<>(shard.lease(5_440));
     Collections.shuffle(leases, new Random(1));
     Verdict.Builder success = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED);
@@ -81,7 +82,7 @@ final class DeletingTest {
 
   @Test
   void aLateCopyOfACallThatRepeatedASubmissionMakesNoDeletedJobAgain() {
-    Order.Builder order = Shard.jobs(spec(), 1).setKey(ByteString.copyFromUtf8("key"));
+    Order.Builder order = TestPartition.jobs(spec(), 1).setKey(ByteString.copyFromUtf8("key"));
     long batch = shard.submit(order.setCall(1));
     shard.complete(shard.lease(), 0, "");
     shard.stepWallClock(2 * OrderKeys.LATE_COPY_MS);
@@ -95,7 +96,7 @@ final class DeletingTest {
 
   private void submitAndDelete(int call) {
     ByteString key = ByteString.copyFromUtf8("key " + call);
-    long batch = shard.submit(Shard.jobs(spec(), 1).setKey(key).setCall(call));
+    long batch = shard.submit(TestPartition.jobs(spec(), 1).setKey(key).setCall(call));
     shard.complete(shard.lease(), 0, "");
     shard.act(batch, Act.newBuilder().setVerb(Verb.VERB_DELETE));
   }
@@ -109,7 +110,7 @@ final class DeletingTest {
 
   @Test
   void deletingAFewLargeOutputsBringsOnTheSaveThatFreesThem() {
-    long batch = shard.submit(Shard.jobs(spec(), 50));
+    long batch = shard.submit(TestPartition.jobs(spec(), 50));
     shard.lease(50).forEach(lease -> shard.complete(lease, 0, "x".repeat(60_000)));
     shard.steady.restart(0);
 
@@ -120,7 +121,13 @@ final class DeletingTest {
   }
 
   private long journalBytes() {
-    return shard.steady.store.keys.subMap(Keys.JOURNAL, Keys.after(Keys.JOURNAL)).values().stream()
+    return shard
+        .steady
+        .store
+        .keys
+        .subMap(TableKeys.JOURNAL, TableKeys.after(TableKeys.JOURNAL))
+        .values()
+        .stream()
         .mapToLong(block -> block.length)
         .sum();
   }

@@ -1,7 +1,7 @@
 package squall.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,8 +13,8 @@ import squall.api.Lease;
 import squall.api.Row;
 import squall.core.MemoryStore;
 import squall.core.Partition;
-import squall.core.Shard;
-import squall.core.model.Entry;
+import squall.core.TestPartition;
+import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.Grant;
@@ -43,13 +43,13 @@ final class MemoryTest {
 
   @Test
   void attemptsWithOutputAreStoredUntilTheJobEnds() {
-    Shard shard = new Shard();
+    TestPartition shard = new TestPartition();
     JobId job = shard.submitOne(spec().setRetries(30));
     for (int attempt = 0; attempt < 25; attempt++) {
       shard.complete(shard.lease(), 1, attempt + "x".repeat(500));
       shard.advance(61_000);
     }
-    byte[] key = Keys.attempts(job.batch(), job.index());
+    byte[] key = TableKeys.attempts(job.batch(), job.index());
     assertThat(shard.steady.store.get(key)).isNotNull();
 
     Lease last = shard.lease();
@@ -63,11 +63,12 @@ final class MemoryTest {
 
   @Test
   void oneEntryStartsOnlyAFewSweepsOfScatteredIndexes() {
-    Shard scattered = new Shard();
+    TestPartition scattered = new TestPartition();
     scattered.fidgets = false;
     for (int sweep = 0; sweep < 6; sweep++) {
       scattered.submit(
-          Shard.sweep(Shard.spec(), SweepDefinition.newBuilder().setIndexes("0-2000000000:65536")));
+          TestPartition.sweep(
+              TestPartition.spec(), SweepDefinition.newBuilder().setIndexes("0-2000000000:65536")));
     }
     Commands.Builder round = Commands.newBuilder();
     scattered
@@ -90,14 +91,14 @@ final class MemoryTest {
     IntStream.range(0, JOBS).forEach(i -> submit.addOrders(withLongCommand(spec.setName("t" + i))));
     long lane =
         partition
-            .apply(entry, Entry.encode(submit.build(), List.of()), true)
+            .apply(entry, EntryLayout.encode(submit.build(), List.of()), true)
             .getHints()
             .getLanes(0)
             .getId();
-    Commands.Builder grant = Commands.newBuilder().setLeaseMs(Shard.LEASE_MS);
+    Commands.Builder grant = Commands.newBuilder().setLeaseMs(TestPartition.LEASE_MS);
     grant.addGrants(Grant.newBuilder().setLane(lane).setCount(JOBS).setWorker("w"));
     while (partition
-            .apply(entry + 1, Entry.encode(grant.setHintsSince(0).build(), List.of()), true)
+            .apply(entry + 1, EntryLayout.encode(grant.setHintsSince(0).build(), List.of()), true)
             .getHints()
             .getLanesCount()
         > 0) {}
@@ -105,13 +106,13 @@ final class MemoryTest {
   }
 
   private static Order.Builder withLongCommand(JobSpec.Builder spec) {
-    Order.Builder order = Shard.jobs(spec, 1);
+    Order.Builder order = TestPartition.jobs(spec, 1);
     Row command = Row.newBuilder().addValues("x".repeat(2_000)).build();
     order
         .getSubmitBuilder()
         .getBatchesBuilder(0)
         .clearPages()
-        .addAllPages(Shard.pages(List.of(command)));
+        .addAllPages(TestPartition.pages(List.of(command)));
     return order;
   }
 

@@ -3,7 +3,7 @@ package squall.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static squall.api.JobState.JOB_STATE_CANCELLED;
 import static squall.api.JobState.JOB_STATE_SUCCEEDED;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -26,10 +26,10 @@ import squall.api.Row;
 import squall.api.SweepOptions;
 import squall.api.Verb;
 import squall.core.MemoryStore;
-import squall.core.Shard;
+import squall.core.TestPartition;
 import squall.core.model.BatchIds;
 import squall.core.model.Codecs;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
 import squall.core.proto.BatchProgress;
@@ -50,15 +50,17 @@ class NoticesTest {
   private static final Act DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
   private static final ByteString ROWS = ByteString.copyFromUtf8("sixteen bytes id");
 
-  private final List<Shard> shards =
-      IntStream.range(0, PARTITIONS).mapToObj(number -> new Shard(number, PARTITIONS)).toList();
-  private final Shard first = shards.get(0);
-  private final Shard second = shards.get(1);
-  private final Shard third = shards.get(2);
+  private final List<TestPartition> shards =
+      IntStream.range(0, PARTITIONS)
+          .mapToObj(number -> new TestPartition(number, PARTITIONS))
+          .toList();
+  private final TestPartition first = shards.get(0);
+  private final TestPartition second = shards.get(1);
+  private final TestPartition third = shards.get(2);
 
   @Test
   void aQuestionThatComesAfterTheDeleteIsToldHowEachJobEnded() {
-    long builds = first.submit(Shard.jobs(spec(), 2));
+    long builds = first.submit(TestPartition.jobs(spec(), 2));
     JobId good = second.submitOne(after(new JobId(builds, 0)));
     JobId bad = second.submitOne(after(new JobId(builds, 1)));
     JobId any = second.submitOne(after(new JobId(builds, 1)).setAfterAny(true));
@@ -121,16 +123,16 @@ class NoticesTest {
     deliverAll();
     shards.forEach(NoticesTest::runAll);
     SweepDefinition.Builder rerun = SweepDefinition.newBuilder().setIndexes("65").setSpread(true);
-    first.submit(Shard.sweep(spec(), rerun.setRerunOf(sweep)));
+    first.submit(TestPartition.sweep(spec(), rerun.setRerunOf(sweep)));
     deliverAll();
     second.complete(second.lease(), 1, "");
     second.restless.restart(0);
     MemoryStore store = second.restless.store;
-    byte[] stored = Objects.requireNonNull(store.get(Keys.progress(sweep)));
+    byte[] stored = Objects.requireNonNull(store.get(TableKeys.progress(sweep)));
     BatchProgress.Builder part = Codecs.parse(BatchProgress.parser(), stored).toBuilder();
-    store.put(Keys.progress(sweep), part.clearReruns().build().toByteArray());
-    Image image = Codecs.parse(Image.parser(), Objects.requireNonNull(store.get(Keys.IMAGE)));
-    store.put(Keys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
+    store.put(TableKeys.progress(sweep), part.clearReruns().build().toByteArray());
+    Image image = Codecs.parse(Image.parser(), Objects.requireNonNull(store.get(TableKeys.IMAGE)));
+    store.put(TableKeys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
     second.restless.reopen();
 
     JobId ship = third.submitOne(spec().setAfter(BatchIds.sweepText(sweep)));
@@ -168,7 +170,7 @@ class NoticesTest {
     third.complete(third.lease(), 0, "");
     assertThat(shards).allMatch(shard -> shard.hints().getTotals().getOutbox() == 0);
 
-    shards.forEach(shard -> shard.format = Entry.FORMAT);
+    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
     third.act(build.batch(), DELETE.toBuilder());
     shards.forEach(shard -> shard.advance(1));
     deliverAll();
@@ -185,7 +187,8 @@ class NoticesTest {
   @Test
   void aCancelAtASweepsFirstFailureInFormat2StandsThoughThatIsLaterWaived() {
     shards.forEach(shard -> shard.format = 2);
-    long sweep = first.submit(Shard.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-2")));
+    long sweep =
+        first.submit(TestPartition.sweep(spec(), SweepDefinition.newBuilder().setIndexes("1-2")));
     List<Lease> tests = first.lease(2);
     JobSpec.Builder after = spec().setAfter(BatchIds.sweepText(sweep));
     JobId polled = second.submitOne(after);
@@ -195,7 +198,7 @@ class NoticesTest {
         polled.batch(),
         Act.newBuilder().setVerb(Verb.VERB_CANCEL).setUnblock(true).setUnwatch(true));
 
-    shards.forEach(shard -> shard.format = Entry.FORMAT);
+    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
     shards.forEach(shard -> shard.advance(1));
     deliverAll();
     first.act(sweep, Act.newBuilder().setVerb(Verb.VERB_WAIVE));
@@ -215,13 +218,14 @@ class NoticesTest {
     first.restless.restart(0);
     MemoryStore store = first.restless.store;
     Image.Builder image =
-        Codecs.parse(Image.parser(), Objects.requireNonNull(store.get(Keys.IMAGE))).toBuilder();
+        Codecs.parse(Image.parser(), Objects.requireNonNull(store.get(TableKeys.IMAGE)))
+            .toBuilder();
     image.getOutboxBuilder().clearWaiting().setDelivered(cancel - 1);
     image.getTotalsBuilder().clearAddressees();
-    store.put(Keys.IMAGE, image.setFormat(3).build().toByteArray());
+    store.put(TableKeys.IMAGE, image.setFormat(3).build().toByteArray());
     first.restless.reopen();
 
-    shards.forEach(shard -> shard.format = Entry.FORMAT);
+    shards.forEach(shard -> shard.format = EntryLayout.FORMAT);
     assertThat(first.hints().getTotals().getAddresseesList()).containsExactly(1, 2);
     deliverAll();
 
@@ -267,17 +271,17 @@ class NoticesTest {
     assertThat(first.order(ofRows(first)).getRuling()).isEqualTo(Ruling.RULING_ROWS_CHANGED);
   }
 
-  private static void stage(Shard shard, int page) {
+  private static void stage(TestPartition shard, int page) {
     Row row = Row.newBuilder().addValues("boot").build();
     StagePages.Builder pages = StagePages.newBuilder().setRowsId(ROWS).addNumbers(page);
-    pages.addAllPages(Shard.pages(IntStream.range(0, 64).mapToObj(_ -> row).toList()));
+    pages.addAllPages(TestPartition.pages(IntStream.range(0, 64).mapToObj(_ -> row).toList()));
     shard.order(Order.newBuilder().setStage(pages));
   }
 
-  private static Order.Builder ofRows(Shard home) {
+  private static Order.Builder ofRows(TestPartition home) {
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1-192");
     Order.Builder order =
-        Shard.sweep(spec(), sweep.setSpread(true).setRowsId(ROWS).addColumns("path"));
+        TestPartition.sweep(spec(), sweep.setSpread(true).setRowsId(ROWS).addColumns("path"));
     long version = home.query(Query.newBuilder().setStaged(ROWS)).getStaged().getVersion();
     order.getSubmitBuilder().setRowsVersion(version);
     return order;
@@ -300,7 +304,7 @@ class NoticesTest {
     List<Runnable> oldDeliveries = new ArrayList<>();
     for (int step = 0; step < 250 || ends.size() < jobsIn(all); step++) {
       assertThat(step).as("steps until every job has ended").isLessThan(3_000);
-      Shard shard = shards.get(random.nextInt(PARTITIONS));
+      TestPartition shard = shards.get(random.nextInt(PARTITIONS));
       Work some =
           all.isEmpty() ? null : all.get(all.size() - 1 - random.nextInt(Math.min(6, all.size())));
       int choice = random.nextInt(8);
@@ -332,18 +336,18 @@ class NoticesTest {
       assertThat(work.jobs).allMatch(job -> (ends.get(job) != JOB_STATE_CANCELLED) == mayRun);
     }
     deliverAll();
-    for (Shard shard : shards) {
+    for (TestPartition shard : shards) {
       assertThat(shard.steady.store.keys.keySet()).noneMatch(k -> "DOru".indexOf(k[0]) >= 0);
     }
   }
 
-  private Work submit(Shard home, JobSpec.Builder spec, Random random) {
+  private Work submit(TestPartition home, JobSpec.Builder spec, Random random) {
     if (random.nextBoolean()) {
       JobId job = home.submitOne(spec);
       return new Work(job.batch(), job.toString(), List.of(job), spec.build());
     }
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1,65");
-    long id = home.submit(Shard.sweep(spec, sweep.setSpread(random.nextBoolean())));
+    long id = home.submit(TestPartition.sweep(spec, sweep.setSpread(random.nextBoolean())));
     // A server names a sweep to its caller only once all partitions have it.
     shards.forEach(to -> deliverAll(home, to));
     List<JobId> jobs = List.of(new JobId(id, 1), new JobId(id, 65));
@@ -356,7 +360,7 @@ class NoticesTest {
         .allMatch(end -> dependant.getAfterAny() ? end != null : end == JOB_STATE_SUCCEEDED);
   }
 
-  private static void noteEnds(Shard shard, Map<JobId, JobState> ends) {
+  private static void noteEnds(TestPartition shard, Map<JobId, JobState> ends) {
     for (Job job : shard.jobs()) {
       if (JobCounts.hasEnded(job)) {
         ends.put(Objects.requireNonNull(JobId.parse(job.getId(), PARTITIONS)), job.getState());
@@ -377,13 +381,13 @@ class NoticesTest {
   }
 
   /** It has three jobs in each partition. */
-  private static long spread(Shard home, JobSpec.Builder spec, int maxFailures) {
+  private static long spread(TestPartition home, JobSpec.Builder spec, int maxFailures) {
     SweepDefinition.Builder sweep = SweepDefinition.newBuilder().setIndexes("1-3,65-67,129-131");
     sweep.setSpread(true).setOptions(SweepOptions.newBuilder().setMaxFailures(maxFailures));
-    return home.submit(Shard.sweep(spec, sweep));
+    return home.submit(TestPartition.sweep(spec, sweep));
   }
 
-  private static void runAll(Shard shard) {
+  private static void runAll(TestPartition shard) {
     shard.lease(100).forEach(lease -> shard.complete(lease, 0, ""));
   }
 
@@ -393,13 +397,13 @@ class NoticesTest {
     }
   }
 
-  private static void deliverAll(Shard from, Shard to) {
+  private static void deliverAll(TestPartition from, TestPartition to) {
     if (from.deliverParcel(to) != null) {
       deliverAll(from, to);
     }
   }
 
-  private static void deliverAsFormat2(Shard from, Shard... others) {
+  private static void deliverAsFormat2(TestPartition from, TestPartition... others) {
     Query.Builder next = Query.newBuilder().setOutbox(OutboxQuery.newBuilder().setTo(1));
     Notice notice = from.query(next).getOutbox().getParcel().getNotices(0);
     List.of(others).forEach(to -> to.order(Order.newBuilder().setDeliver(notice)));

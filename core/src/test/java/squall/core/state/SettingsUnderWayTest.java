@@ -8,8 +8,8 @@ import com.google.protobuf.ByteString;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.SetQueueRequest;
-import squall.core.Shard;
-import squall.core.model.Entry;
+import squall.core.TestPartition;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Hints;
 import squall.core.proto.HintsQuery;
 import squall.core.proto.Order;
@@ -19,8 +19,8 @@ import squall.core.proto.SetPolicy;
 
 /** Partition 0 takes only so many settings that another partition has yet to get. */
 class SettingsUnderWayTest {
-  private final Shard home = new Shard(0, 2);
-  private final Shard other = new Shard(1, 2);
+  private final TestPartition home = new TestPartition(0, 2);
+  private final TestPartition other = new TestPartition(1, 2);
 
   @Test
   void eachThatArrivesMakesRoomForOneMore() {
@@ -66,7 +66,7 @@ class SettingsUnderWayTest {
   void theEntriesOfEarlierReleasesAreAllTakenAndLeaveTheBoundAsItIs() {
     home.format = 4;
     assertThat(IntStream.range(0, 40).mapToObj(this::cap)).containsOnly(RULING_ACCEPTED);
-    home.format = Entry.FORMAT;
+    home.format = EntryLayout.FORMAT;
     IntStream.range(0, 40).forEach(_ -> home.deliverParcel(other));
 
     assertThat(IntStream.range(40, 72).mapToObj(this::cap)).containsOnly(RULING_ACCEPTED);

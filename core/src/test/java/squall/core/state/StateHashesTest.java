@@ -2,24 +2,24 @@ package squall.core.state;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import squall.api.Lease;
-import squall.core.Shard;
+import squall.core.TestPartition;
 import squall.core.model.Codecs;
 import squall.core.proto.StartedChunk;
 import squall.core.proto.SweepDefinition;
 
 /** {@link RandomHistoryTest} shows that saves, restarts and snapshots make no difference. */
 class StateHashesTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void aStoredResultThatDiffersIsFound() {
-    shard.submit(Shard.jobs(spec(), 100));
+    shard.submit(TestPartition.jobs(spec(), 100));
     shard.lease(100).forEach(lease -> shard.complete(lease, 0, "passed " + lease.getJobId()));
     assertThat(compare()).isNotEmpty().containsOnly(true);
 
@@ -31,7 +31,7 @@ class StateHashesTest {
   @Test
   void aStoredCommandThatDiffersIsFound() {
     var sweep = SweepDefinition.newBuilder().setIndexes("1-3").setTotal(3);
-    shard.submit(Shard.sweep(spec().addCommand("flash"), sweep));
+    shard.submit(TestPartition.sweep(spec().addCommand("flash"), sweep));
     shard.lease(3).forEach(lease -> shard.complete(lease, 0, ""));
 
     replace("flash", "erase");
@@ -46,7 +46,7 @@ class StateHashesTest {
     shard.fidgets = false;
     shard.restless.restart(0);
     shard.restless.store.keys.compute(
-        Keys.startedChunk(0),
+        TableKeys.startedChunk(0),
         (_, stored) -> {
           StartedChunk.Builder chunk = Codecs.parse(StartedChunk.parser(), stored).toBuilder();
           chunk.getJobsBuilder(0).setFailures(1);

@@ -2,7 +2,7 @@ package squall.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static squall.core.Shard.spec;
+import static squall.core.TestPartition.spec;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import squall.api.Lease;
 import squall.api.Verb;
 import squall.core.MemoryStore;
 import squall.core.Partition;
-import squall.core.Shard;
+import squall.core.TestPartition;
 import squall.core.model.Codecs;
 import squall.core.model.JobId;
 import squall.core.proto.Act;
@@ -33,7 +33,7 @@ import squall.core.proto.SweepsQuery;
 
 /** How batches and lanes lie in the store, now and in format 1. */
 class StoredFormatsTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
   private final MemoryStore store = shard.restless.store;
 
   @Test
@@ -85,14 +85,14 @@ class StoredFormatsTest {
   @Test
   void sweepsOfAnEarlierFormatAreListedByQueue() {
     SweepDefinition.Builder one = SweepDefinition.newBuilder().setIndexes("1");
-    long ended = shard.submit(Shard.sweep(spec(), one));
+    long ended = shard.submit(TestPartition.sweep(spec(), one));
     actOnAll(Verb.VERB_CANCEL);
-    long open = shard.submit(Shard.sweep(spec(), one));
-    shard.submit(Shard.sweep(spec().setQueue("other"), one));
+    long open = shard.submit(TestPartition.sweep(spec(), one));
+    shard.submit(TestPartition.sweep(spec().setQueue("other"), one));
     shard.restless.restart(0);
     store.keys.keySet().removeIf(key -> key[0] == 'B');
-    Image image = Codecs.parse(Image.parser(), stored(Keys.IMAGE));
-    store.put(Keys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
+    Image image = Codecs.parse(Image.parser(), stored(TableKeys.IMAGE));
+    store.put(TableKeys.IMAGE, image.toBuilder().setFormat(3).build().toByteArray());
 
     shard.restless.reopen();
 
@@ -110,13 +110,13 @@ class StoredFormatsTest {
     submit(spec(), 1);
     shard.restless.restart(0);
 
-    assertThat(Codecs.parse(Image.parser(), stored(Keys.IMAGE)).getFormat()).isEqualTo(8);
+    assertThat(Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).getFormat()).isEqualTo(8);
   }
 
   @Test
   void aStoreOfALaterFormatIsRefusedByName() {
     MemoryStore later = new MemoryStore();
-    later.put(Keys.IMAGE, Image.newBuilder().setFormat(9).build().toByteArray());
+    later.put(TableKeys.IMAGE, Image.newBuilder().setFormat(9).build().toByteArray());
 
     assertThatThrownBy(() -> Partition.open(3, 4, later))
         .hasMessageContaining("3 is stored in format 9");
@@ -145,26 +145,31 @@ class StoredFormatsTest {
   /** Gives every header and every entry behind a lane's head a key of its own. */
   private void rewriteInFormat1() {
     for (var entry :
-        Map.copyOf(store.keys.subMap(Keys.BATCHES, Keys.after(Keys.BATCHES))).entrySet()) {
+        Map.copyOf(store.keys.subMap(TableKeys.BATCHES, TableKeys.after(TableKeys.BATCHES)))
+            .entrySet()) {
       BatchProgress progress = Codecs.parse(BatchProgress.parser(), entry.getValue());
-      store.put(Keys.header(Keys.lastNumber(entry.getKey())), progress.getHeader().toByteArray());
+      store.put(
+          TableKeys.header(TableKeys.lastNumber(entry.getKey())),
+          progress.getHeader().toByteArray());
       store.put(entry.getKey(), progress.toBuilder().clearHeader().build().toByteArray());
     }
-    Image.Builder image = Codecs.parse(Image.parser(), stored(Keys.IMAGE)).toBuilder();
+    Image.Builder image = Codecs.parse(Image.parser(), stored(TableKeys.IMAGE)).toBuilder();
     image.getLanesBuilderList().forEach(this::rewriteInFormat1);
-    store.put(Keys.IMAGE, image.setFormat(1).build().toByteArray());
+    store.put(TableKeys.IMAGE, image.setFormat(1).build().toByteArray());
   }
 
   private void rewriteInFormat1(StoredLane.Builder lane) {
     LaneBlock.Builder all = LaneBlock.newBuilder();
     for (long block = lane.getFarFirst(); block < lane.getFarEnd(); block++) {
-      all.mergeFrom(Codecs.parse(LaneBlock.parser(), stored(Keys.laneBlock(lane.getId(), block))));
+      all.mergeFrom(
+          Codecs.parse(LaneBlock.parser(), stored(TableKeys.laneBlock(lane.getId(), block))));
     }
     all.mergeFrom(lane.getLast());
     for (int i = 0; i < all.getBatchesCount(); i++) {
       var entry =
           LaneEntry.newBuilder().setBatch(all.getBatches(i)).setSubmittedMs(all.getSubmittedMs(i));
-      store.put(Keys.laneBlock(lane.getId(), lane.getFarFirst() + i), entry.build().toByteArray());
+      store.put(
+          TableKeys.laneBlock(lane.getId(), lane.getFarFirst() + i), entry.build().toByteArray());
     }
     lane.clearLast().setFarEnd(lane.getFarFirst() + all.getBatchesCount());
   }

@@ -9,7 +9,7 @@ import squall.api.Counts;
 import squall.api.Lease;
 import squall.api.SetQueueRequest;
 import squall.api.Verb;
-import squall.core.Shard;
+import squall.core.TestPartition;
 import squall.core.model.Codecs;
 import squall.core.proto.Act;
 import squall.core.proto.Image;
@@ -19,7 +19,7 @@ import squall.core.proto.SetPolicy;
 import squall.core.proto.SweepDefinition;
 
 class TalliesTest {
-  private final Shard shard = new Shard();
+  private final TestPartition shard = new TestPartition();
 
   @Test
   void aCountCoversMoreBatchesThanOneScanReads() {
@@ -56,8 +56,8 @@ class TalliesTest {
     submit("a", 3);
     shard.restless.restart(0);
     var keys = shard.restless.store.keys;
-    Image image = Codecs.parse(Image.parser(), Objects.requireNonNull(keys.get(Keys.IMAGE)));
-    keys.put(Keys.IMAGE, image.toBuilder().clearTallied().build().toByteArray());
+    Image image = Codecs.parse(Image.parser(), Objects.requireNonNull(keys.get(TableKeys.IMAGE)));
+    keys.put(TableKeys.IMAGE, image.toBuilder().clearTallied().build().toByteArray());
     keys.keySet().removeIf(key -> key[0] == 'N');
     shard.restless.reopen();
 
@@ -70,7 +70,7 @@ class TalliesTest {
   void countsPassThirtyTwoBits() {
     var sweep = SweepDefinition.newBuilder().setIndexes("1-100000000").setTotal(100_000_000);
     for (int i = 0; i < 43; i++) {
-      shard.submit(Shard.sweep(Shard.spec(), sweep));
+      shard.submit(TestPartition.sweep(TestPartition.spec(), sweep));
     }
 
     assertThat(count("").getQueued()).isEqualTo(4_300_000_000L);
@@ -78,7 +78,7 @@ class TalliesTest {
   }
 
   private long submit(String queue, int jobs) {
-    return shard.submit(Shard.jobs(Shard.spec().setQueue(queue), jobs));
+    return shard.submit(TestPartition.jobs(TestPartition.spec().setQueue(queue), jobs));
   }
 
   private void act(long batch, Verb verb) {

@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import squall.platform.Loop;
-import squall.replication.log.Entry;
 import squall.replication.log.GroupLog;
+import squall.replication.log.StoredEntry;
 import squall.replication.wire.Append;
 import squall.replication.wire.Ballot;
 import squall.replication.wire.EntryKind;
@@ -98,7 +98,7 @@ public final class Consensus {
         RaftNode.newBuilder()
             .setGroupId(group)
             .setConfig(config(Math.toIntExact(log.lastIndex() - log.commit())))
-            .setRestoredState(libraryLog.restore(new Endpoint(self)))
+            .setRestoredState(libraryLog.restore(new LibraryEndpoint(self)))
             .setStore(libraryLog)
             .setStateMachine(libraryLog)
             .setExecutor(tasks)
@@ -119,7 +119,7 @@ public final class Consensus {
   /** Empty if none is known in this term. */
   public String leader() {
     RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
-    return leader == null ? "" : Endpoint.nameOf(leader);
+    return leader == null ? "" : LibraryEndpoint.nameOf(leader);
   }
 
   public boolean leads() {
@@ -133,7 +133,7 @@ public final class Consensus {
 
   /** Takes a ballot, a vote or an invitation to take over. */
   public void receive(String from, Envelope message) {
-    Messages as = new Messages(group, new Endpoint(from), message.getTerm());
+    LibraryMessages as = new LibraryMessages(group, new LibraryEndpoint(from), message.getTerm());
     switch (message.getBodyCase()) {
       case BALLOT -> handle(as.ballot(message.getBallot()));
       case TAKE_OVER -> handle(as.takeOver(message.getTakeOver()));
@@ -152,7 +152,7 @@ public final class Consensus {
   public void observeTerm(int term) {
     if (term > log.term()) {
       Ballot ballot = Ballot.newBuilder().setInvited(true).build();
-      handle(new Messages(group, Endpoint.NOBODY, term).ballot(ballot));
+      handle(new LibraryMessages(group, LibraryEndpoint.NOBODY, term).ballot(ballot));
     }
   }
 
@@ -163,8 +163,8 @@ public final class Consensus {
     List<LogEntry> entries = new ArrayList<>();
     long index = previous;
     for (SentEntry sentEntry : append.getEntriesList()) {
-      Entry entry =
-          new Entry(++index, sentEntry.getTerm(), sentEntry.getKind(), sentEntry.getBody());
+      StoredEntry entry =
+          new StoredEntry(++index, sentEntry.getTerm(), sentEntry.getKind(), sentEntry.getBody());
       // The library ignores a whole request that begins before its commit index.
       if (index <= log.commit()) {
         previous = index;
@@ -181,7 +181,7 @@ public final class Consensus {
         from,
         previous,
         group);
-    Messages as = new Messages(group, new Endpoint(from), term);
+    LibraryMessages as = new LibraryMessages(group, new LibraryEndpoint(from), term);
     // The library answers with its commit index, though nothing after the append was compared.
     return Math.min(index, handle(as.append(previous, previousTerm, entries, append.getCommit())));
   }
@@ -200,14 +200,15 @@ public final class Consensus {
   public void acknowledge(String voter, long index) {
     // The library trips over its own trimmed entries if it is told of an older index.
     long news = index > Math.max(commit(), log.commit()) ? index : 0;
-    handle(new Messages(group, new Endpoint(voter), log.term()).ack(news));
+    handle(new LibraryMessages(group, new LibraryEndpoint(voter), log.term()).ack(news));
   }
 
   /** Appends a command as the leader. */
   public void propose(ByteString command) {
     succeed(
         node.replicate(
-            new Entry(log.lastIndex() + 1, log.term(), EntryKind.ENTRY_KIND_COMMAND, command)));
+            new StoredEntry(
+                log.lastIndex() + 1, log.term(), EntryKind.ENTRY_KIND_COMMAND, command)));
   }
 
   /** Appends an entry that the machine never sees, as the leader. */
@@ -223,12 +224,12 @@ public final class Consensus {
           case PROMOTE -> MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
           case REMOVE -> MembershipChangeMode.REMOVE_MEMBER;
         };
-    succeed(node.changeMembership(new Endpoint(server), mode, log.membership().getIndex()));
+    succeed(node.changeMembership(new LibraryEndpoint(server), mode, log.membership().getIndex()));
   }
 
   /** Invites a voter that has the whole log, all of it committed, to take over. */
   public void transferTo(String voter) {
-    transfer = node.transferLeadership(new Endpoint(voter));
+    transfer = node.transferLeadership(new LibraryEndpoint(voter));
     succeed(transfer);
   }
 
@@ -263,7 +264,7 @@ public final class Consensus {
     }
     long acknowledged = REJECTED;
     for (Sent each : sent) {
-      Envelope.Builder message = Messages.toWire(each.message());
+      Envelope.Builder message = LibraryMessages.toWire(each.message());
       if (each.message() instanceof AppendEntriesSuccessResponse ack) {
         acknowledged = ack.getLastLogIndex();
       } else if (message != null && !each.to().isEmpty()) {
@@ -289,7 +290,7 @@ public final class Consensus {
   private final class Collector implements Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-      sent.add(new Sent(Endpoint.nameOf(target), message));
+      sent.add(new Sent(LibraryEndpoint.nameOf(target), message));
     }
 
     @Override

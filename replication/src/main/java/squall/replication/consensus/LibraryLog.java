@@ -1,7 +1,7 @@
 package squall.replication.consensus;
 
-import static squall.replication.consensus.Endpoint.NOBODY;
-import static squall.replication.consensus.Messages.MODEL;
+import static squall.replication.consensus.LibraryEndpoint.NOBODY;
+import static squall.replication.consensus.LibraryMessages.MODEL;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
@@ -18,8 +18,8 @@ import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import squall.replication.log.Entry;
 import squall.replication.log.GroupLog;
+import squall.replication.log.StoredEntry;
 import squall.replication.wire.EntryKind;
 import squall.replication.wire.Membership;
 
@@ -46,7 +46,7 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
   }
 
   /** The log as a snapshot at its commit index and the entries after it, with the vote spent. */
-  RestoredRaftState restore(Endpoint self) {
+  RestoredRaftState restore(LibraryEndpoint self) {
     List<LogEntry> entries = new ArrayList<>();
     for (long index = log.commit() + 1; index <= log.lastIndex(); index++) {
       entries.add(toLibrary(log.entry(index)));
@@ -75,7 +75,7 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
         entries);
   }
 
-  static LogEntry toLibrary(Entry entry) {
+  static LogEntry toLibrary(StoredEntry entry) {
     Membership membership = entry.membership();
     Object operation =
         membership == null
@@ -83,7 +83,7 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
             : MODEL
                 .createUpdateRaftGroupMembersOpBuilder()
                 .setMembers(members(membership))
-                .setVotingMembers(Endpoint.all(membership.getVotersList()))
+                .setVotingMembers(LibraryEndpoint.all(membership.getVotersList()))
                 .setEndpoint(NOBODY)
                 .setMode(MembershipChangeMode.ADD_LEARNER)
                 .build();
@@ -122,11 +122,12 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
   @Override
   public void installSnapshot(long index, List<Object> chunks) {}
 
-  private Entry fromLibrary(LogEntry entry) {
+  private StoredEntry fromLibrary(LogEntry entry) {
     return switch (entry.getOperation()) {
-      case Entry own -> own;
-      case EntryKind kind -> new Entry(entry.getIndex(), entry.getTerm(), kind, ByteString.EMPTY);
-      case UpdateRaftGroupMembersOp change -> Entry.of(membership(entry, change));
+      case StoredEntry own -> own;
+      case EntryKind kind ->
+          new StoredEntry(entry.getIndex(), entry.getTerm(), kind, ByteString.EMPTY);
+      case UpdateRaftGroupMembersOp change -> StoredEntry.of(membership(entry, change));
       default -> throw new IllegalStateException("an unknown operation in " + entry);
     };
   }
@@ -136,9 +137,9 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
         Membership.newBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm());
     for (RaftEndpoint member : change.getMembers()) {
       if (change.getVotingMembers().contains(member)) {
-        membership.addVoters(Endpoint.nameOf(member));
+        membership.addVoters(LibraryEndpoint.nameOf(member));
       } else {
-        membership.addLearners(Endpoint.nameOf(member));
+        membership.addLearners(LibraryEndpoint.nameOf(member));
       }
     }
     return membership.setEra(log.era()).build();
@@ -149,14 +150,14 @@ final class LibraryLog extends NopRaftStore implements StateMachine {
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(membership.getIndex())
         .setMembers(members(membership))
-        .setVotingMembers(Endpoint.all(membership.getVotersList()))
+        .setVotingMembers(LibraryEndpoint.all(membership.getVotersList()))
         .build();
   }
 
   private static List<RaftEndpoint> members(Membership membership) {
     return ImmutableList.<RaftEndpoint>builder()
-        .addAll(Endpoint.all(membership.getVotersList()))
-        .addAll(Endpoint.all(membership.getLearnersList()))
+        .addAll(LibraryEndpoint.all(membership.getVotersList()))
+        .addAll(LibraryEndpoint.all(membership.getLearnersList()))
         .build();
   }
 }

@@ -13,7 +13,7 @@ import squall.replication.Server;
 import squall.replication.Tuning;
 import squall.replication.peers.Gossip;
 import squall.replication.peers.Roster;
-import squall.replication.routing.Groups;
+import squall.replication.routing.ReplicaGroups;
 import squall.replication.wire.Directory;
 import squall.replication.wire.DirectoryChange;
 import squall.replication.wire.DirectoryOutcome;
@@ -42,10 +42,10 @@ public final class DirectoryClient {
   private final Loop loop;
   private final Roster roster;
   private final Gossip gossip;
-  private final Groups groups;
+  private final ReplicaGroups groups;
   private final int group;
 
-  public DirectoryClient(Loop loop, Roster roster, Gossip gossip, Groups groups) {
+  public DirectoryClient(Loop loop, Roster roster, Gossip gossip, ReplicaGroups groups) {
     this.loop = loop;
     this.roster = roster;
     this.gossip = gossip;

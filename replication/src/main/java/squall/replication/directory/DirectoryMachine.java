@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import squall.replication.Keyspace;
-import squall.replication.Machine;
 import squall.replication.Receipt;
+import squall.replication.ReplicatedStateMachine;
 import squall.replication.Server;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Directory;
@@ -20,7 +20,7 @@ import squall.replication.wire.Listing;
  * The directory group's state: one document, which starts empty and takes the founding directory
  * from its first change. Each new version is passed to the server around it.
  */
-public final class DirectoryMachine implements Machine {
+public final class DirectoryMachine implements ReplicatedStateMachine {
   private static final byte[] KEY = StoreKeys.directoryKey();
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_SERVERS = 64;

@@ -30,12 +30,12 @@ final class Layout {
   private final Map<String, Integer> loads = new HashMap<>();
 
   /** Null if disks are not looked at, as for a new cluster. */
-  private @Nullable Room room;
+  private @Nullable DiskRoom room;
 
   /** As the directory has it, for servers whose disks hold what their pulses say. */
   Layout(Roster roster) {
     this(roster.directory());
-    room = new Room(roster);
+    room = new DiskRoom(roster);
   }
 
   Layout(Directory directory) {

@@ -29,7 +29,7 @@ public final class GroupLog {
   private final SharedLog shared;
   private final Loop loop;
   private final Function<IOException, RuntimeException> readFailed;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<StoredEntry> entries = new ArrayList<>();
   private final List<Membership> memberships = new ArrayList<>();
   private Runnable onSynced = () -> {};
   private Runnable onDurable = () -> {};
@@ -55,7 +55,7 @@ public final class GroupLog {
     this.readFailed = readFailed;
     term = syncedTerm = remains.term;
     reset(remains.saved());
-    for (Entry entry : remains.entries) {
+    for (StoredEntry entry : remains.entries) {
       if (entry == remains.entries.getFirst() && entry.index() <= baseIndex) {
         baseIndex = entry.index();
         baseTerm = entry.term();
@@ -159,7 +159,7 @@ public final class GroupLog {
     return commit;
   }
 
-  public Entry entry(long index) {
+  public StoredEntry entry(long index) {
     return entries.get(Math.toIntExact(index - baseIndex - 1));
   }
 
@@ -195,7 +195,7 @@ public final class GroupLog {
     return memberships.stream().filter(membership -> membership.getIndex() >= first).toList();
   }
 
-  public ByteString body(Entry entry) {
+  public ByteString body(StoredEntry entry) {
     try {
       return entry.body();
     } catch (IOException e) {
@@ -205,7 +205,7 @@ public final class GroupLog {
 
   /** Part of an entry, which any loop may read for as long as its segment is kept. */
   public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
-    Entry entry = entry(index);
+    StoredEntry entry = entry(index);
     ByteString body = entry.cachedBody();
     if (body != null) {
       return body.substring(offset, offset + length)::toByteArray;
@@ -222,7 +222,7 @@ public final class GroupLog {
   }
 
   /** Appends entries, in place of any from the first one's index on. */
-  public void append(List<Entry> fresh) {
+  public void append(List<StoredEntry> fresh) {
     long first = fresh.getFirst().index();
     checkState(first > commit, "entry %s of group %s is committed", first, group);
     if (first <= lastIndex()) {
@@ -302,7 +302,7 @@ public final class GroupLog {
     return index <= baseIndex ? baseBytes : entry(index).bytesThrough;
   }
 
-  private void add(Entry entry) {
+  private void add(StoredEntry entry) {
     checkState(entry.index() == lastIndex() + 1, "a gap before entry %s", entry.index());
     entry.bytesThrough = bytesThrough(lastIndex()) + entry.bytes();
     entries.add(entry);
@@ -312,9 +312,9 @@ public final class GroupLog {
     }
   }
 
-  private void write(List<Entry> batch) {
+  private void write(List<StoredEntry> batch) {
     List<LogRecord> records = new ArrayList<>(batch.size());
-    for (Entry entry : batch) {
+    for (StoredEntry entry : batch) {
       int type = entry.kind().getNumber();
       records.add(
           new LogRecord(type, group, lineage, entry.index(), entry.term(), commit, body(entry)));
@@ -322,9 +322,9 @@ public final class GroupLog {
     shared.append(records, loop, places -> written(batch, places));
   }
 
-  private void written(List<Entry> batch, List<Place> places) {
+  private void written(List<StoredEntry> batch, List<Place> places) {
     for (int i = 0; i < batch.size(); i++) {
-      Entry entry = batch.get(i);
+      StoredEntry entry = batch.get(i);
       entry.place = places.get(i);
       long index = entry.index();
       // It may have been replaced while it was being written.
@@ -336,7 +336,7 @@ public final class GroupLog {
     onSynced.run();
   }
 
-  private RuntimeException unreadable(Entry entry, IOException cause) {
+  private RuntimeException unreadable(StoredEntry entry, IOException cause) {
     if (cause instanceof DamageException || cause instanceof EOFException) {
       String what =
           "entry %d of group %d cannot be read: %s".formatted(entry.index(), group, cause);

@@ -10,7 +10,7 @@ import squall.replication.wire.Saved;
 public final class Remains {
   private final int group;
   private final Saved saved;
-  final List<Entry> entries = new ArrayList<>();
+  final List<StoredEntry> entries = new ArrayList<>();
   int term;
   long commit;
 
@@ -39,13 +39,13 @@ public final class Remains {
     } else if (saved.getIndex() > 0 && record.lineage() == saved.getLineage()) {
       commit = Math.max(commit, record.commit());
       if (record.type() != LogRecord.COMMIT) {
-        add(new Entry(record, place));
+        add(new StoredEntry(record, place));
       }
     }
   }
 
   /** An entry replaces those from its index on. Older segments may be gone, and leave a gap. */
-  private void add(Entry entry) {
+  private void add(StoredEntry entry) {
     long keep = entries.isEmpty() ? 0 : entry.index() - entries.getFirst().index();
     entries.subList(keep < 0 || keep > entries.size() ? 0 : (int) keep, entries.size()).clear();
     entries.add(entry);

@@ -7,9 +7,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.platform.KeyValueStore;
 import squall.platform.KeyValueStore.Change;
-import squall.replication.Machine;
-import squall.replication.log.Entry;
+import squall.replication.ReplicatedStateMachine;
 import squall.replication.log.GroupLog;
+import squall.replication.log.StoredEntry;
 import squall.replication.store.BufferedKeyspace;
 import squall.replication.store.SharedStore;
 import squall.replication.store.StoreKeys;
@@ -17,7 +17,7 @@ import squall.replication.wire.EntryKind;
 import squall.replication.wire.Saved;
 
 /** Applies committed entries to a machine, a slice at a time, and saves its state. */
-final class Applier implements Machine.CommandLog {
+final class Applier implements ReplicatedStateMachine.CommandLog {
   /** What an entry costs to apply, besides its bytes. */
   private static final int ENTRY_BYTES = 4 << 10;
 
@@ -31,11 +31,11 @@ final class Applier implements Machine.CommandLog {
     void applied(long index, ByteString answer);
   }
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final SharedStore store;
   private final BufferedKeyspace keyspace;
-  private final Machine machine;
+  private final ReplicatedStateMachine machine;
   private @Nullable Audience audience;
 
   /** The last save begun. */
@@ -51,7 +51,7 @@ final class Applier implements Machine.CommandLog {
   private boolean closed;
   private int pauses;
 
-  Applier(Seat seat, Saved saved) {
+  Applier(ReplicaContext seat, Saved saved) {
     this.seat = seat;
     this.log = seat.log;
     this.store = seat.site.store;
@@ -61,7 +61,7 @@ final class Applier implements Machine.CommandLog {
     this.machine = seat.site.machines.open(seat.group, seat.loop, keyspace, this);
   }
 
-  Machine machine() {
+  ReplicatedStateMachine machine() {
     return machine;
   }
 
@@ -164,7 +164,7 @@ final class Applier implements Machine.CommandLog {
         wake();
         break;
       }
-      Entry entry = log.entry(applied + 1);
+      StoredEntry entry = log.entry(applied + 1);
       usedBytes += ENTRY_BYTES + entry.bytes();
       long beganMs = seat.loop.nowMs();
       apply(entry);
@@ -175,7 +175,7 @@ final class Applier implements Machine.CommandLog {
     return usedBytes;
   }
 
-  private void apply(Entry entry) {
+  private void apply(StoredEntry entry) {
     long index = entry.index();
     ByteString answer = ByteString.EMPTY;
     if (entry.kind() == EntryKind.ENTRY_KIND_COMMAND) {

@@ -19,7 +19,7 @@ final class Candidacy {
   /** A voter may never answer: it ignores a log that is below its floor. */
   private static final long PATIENCE_MS = 8_000;
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final Map<String, Envelope> unanswered = new TreeMap<>();
 
   /** Candidates of the same term that are left to try again first, or the vote would split anew. */
@@ -28,7 +28,7 @@ final class Candidacy {
   private int term;
   private long begunAtMs;
 
-  Candidacy(Seat seat) {
+  Candidacy(ReplicaContext seat) {
     this.seat = seat;
   }
 

@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The continuity IDs under which servers have followed one leader in its term. */
 final class Continuities {
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final Map<String, Long> heard = new HashMap<>();
   private List<String> voters = List.of();
   private @Nullable Consumer<Map<String, Long>> listener;
 
-  Continuities(Seat seat) {
+  Continuities(ReplicaContext seat) {
     this.seat = seat;
     heard.put(seat.site.self, seat.mark.continuity());
   }
 
-  /** See {@link squall.replication.Machine.Leadership#watchContinuity}. */
+  /** See {@link squall.replication.ReplicatedStateMachine.Leadership#watchContinuity}. */
   void watch(Consumer<Map<String, Long>> listener) {
     this.listener = listener;
     tell();

@@ -21,10 +21,10 @@ final class Crowding {
   /** The room is what the server had when the snapshot began. */
   private record Try(long roomBytes, long waitMs, long notBeforeMs) {}
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final Map<String, Try> tries = new TreeMap<>();
 
-  Crowding(Seat seat) {
+  Crowding(ReplicaContext seat) {
     this.seat = seat;
   }
 

@@ -16,8 +16,8 @@ import squall.replication.wire.Chunk;
  * later. Any thread may call, one step at a time, and callbacks run on other loops.
  */
 public final class Cut {
-  private final Seat seat;
-  private final Site site;
+  private final ReplicaContext seat;
+  private final NodeContext site;
   private final Leader leader;
   private final Applier applier;
   private boolean paused = true;
@@ -25,7 +25,7 @@ public final class Cut {
   private volatile @Nullable Snapshot snapshot;
   private volatile KeyValueStore.@Nullable Snapshot view;
 
-  Cut(Seat seat, Leader leader, Applier applier, long limitMs) {
+  Cut(ReplicaContext seat, Leader leader, Applier applier, long limitMs) {
     this.seat = seat;
     this.site = seat.site;
     this.leader = leader;

@@ -17,7 +17,7 @@ final class Follower {
   private static final long KEEPING_UP_MS = 1000;
   private static final long NO_GOAL = -1;
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final Consensus consensus;
   private final @Nullable Applier applier;
@@ -35,7 +35,8 @@ final class Follower {
   private long goalAtMs;
   private boolean keepingUp;
 
-  Follower(Seat seat, Consensus consensus, @Nullable Applier applier, Runnable heardLeader) {
+  Follower(
+      ReplicaContext seat, Consensus consensus, @Nullable Applier applier, Runnable heardLeader) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;

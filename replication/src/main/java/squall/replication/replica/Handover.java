@@ -28,11 +28,11 @@ final class Handover {
   /** A full disk is more pressing, and waits only for the others' next measure of their own. */
   private static final long FULL_MS = 500;
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final Consensus consensus;
-  private final Feeds feeds;
-  private @Nullable Feed target;
+  private final FollowerProgressTable feeds;
+  private @Nullable FollowerProgress target;
   private long begunAtMs;
   private long lastCommit;
   private long stuckMs;
@@ -40,7 +40,7 @@ final class Handover {
   private long fullMs;
   private long restUntilMs = Long.MIN_VALUE;
 
-  Handover(Seat seat, Consensus consensus, Feeds feeds) {
+  Handover(ReplicaContext seat, Consensus consensus, FollowerProgressTable feeds) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;
@@ -74,9 +74,9 @@ final class Handover {
     boolean stuck = !seat.site.fit() && log.commit() == lastCommit && lastCommit < log.lastIndex();
     stuckMs = stuck ? stuckMs + PULSE_MS : 0;
     lastCommit = log.commit();
-    List<Feed> others = feeds.voters();
+    List<FollowerProgress> others = feeds.voters();
     return stuckMs >= STUCK_MS
-        && 2 * others.stream().map(Feed::server).filter(seat.site.roster::fit).count()
+        && 2 * others.stream().map(FollowerProgress::server).filter(seat.site.roster::fit).count()
             > others.size() + 1;
   }
 
@@ -91,17 +91,17 @@ final class Handover {
   }
 
   /** The voter that should lead instead, if there is one. */
-  Optional<Feed> successor() {
+  Optional<FollowerProgress> successor() {
     List<String> placed = seat.placement().getServersList();
     boolean urgent = !seat.site.fit() || seat.dissent.outvoted();
-    List<Feed> fit =
+    List<FollowerProgress> fit =
         feeds.voters().stream()
             .filter(feed -> feed.keepingUp() && seat.site.roster.fit(feed.server()))
             .filter(feed -> !seat.reportOf(feed.server()).getOutvoted())
             .filter(feed -> urgent || placed.contains(feed.server()))
             .filter(feed -> seat.site.stopping.get() || !isFull(feed.server()))
             .toList();
-    List<Feed> roomy = fit.stream().filter(feed -> hasRoom(feed.server())).toList();
+    List<FollowerProgress> roomy = fit.stream().filter(feed -> hasRoom(feed.server())).toList();
     if (!roomy.isEmpty() && (urgent || crampedMs >= CRAMPED_MS)) {
       return anyOf(roomy);
     } else if (urgent) {
@@ -124,12 +124,12 @@ final class Handover {
     return seat.site.roster.pulse(server).getDiskFull();
   }
 
-  private Optional<Feed> preferred(List<Feed> heirs) {
+  private Optional<FollowerProgress> preferred(List<FollowerProgress> heirs) {
     String leader = seat.placement().getLeader();
     return heirs.stream().filter(feed -> feed.server().equals(leader)).findFirst();
   }
 
-  private Optional<Feed> anyOf(List<Feed> heirs) {
+  private Optional<FollowerProgress> anyOf(List<FollowerProgress> heirs) {
     return heirs.isEmpty()
         ? Optional.empty()
         : preferred(heirs).or(() -> Optional.of(heirs.get(seat.group % heirs.size())));

@@ -7,7 +7,7 @@ import squall.replication.peers.Roster;
 
 /**
  * The latest incarnation of each replica of a group that this one has heard of, its own included.
- * They are kept in its {@link Mark}. {@link RestartPoll} says what they prove.
+ * They are kept in its {@link SyncWatermark}. {@link RestartPoll} says what they prove.
  *
  * <p>A replica begins a new incarnation whenever it polls without a mark, as it must after a reboot
  * or a move to another machine. Each is one number: a term, a count and a random tag. The term and
@@ -22,8 +22,8 @@ final class Incarnations {
 
   private static final int TAG_BITS = 20;
 
-  private final Seat seat;
-  private final Mark mark;
+  private final ReplicaContext seat;
+  private final SyncWatermark mark;
   private final String self;
 
   /** Its poll has ended, so it may promise things, and its mark must follow its log. */
@@ -32,7 +32,7 @@ final class Incarnations {
   /** A majority has recorded its own. */
   private boolean recorded;
 
-  Incarnations(Seat seat) {
+  Incarnations(ReplicaContext seat) {
     this.seat = seat;
     this.mark = seat.mark;
     this.self = seat.site.self;

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.replication.Answer;
-import squall.replication.Machine;
+import squall.replication.ReplicatedStateMachine;
 import squall.replication.consensus.Consensus;
 import squall.replication.log.GroupLog;
 import squall.replication.wire.Envelope;
@@ -18,17 +18,17 @@ import squall.replication.wire.Report;
 final class Leader implements Applier.Audience {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
   private final Runnable changed;
   private final int term;
   private final long firstIndex;
-  private final Feeds feeds;
+  private final FollowerProgressTable feeds;
   private final Proposals proposals;
-  private final Reads reads;
-  private final Steering steering;
+  private final ReadIndexQueue reads;
+  private final MembershipReconciler steering;
   private final Handover handover;
   private final Quorum quorum;
   private final Continuities continuities;
@@ -37,7 +37,7 @@ final class Leader implements Applier.Audience {
   private boolean closed;
 
   /** {@code changed} follows up a step of consensus, and may close this leader. */
-  Leader(Seat seat, Consensus consensus, Applier applier, Runnable changed) {
+  Leader(ReplicaContext seat, Consensus consensus, Applier applier, Runnable changed) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;
@@ -45,10 +45,10 @@ final class Leader implements Applier.Audience {
     this.changed = changed;
     term = log.term();
     firstIndex = log.lastIndex();
-    feeds = new Feeds(seat, applier);
+    feeds = new FollowerProgressTable(seat, applier);
     proposals = new Proposals(seat, consensus, applier);
-    reads = new Reads(seat, feeds, applier.machine());
-    steering = new Steering(seat, consensus, feeds);
+    reads = new ReadIndexQueue(seat, feeds, applier.machine());
+    steering = new MembershipReconciler(seat, consensus, feeds);
     handover = new Handover(seat, consensus, feeds);
     quorum = new Quorum(seat, consensus, feeds);
     continuities = new Continuities(seat);
@@ -106,7 +106,7 @@ final class Leader implements Applier.Audience {
   }
 
   void receive(String from, Envelope message) {
-    Feed feed = feeds.of(from);
+    FollowerProgress feed = feeds.of(from);
     if (feed != null && message.getTerm() > term) {
       consensus.observeTerm(message.getTerm());
     } else if (feed != null && message.getTerm() == term) {
@@ -223,8 +223,8 @@ final class Leader implements Applier.Audience {
    * hears of an entry only when a true majority has synced it, which need not include this leader.
    */
   private void countAcknowledgements() {
-    long synced = feeds.majority(log.synced(), Feed::acknowledged);
-    for (Feed feed : feeds.voters()) {
+    long synced = feeds.majority(log.synced(), FollowerProgress::acknowledged);
+    for (FollowerProgress feed : feeds.voters()) {
       if (synced > consensus.commit() && feed.acknowledged() >= synced) {
         consensus.acknowledge(feed.server(), synced);
       }
@@ -232,7 +232,7 @@ final class Leader implements Applier.Audience {
   }
 
   /** What the machine may do as the leader. */
-  private final class Term implements Machine.Leadership {
+  private final class Term implements ReplicatedStateMachine.Leadership {
     @Override
     public long term() {
       return term;

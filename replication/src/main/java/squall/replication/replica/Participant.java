@@ -41,7 +41,7 @@ final class Participant implements Consensus.Owner {
     void leadershipChanged();
   }
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final Owner owner;
   private final @Nullable Applier applier;
@@ -63,7 +63,7 @@ final class Participant implements Consensus.Owner {
   private boolean closed;
 
   /** The applier is null if the replica is blank. */
-  Participant(Seat seat, @Nullable Applier applier, Owner owner) {
+  Participant(ReplicaContext seat, @Nullable Applier applier, Owner owner) {
     this.seat = seat;
     this.log = seat.log;
     this.owner = owner;

@@ -21,7 +21,7 @@ final class Proposals {
 
   private record Appended(long index, Consumer<Answer> callback) {}
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final Consensus consensus;
   private final Applier applier;
@@ -29,7 +29,7 @@ final class Proposals {
   private final Queue<Appended> appended = new ArrayDeque<>();
   private long waitingBytes;
 
-  Proposals(Seat seat, Consensus consensus, Applier applier) {
+  Proposals(ReplicaContext seat, Consensus consensus, Applier applier) {
     this.seat = seat;
     this.log = seat.log;
     this.consensus = consensus;

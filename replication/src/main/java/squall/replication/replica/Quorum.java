@@ -15,9 +15,9 @@ import squall.replication.consensus.Consensus;
 final class Quorum {
   private static final long PATIENCE_MS = 5_000;
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final Consensus consensus;
-  private final Feeds feeds;
+  private final FollowerProgressTable feeds;
 
   /** Those whose last word was that they follow this leader. */
   private final Set<String> following = new HashSet<>();
@@ -30,7 +30,7 @@ final class Quorum {
   private long majorityMs;
   private long countedUntilMs;
 
-  Quorum(Seat seat, Consensus consensus, Feeds feeds) {
+  Quorum(ReplicaContext seat, Consensus consensus, FollowerProgressTable feeds) {
     this.seat = seat;
     this.consensus = consensus;
     this.feeds = feeds;
@@ -38,7 +38,7 @@ final class Quorum {
     countedUntilMs = seat.site.roster.awakeMs(electedAtMs);
   }
 
-  /** See {@link squall.replication.Machine.Leadership#majorityMs}. */
+  /** See {@link squall.replication.ReplicatedStateMachine.Leadership#majorityMs}. */
   long majorityMs() {
     long now = seat.site.roster.awakeMs(seat.loop.nowMs());
     long stepMs = now - countedUntilMs;
@@ -63,10 +63,10 @@ final class Quorum {
   void tick() {
     majorityMs();
     inTouch = hearsMajority();
-    List<Feed> others = feeds.voters();
+    List<FollowerProgress> others = feeds.voters();
     List<String> near =
         others.stream()
-            .map(Feed::server)
+            .map(FollowerProgress::server)
             .filter(server -> seat.site.roster.apartMs(server) < PATIENCE_MS)
             .toList();
     lacksMajority = 2 * (near.size() + 1) <= others.size() + 1;

@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import squall.platform.Loop;
-import squall.replication.log.Entry;
 import squall.replication.log.GroupLog;
 import squall.replication.log.Rank;
 import squall.replication.log.Remains;
-import squall.replication.peers.Outbox;
+import squall.replication.log.StoredEntry;
+import squall.replication.peers.PeerOutbox;
 import squall.replication.store.StoreKeys;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Membership;
@@ -35,7 +35,7 @@ public final class Replica {
     SWITCHING
   }
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final GroupLog log;
   private final Incarnations incarnations;
   private final LongSupplier clockMs;
@@ -62,15 +62,15 @@ public final class Replica {
    * @param onNewLeader runs when this replica starts or stops leading
    */
   public Replica(
-      Site site,
+      NodeContext site,
       Remains remains,
       Loop loop,
       ApplyTurns turns,
-      Outbox outbox,
+      PeerOutbox outbox,
       LongSupplier clockMs,
       Runnable onNewLeader) {
     this.log = new GroupLog(remains, site.log, loop, site.storage::damaged);
-    this.seat = new Seat(remains.group(), site, loop, turns, outbox, log);
+    this.seat = new ReplicaContext(remains.group(), site, loop, turns, outbox, log);
     this.incarnations = seat.incarnations;
     this.origin = remains.saved();
     this.clockMs = clockMs;
@@ -255,7 +255,7 @@ public final class Replica {
     long index = log.lastIndex() + 1;
     Membership.Builder alone = Membership.newBuilder().addVoters(seat.site.self);
     log.raiseTerm(term);
-    log.append(List.of(Entry.of(alone.setIndex(index).setTerm(term).setEra(era).build())));
+    log.append(List.of(StoredEntry.of(alone.setIndex(index).setTerm(term).setEra(era).build())));
     // The whole log commits with this entry, and part of it may be on no disk yet.
     log.afterSync(
         () -> {

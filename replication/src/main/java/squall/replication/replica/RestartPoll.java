@@ -32,7 +32,7 @@ import squall.replication.wire.Report;
  * last committed membership onward.
  *
  * <ol>
- *   <li><b>Its disk reaches its {@link Mark}, and a majority accept each other's {@link
+ *   <li><b>Its disk reaches its {@link SyncWatermark}, and a majority accept each other's {@link
  *       Incarnations}.</b> Then it has forgotten nothing, and resumes with the floor that it had.
  *       Had it taken part on another machine since, it would have ended a poll there in one of the
  *       other two ways, and those leave a later incarnation with some member of every majority.
@@ -75,7 +75,7 @@ final class RestartPoll {
   /** No majority is left, and this replica has the best log: it begins a new era, alone. */
   record Survivor(int term, int era) implements Outcome {}
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final Roster roster;
   private final Incarnations incarnations;
   private final Supplier<PollAnswer> own;
@@ -103,7 +103,10 @@ final class RestartPoll {
   private boolean resting;
 
   RestartPoll(
-      Seat seat, Supplier<PollAnswer> own, BooleanSupplier trusted, Consumer<Outcome> done) {
+      ReplicaContext seat,
+      Supplier<PollAnswer> own,
+      BooleanSupplier trusted,
+      Consumer<Outcome> done) {
     this.seat = seat;
     this.roster = seat.site.roster;
     this.incarnations = seat.incarnations;

@@ -33,7 +33,7 @@ public final class Retention {
   /** Every replica's size is measured once in so many checks. */
   private static final int CHECKS_IN_A_SURVEY = 16;
 
-  private final Site site;
+  private final NodeContext site;
   private final Tuning tuning;
   private final Disk disk;
   private final Loop loop;
@@ -42,7 +42,7 @@ public final class Retention {
   private boolean trimming;
   private int turn;
 
-  public Retention(Site site, Disk disk, Loop diskLoop, List<Replica> replicas) {
+  public Retention(NodeContext site, Disk disk, Loop diskLoop, List<Replica> replicas) {
     this.site = site;
     this.tuning = site.tuning;
     this.disk = disk;

@@ -6,19 +6,19 @@ import squall.replication.log.Rank;
 import squall.replication.wire.Position;
 
 /**
- * What a replica's {@link Mark} has shown its disk to have lost. It is noted in the mark and on the
- * disk, so that it outlasts another old disk or a reboot, until the replica has caught up or an
- * operator accepts the loss.
+ * What a replica's {@link SyncWatermark} has shown its disk to have lost. It is noted in the mark
+ * and on the disk, so that it outlasts another old disk or a reboot, until the replica has caught
+ * up or an operator accepts the loss.
  */
 final class Shortfall {
   private static final Logger LOG = LoggerFactory.getLogger(Shortfall.class);
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private boolean exists;
   private boolean noted;
   private Rank had = Rank.NONE;
 
-  Shortfall(Seat seat) {
+  Shortfall(ReplicaContext seat) {
     this.seat = seat;
   }
 

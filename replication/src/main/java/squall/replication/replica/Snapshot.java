@@ -25,7 +25,7 @@ import squall.replication.wire.Saved;
 final class Snapshot {
   private static final int BYTES_FOR_A_KEY = 16;
 
-  private final Site site;
+  private final NodeContext site;
   private final Saved saved;
   private final StoreKeys keys;
   private final Queue<Map.Entry<byte[], Supplier<byte[]>>> supplement = new ArrayDeque<>();
@@ -37,7 +37,7 @@ final class Snapshot {
 
   private long room;
 
-  Snapshot(Seat seat, Saved saved) {
+  Snapshot(ReplicaContext seat, Saved saved) {
     this.site = seat.site;
     this.saved = saved;
     keys = new StoreKeys(seat.group, saved.getSlot());

@@ -18,7 +18,7 @@ import squall.replication.wire.Saved;
 final class SnapshotReceiver {
   private static final long GIVE_UP_MS = 30_000;
 
-  private final Seat seat;
+  private final ReplicaContext seat;
   private final Participant.Owner replica;
   private final SnapshotRoom room;
   private final Pieces pieces = new Pieces();
@@ -30,7 +30,7 @@ final class SnapshotReceiver {
   private int expected;
   private long idleMs;
 
-  SnapshotReceiver(Seat seat, Participant.Owner replica) {
+  SnapshotReceiver(ReplicaContext seat, Participant.Owner replica) {
     this.seat = seat;
     this.replica = replica;
     this.room = seat.site.snapshotRoom;

@@ -26,7 +26,7 @@ public final class SnapshotRoom {
   /** A snapshot that outgrew its room may shrink, though its estimate does not show it. */
   private static final long TRY_AGAIN_MS = 30 * 60_000;
 
-  private final Site site;
+  private final NodeContext site;
   private final Disk disk;
   private final Map<Integer, Transfer> transfers = new HashMap<>();
   private final Map<Integer, Long> waitingSinceMs = new LinkedHashMap<>();
@@ -57,7 +57,7 @@ public final class SnapshotRoom {
     long stagedBytes;
   }
 
-  SnapshotRoom(Site site, Disk disk) {
+  SnapshotRoom(NodeContext site, Disk disk) {
     this.site = site;
     this.disk = disk;
     this.freeBytes = disk.freeBytes();

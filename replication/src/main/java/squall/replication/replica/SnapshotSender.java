@@ -22,8 +22,8 @@ final class SnapshotSender {
   private static final long RESEND_MS = 1000;
   private static final long GIVE_UP_MS = 60_000;
 
-  private final Seat seat;
-  private final Site site;
+  private final ReplicaContext seat;
+  private final NodeContext site;
   private final String to;
   private final int transfer;
   private final Snapshot snapshot;
@@ -42,7 +42,7 @@ final class SnapshotSender {
   private long sentBytes;
   private boolean closed;
 
-  private SnapshotSender(Seat seat, Applier applier, String to, int transfer) {
+  private SnapshotSender(ReplicaContext seat, Applier applier, String to, int transfer) {
     this.seat = seat;
     this.site = seat.site;
     this.to = to;
@@ -52,7 +52,7 @@ final class SnapshotSender {
 
   /** Null if the server is already sending all that it may. */
   static @Nullable SnapshotSender tryStart(
-      Seat seat, Applier applier, String to, IntSupplier transferIds) {
+      ReplicaContext seat, Applier applier, String to, IntSupplier transferIds) {
     // Until this leader has applied its era's first entry, its state would be of the era before.
     if (seat.log.membershipAt(applier.applied()).getEra() < seat.log.era()
         || seat.site.snapshotsBeingSent.getAndUpdate(n -> Math.min(n + 1, AT_ONCE)) == AT_ONCE) {

@@ -25,14 +25,15 @@ public final class Inbox implements Network.Receiver {
   private final Loop control;
   private final Roster roster;
   private final Gossip gossip;
-  private final Groups groups;
+  private final ReplicaGroups groups;
   private final Services services;
   private final Map<String, String> namesByAddress = new ConcurrentHashMap<>();
 
   /** By a sender's address: the listed one that its pulses have shown it to be a spelling of. */
   private final Map<String, String> spellings = new ConcurrentHashMap<>();
 
-  public Inbox(Loop control, Roster roster, Gossip gossip, Groups groups, Services services) {
+  public Inbox(
+      Loop control, Roster roster, Gossip gossip, ReplicaGroups groups, Services services) {
     this.control = control;
     this.roster = roster;
     this.gossip = gossip;

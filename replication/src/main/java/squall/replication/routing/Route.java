@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import squall.platform.Loop;
 import squall.platform.Network.Traffic;
 import squall.replication.Answer;
-import squall.replication.peers.Outbox;
+import squall.replication.peers.PeerOutbox;
 import squall.replication.peers.Roster;
 import squall.replication.replica.Replica;
 import squall.replication.replica.Request;
@@ -57,7 +57,7 @@ final class Route {
 
   private final int group;
   private final Loop loop;
-  private final Outbox outbox;
+  private final PeerOutbox outbox;
   private final Roster roster;
   private final Replica replica;
   private final Set<Call> waiting = new LinkedHashSet<>();
@@ -68,7 +68,7 @@ final class Route {
   private long claimAgeMs = LEADER_TIMEOUT_MS;
   private long termAgeMs;
 
-  Route(int group, Loop loop, Outbox outbox, Roster roster, Replica replica) {
+  Route(int group, Loop loop, PeerOutbox outbox, Roster roster, Replica replica) {
     this.group = group;
     this.loop = loop;
     this.outbox = outbox;

@@ -12,7 +12,7 @@ import squall.platform.Loop;
 import squall.platform.Network;
 import squall.platform.Network.Traffic;
 import squall.replication.Answer;
-import squall.replication.peers.Outbox;
+import squall.replication.peers.PeerOutbox;
 import squall.replication.peers.Roster;
 import squall.replication.replica.Request;
 import squall.replication.wire.Envelope;
@@ -30,14 +30,14 @@ public final class Services {
   private record Call(String server, Loop.Timer timer, Consumer<Answer> callback) {}
 
   private final Loop loop;
-  private final Outbox outbox;
+  private final PeerOutbox outbox;
   private final Roster roster;
   private final Map<String, Service> services = new ConcurrentHashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
 
   public Services(Loop loop, Network network, Roster roster) {
     this.loop = loop;
-    this.outbox = new Outbox(loop, network, roster);
+    this.outbox = new PeerOutbox(loop, network, roster);
     this.roster = roster;
   }
 

@@ -15,11 +15,11 @@ import squall.platform.Loop;
 import squall.platform.Network;
 import squall.replication.Answer;
 import squall.replication.log.Remains;
-import squall.replication.peers.Outbox;
+import squall.replication.peers.PeerOutbox;
 import squall.replication.peers.Roster;
 import squall.replication.replica.ApplyTurns;
+import squall.replication.replica.NodeContext;
 import squall.replication.replica.Replica;
-import squall.replication.replica.Site;
 import squall.replication.wire.Envelope;
 import squall.replication.wire.Report;
 
@@ -35,7 +35,7 @@ final class Shard {
 
   private final Loop loop;
   private final ApplyTurns turns;
-  private final Outbox outbox;
+  private final PeerOutbox outbox;
   private final Roster roster;
   private final Map<Integer, Group> groups = new TreeMap<>();
 
@@ -53,13 +53,13 @@ final class Shard {
   Shard(Loop loop, Network network, Roster roster) {
     this.loop = loop;
     this.turns = new ApplyTurns(loop);
-    this.outbox = new Outbox(loop, network, roster);
+    this.outbox = new PeerOutbox(loop, network, roster);
     this.roster = roster;
     this.tickedAtMs = loop.nowMs();
   }
 
   /** Only before {@link #start}. */
-  Replica add(Site site, Remains remains, Runnable onNewLeader) {
+  Replica add(NodeContext site, Remains remains, Runnable onNewLeader) {
     int number = remains.group();
     Runnable changed =
         () -> {

@@ -10,7 +10,7 @@ import squall.platform.Loop;
 import squall.replication.Answer;
 import squall.replication.Waiver;
 import squall.replication.peers.Roster;
-import squall.replication.replica.Marks;
+import squall.replication.replica.SyncWatermarks;
 import squall.replication.wire.Report;
 import squall.replication.wire.Vouch;
 
@@ -24,10 +24,11 @@ public final class Trust {
 
   private final Roster roster;
   private final Services services;
-  private final Groups groups;
-  private final Marks marks;
+  private final ReplicaGroups groups;
+  private final SyncWatermarks marks;
 
-  public Trust(Loop control, Roster roster, Services services, Groups groups, Marks marks) {
+  public Trust(
+      Loop control, Roster roster, Services services, ReplicaGroups groups, SyncWatermarks marks) {
     this.roster = roster;
     this.services = services;
     this.groups = groups;

@@ -14,15 +14,17 @@ class MisjudgedSizesTest {
 
   @Test
   void theLastReplicaNeedsOnlyWhatAFullServerHasMore() {
-    assertThat(Room.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(FULL, ALL_BUT_ONE))).isEqualTo(150);
+    assertThat(DiskRoom.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(FULL, ALL_BUT_ONE)))
+        .isEqualTo(150);
   }
 
   @Test
   void aServerThatHasNotMeasuredItsReplicasYetLowersNothing() {
     Map<Integer, Long> unmeasured = Map.of(0, 0L, 1, 0L, 2, 0L, 3, 0L);
 
-    assertThat(Room.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(unmeasured, FULL))).isEqualTo(150);
-    assertThat(Room.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(unmeasured)))
+    assertThat(DiskRoom.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(unmeasured, FULL)))
+        .isEqualTo(150);
+    assertThat(DiskRoom.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(unmeasured)))
         .isEqualTo(Long.MAX_VALUE);
   }
 
@@ -30,7 +32,7 @@ class MisjudgedSizesTest {
   void norDoesOneThatHasMeasuredOnlySome() {
     Map<Integer, Long> partly = Map.of(0, 10L, 1, 10L, 2, 10L, 3, 0L);
 
-    assertThat(Room.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(partly, Map.of(3, 100L))))
+    assertThat(DiskRoom.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(partly, Map.of(3, 100L))))
         .isEqualTo(Long.MAX_VALUE);
   }
 
@@ -38,6 +40,6 @@ class MisjudgedSizesTest {
   void aReplicaThatIsEmptyEverywhereDoesNotCountAsUnmeasured() {
     Map<Integer, Long> full = Map.of(0, 10L, 1, 10L, 2, 10L, 3, 370L, 4, 0L);
 
-    assertThat(Room.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(full))).isEqualTo(150);
+    assertThat(DiskRoom.mostToAdd(ALL_BUT_ONE, Set.of(3), List.of(full))).isEqualTo(150);
   }
 }

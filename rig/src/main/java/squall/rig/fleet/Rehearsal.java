@@ -10,9 +10,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import squall.rig.history.Event;
 import squall.rig.part.Part;
 import squall.rig.part.RunClock;
-import squall.worker.Link;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
+import squall.worker.ServerTransport;
 
 /**
  * The rig's side of a real worker process. It writes the worker's history to the part that started
@@ -56,7 +56,7 @@ public final class Rehearsal {
     return clock.startUnixMs() + "/" + machine + "/" + realJobs + "/" + spells.text();
   }
 
-  public Link wrap(Link link) {
+  public ServerTransport wrap(ServerTransport link) {
     return new TappedLink(link, harness);
   }
 

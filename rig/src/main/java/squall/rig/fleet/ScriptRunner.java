@@ -14,7 +14,7 @@ import squall.rig.history.Mark;
 import squall.rig.part.Records;
 import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.Workload;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 
 /** Has a worker's own runner run the rig's jobs as shell scripts. Beyond a limit they sleep. */
@@ -56,19 +56,19 @@ final class ScriptRunner implements Runner {
 
           // Other jobs report at once, as the simulated ones do.
           @Override
-          public void decided(Ending soFar) {
+          public void decided(AttemptResult soFar) {
             if (Workload.finallyMs(lease.getSpec()) > 0) {
               events.decided(soFar);
             }
           }
 
           @Override
-          public void beforeFinally(Ending ifLost, Runnable begin) {
+          public void beforeFinally(AttemptResult ifLost, Runnable begin) {
             events.beforeFinally(ifLost, begin);
           }
 
           @Override
-          public void ended(Ending ending) {
+          public void ended(AttemptResult ending) {
             room++;
             events.ended(ending);
           }

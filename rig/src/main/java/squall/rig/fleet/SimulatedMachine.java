@@ -12,9 +12,9 @@ import squall.rig.part.Script;
 import squall.rig.scenario.Seeds;
 import squall.worker.Exit;
 import squall.worker.Scheduler;
-import squall.worker.Settings;
 import squall.worker.Witness;
 import squall.worker.Worker;
+import squall.worker.WorkerConfig;
 import squall.worker.network.NetworkLink;
 
 /**
@@ -44,8 +44,8 @@ final class SimulatedMachine implements Machine, Scheduler {
             number, new Spells(berth.life().spells()), script.clock(), this, berth.history());
     link =
         new TappedLink(new NetworkLink(script.cluster().servers(), sockets, this::hear), harness);
-    Settings settings =
-        new Settings(
+    WorkerConfig settings =
+        new WorkerConfig(
             berth.name(),
             berth.life().slots(),
             0,

@@ -6,7 +6,7 @@ import squall.rig.check.Evidence;
 import squall.rig.part.Records;
 import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.Workload;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 
 /** Runs the rig's jobs as timers. They save, resume and end as a process would. */
@@ -35,7 +35,7 @@ final class SleepingRunner implements Runner {
     harness.history().accept(Records.trouble(harness.clock(), why));
     harness
         .scheduler()
-        .execute(() -> events.ended(Ending.of(Outcome.OUTCOME_SETUP_FAILED, 1, why)));
+        .execute(() -> events.ended(AttemptResult.of(Outcome.OUTCOME_SETUP_FAILED, 1, why)));
     return new Run() {
       @Override
       public boolean askToSave() {
@@ -98,7 +98,7 @@ final class SleepingRunner implements Runner {
       }
       int doneMs = doneMs();
       if (doneMs == behaviour.runMs()) {
-        exit(Ending.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour)));
+        exit(AttemptResult.exited(behaviour.exitCode(), Evidence.output(job, epoch, behaviour)));
         return;
       }
       if (doneMs >= nextStopMs) {
@@ -119,7 +119,7 @@ final class SleepingRunner implements Runner {
 
     @Override
     public void stop(Outcome reason) {
-      harness.scheduler().execute(() -> end(Ending.exited(0, "")));
+      harness.scheduler().execute(() -> end(AttemptResult.exited(0, "")));
     }
 
     @Override
@@ -139,7 +139,7 @@ final class SleepingRunner implements Runner {
       }
     }
 
-    private void exit(Ending ending) {
+    private void exit(AttemptResult ending) {
       if (finallyMs == 0) {
         end(ending);
       } else {
@@ -149,7 +149,7 @@ final class SleepingRunner implements Runner {
       }
     }
 
-    private void end(Ending ending) {
+    private void end(AttemptResult ending) {
       if (!over) {
         over = true;
         events.ended(ending);

@@ -11,14 +11,14 @@ import squall.rig.history.Granted;
 import squall.rig.scenario.Behaviour;
 import squall.rig.scenario.FleetEvent.Impairment;
 import squall.rig.scenario.Workload;
-import squall.worker.Link;
+import squall.worker.ServerTransport;
 
 /**
  * Sits between a worker and its sockets. It records what passes, and lets nothing pass while the
  * machine is cut off. As with TCP, what was held back arrives late if its stream is still open.
  */
-final class TappedLink implements Link {
-  private final Link link;
+final class TappedLink implements ServerTransport {
+  private final ServerTransport link;
   private final Harness harness;
   private final WorkerTap tap;
   private final ArrayDeque<Runnable> outbound = new ArrayDeque<>(0);
@@ -27,7 +27,7 @@ final class TappedLink implements Link {
   private boolean healingPlanned;
   private boolean passesIn = true;
 
-  TappedLink(Link link, Harness harness) {
+  TappedLink(ServerTransport link, Harness harness) {
     this.link = link;
     this.harness = harness;
     tap = new WorkerTap(harness.machine(), TappedLink::describe, harness.history());

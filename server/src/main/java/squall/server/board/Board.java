@@ -41,7 +41,7 @@ public final class Board implements HintListener {
   public static final int POLICY_HOME = 0;
 
   private final Loop loop;
-  private final List<PartitionView> partitions;
+  private final List<PartitionHints> partitions;
   private final Map<String, QueueView> queues = new LinkedHashMap<>();
   private final Map<String, QueueView> pools = new LinkedHashMap<>();
   private final Map<LaneKey, Line> lines = new HashMap<>();
@@ -62,7 +62,7 @@ public final class Board implements HintListener {
 
   public Board(int partitionCount, Loop loop) {
     this.loop = loop;
-    partitions = IntStream.range(0, partitionCount).mapToObj(PartitionView::new).toList();
+    partitions = IntStream.range(0, partitionCount).mapToObj(PartitionHints::new).toList();
   }
 
   /** Is told the partition's number after each of its hints. */
@@ -81,7 +81,7 @@ public final class Board implements HintListener {
    */
   public void reviewWaitingPriorities(QueueView queue) {
     if (queue.noteWaitingPriorities()) {
-      queue.contenders.forEach(contender -> contender.announce(PartitionView.ALL, workListener));
+      queue.contenders.forEach(contender -> contender.announce(PartitionHints.ALL, workListener));
     }
   }
 
@@ -105,7 +105,7 @@ public final class Board implements HintListener {
 
   @Override
   public void heard(int partition, Hints hints) {
-    PartitionView view = partitions.get(partition);
+    PartitionHints view = partitions.get(partition);
     view.heardMs = loop.nowMs();
     view.diskShort = hints.getDiskShort();
     view.memory = hints.getMemory();
@@ -126,7 +126,7 @@ public final class Board implements HintListener {
 
   @Override
   public void stalled(int partition) {
-    PartitionView view = partitions.get(partition);
+    PartitionHints view = partitions.get(partition);
     boolean granted = view.grants();
     view.stalled = true;
     rerankIfTurned(view, granted);
@@ -212,7 +212,7 @@ public final class Board implements HintListener {
   /** Stops grants in just these partitions. The cause is null if there are none. */
   public void stopForDisks(BitSet stopped, @Nullable String cause) {
     diskShortage = cause;
-    for (PartitionView view : partitions) {
+    for (PartitionHints view : partitions) {
       boolean granted = view.grants();
       view.cramped = stopped.get(view.number);
       rerankIfTurned(view, granted);
@@ -246,7 +246,7 @@ public final class Board implements HintListener {
 
   /** While grants are paused, no lane has jobs to give. */
   void pauseGrants(boolean paused) {
-    for (PartitionView view : partitions) {
+    for (PartitionHints view : partitions) {
       boolean granted = view.grants();
       view.paused = paused;
       rerankIfTurned(view, granted);
@@ -272,7 +272,7 @@ public final class Board implements HintListener {
   }
 
   /** For when a whole partition may have stopped or resumed its grants. */
-  private void rerankIfTurned(PartitionView view, boolean granted) {
+  private void rerankIfTurned(PartitionHints view, boolean granted) {
     if (view.grants() != granted) {
       for (LaneView lane : view.lanes.values()) {
         rerank(lane.line);
@@ -281,7 +281,7 @@ public final class Board implements HintListener {
     }
   }
 
-  private void apply(PartitionView view, Hints hints) {
+  private void apply(PartitionHints view, Hints hints) {
     view.version = hints.getVersion();
     view.totals = hints.getTotals();
     if (hints.getFull()) {
@@ -296,7 +296,7 @@ public final class Board implements HintListener {
   }
 
   /** After a loss of data, an ID may come back with another key. */
-  private void dropAllBut(PartitionView view, Hints full) {
+  private void dropAllBut(PartitionHints view, Hints full) {
     Map<Long, LaneKey> keys = new HashMap<>();
     full.getLanesList().forEach(hint -> keys.put(hint.getId(), hint.getKey()));
     for (LaneView lane : List.copyOf(view.lanes.values())) {
@@ -311,7 +311,7 @@ public final class Board implements HintListener {
         .forEach(queue -> update(queue, view, QueueHint.getDefaultInstance()));
   }
 
-  private void update(QueueView queue, PartitionView view, QueueHint hint) {
+  private void update(QueueView queue, PartitionHints view, QueueHint hint) {
     queue.update(queue.part(view), hint, view.heardMs);
     changed(queue, view);
     noteIfCapped(queue);
@@ -325,7 +325,7 @@ public final class Board implements HintListener {
     }
   }
 
-  private void apply(PartitionView view, LaneHint hint) {
+  private void apply(PartitionHints view, LaneHint hint) {
     LaneView lane = view.lanes.get(hint.getId());
     if (lane == null && hint.hasKey()) {
       lane = add(view, hint);
@@ -347,7 +347,7 @@ public final class Board implements HintListener {
     }
   }
 
-  private LaneView add(PartitionView view, LaneHint hint) {
+  private LaneView add(PartitionHints view, LaneHint hint) {
     Line line = lines.computeIfAbsent(hint.getKey(), this::newLine);
     LaneView lane = new LaneView(view, line, hint.getId());
     lane.forEachPart(part -> part.lanes++);
@@ -465,7 +465,7 @@ public final class Board implements HintListener {
     }
   }
 
-  private void changed(QueueView queue, PartitionView view) {
+  private void changed(QueueView queue, PartitionHints view) {
     if (queue.changed(view)) {
       queue.contenders.forEach(contender -> contender.announce(view.bit, workListener));
     }

@@ -50,7 +50,7 @@ final class Contender extends Ranking.Member<Contender> {
     this.queue = queue;
     this.pool = pool;
     this.group = group;
-    partitions = PartitionView.ALL;
+    partitions = PartitionHints.ALL;
   }
 
   /** Only while its group holds it. */
@@ -89,7 +89,7 @@ final class Contender extends Ranking.Member<Contender> {
     Search search =
         new Search(
             fit,
-            queue.openPartitions() & (pool == null ? PartitionView.ALL : pool.openPartitions()));
+            queue.openPartitions() & (pool == null ? PartitionHints.ALL : pool.openPartitions()));
     ranked.first(fit.memoryMib(), search.open, search);
     return search.best;
   }

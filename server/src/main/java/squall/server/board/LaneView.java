@@ -13,7 +13,7 @@ public final class LaneView {
           .thenComparingLong(LaneView::oldestMs)
           .thenComparingLong(LaneView::id);
 
-  final PartitionView partition;
+  final PartitionHints partition;
   final QueuePart part;
 
   /** Its pool in that partition. */
@@ -33,7 +33,7 @@ public final class LaneView {
   /** Jobs in this server's grants that are not yet answered. */
   int pending;
 
-  LaneView(PartitionView partition, Line line, long id) {
+  LaneView(PartitionHints partition, Line line, long id) {
     this.partition = partition;
     part = line.queue().part(partition);
     poolPart = line.contender.pool == null ? null : line.contender.pool.part(partition);

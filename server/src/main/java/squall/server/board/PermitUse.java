@@ -1,6 +1,6 @@
 package squall.server.board;
 
-import static squall.server.board.Claim.UNUSED_MS;
+import static squall.server.board.PermitDemand.UNUSED_MS;
 
 import com.google.common.collect.Iterables;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ final class PermitUse {
   private static final int PATIENCE_FOR_SECOND = 4;
 
   private final QueuePart part;
-  private final Map<LaneView, Claim> claims = new HashMap<>(2);
+  private final Map<LaneView, PermitDemand> claims = new HashMap<>(2);
   private long spareSinceMs = NEVER;
   private long judgedMs = Long.MIN_VALUE;
 
@@ -33,7 +33,7 @@ final class PermitUse {
   }
 
   long limit(LaneView lane) {
-    Claim claim = claims.get(lane);
+    PermitDemand claim = claims.get(lane);
     return claim == null ? Long.MAX_VALUE : claim.limit();
   }
 
@@ -42,7 +42,7 @@ final class PermitUse {
   }
 
   boolean isResting(LaneView lane, long nowMs) {
-    Claim claim = claims.get(lane);
+    PermitDemand claim = claims.get(lane);
     return claim != null && claim.isResting(nowMs);
   }
 
@@ -53,7 +53,7 @@ final class PermitUse {
 
   void noteServed(LaneView lane, long nowMs) {
     served = lane;
-    Claim claim = claims.get(lane);
+    PermitDemand claim = claims.get(lane);
     if (claim != null) {
       claim.served(nowMs, spareSinceMs);
     }
@@ -75,7 +75,7 @@ final class PermitUse {
     claims.keySet().removeIf(lane -> !isPassedOver(lane, nowMs));
     if (hadSpare || served != null) {
       for (LaneView lane : Iterables.filter(part.claimants(), it -> isPassedOver(it, nowMs))) {
-        Claim claim = claims.computeIfAbsent(lane, _ -> new Claim(nowMs));
+        PermitDemand claim = claims.computeIfAbsent(lane, _ -> new PermitDemand(nowMs));
         if (claim.sinceMs() < nowMs && part.claim(lane) > 0) {
           judge(lane, claim, nowMs, served != null && !isAhead.test(lane, served));
         }
@@ -92,7 +92,7 @@ final class PermitUse {
         .namedSince(lane.line.shapeHash(), nowMs - PassedOver.CALL_LASTS_MS);
   }
 
-  private void judge(LaneView lane, Claim claim, long nowMs, boolean isBehindServed) {
+  private void judge(LaneView lane, PermitDemand claim, long nowMs, boolean isBehindServed) {
     int patience = lane.part.room() > 0 || lane.part.equals(part) ? 1 : PATIENCE_FOR_SECOND;
     long fromMs = Math.max(judgedMs, Math.max(claim.sinceMs(), claim.servedMs()));
     if (Math.max(spareSinceMs, claim.sinceMs()) < nowMs - (long) patience * UNUSED_MS) {

@@ -22,7 +22,7 @@ public final class QueuePart {
           .thenComparing(LaneView.NEXT_FIRST);
 
   final QueueView owner;
-  final PartitionView partition;
+  final PartitionHints partition;
   QueueHint hint = QueueHint.getDefaultInstance();
 
   int lanes;
@@ -39,7 +39,7 @@ public final class QueuePart {
   /** Only while it has permits. */
   private @Nullable PermitUse use;
 
-  QueuePart(QueueView owner, PartitionView partition) {
+  QueuePart(QueueView owner, PartitionHints partition) {
     this.owner = owner;
     inOrder = owner.isPool() ? new LinkedHashMap<>() : null;
     this.partition = partition;

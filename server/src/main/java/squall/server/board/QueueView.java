@@ -61,7 +61,7 @@ public final class QueueView {
   }
 
   /** Made if need be. */
-  QueuePart part(PartitionView partition) {
+  QueuePart part(PartitionHints partition) {
     return parts.computeIfAbsent(partition.number, _ -> new QueuePart(this, partition));
   }
 
@@ -90,7 +90,7 @@ public final class QueueView {
   }
 
   /** Takes note of a change in one part. Returns whether that may start jobs again. */
-  boolean changed(PartitionView partition) {
+  boolean changed(PartitionHints partition) {
     while (!watchers.isEmpty()) {
       watchers.removeFirst().markStale();
     }
@@ -110,7 +110,7 @@ public final class QueueView {
 
   /** It may have more than those that are open. */
   long openPartitions() {
-    return ~closedPartitions | PartitionView.SHARED_BIT;
+    return ~closedPartitions | PartitionHints.SHARED_BIT;
   }
 
   /** Slots held for each unit of weight. The queue with the least is served first. */

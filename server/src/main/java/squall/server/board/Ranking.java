@@ -18,7 +18,7 @@ final class Ranking<T extends Ranking.Member<T>> {
   abstract static class Member<T extends Member<T>> implements Comparable<T> {
     long memoryMib;
 
-    /** A set of {@link PartitionView#bit}. */
+    /** A set of {@link PartitionHints#bit}. */
     long partitions;
 
     final int heapOrder;

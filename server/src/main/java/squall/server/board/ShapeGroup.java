@@ -43,7 +43,7 @@ public final class ShapeGroup {
       stale.removeFirst().rerank();
     }
     Search search = new Search(fit);
-    ranked.first(fit.memoryMib(), PartitionView.ALL, search);
+    ranked.first(fit.memoryMib(), PartitionHints.ALL, search);
     return search.best;
   }
 

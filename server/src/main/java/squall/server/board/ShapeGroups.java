@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import squall.core.proto.Shape;
 
 /**
- * The groups that have lines. Each is filed under the least used of its {@link Traits}, so a
+ * The groups that have lines. Each is filed under the least used of its {@link PlacementKeys}, so a
  * machine meets few groups that it cannot run, however many there are.
  */
 final class ShapeGroups {
@@ -63,7 +63,8 @@ final class ShapeGroups {
   }
 
   private ShapeGroup add(Shape shape) {
-    String trait = Collections.min(Traits.of(shape), comparingInt(each -> filedUnder(each).size()));
+    String trait =
+        Collections.min(PlacementKeys.of(shape), comparingInt(each -> filedUnder(each).size()));
     ShapeGroup group = new ShapeGroup(shape, ++lastId, trait);
     byTrait.computeIfAbsent(trait, _ -> new TreeSet<>(NARROWEST_FIRST)).add(group);
     return group;

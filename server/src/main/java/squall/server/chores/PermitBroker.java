@@ -46,7 +46,7 @@ public final class PermitBroker {
   private record Loan(String queue, int from) {}
 
   private final FrontParts parts;
-  private final Courier courier;
+  private final OutboxRelay courier;
   private final PermitCalls calls;
   private final Set<Loan> inFlight = new HashSet<>();
   private final SequencedSet<QueueView> changed = new LinkedHashSet<>();
@@ -57,7 +57,7 @@ public final class PermitBroker {
   private final SequencedSet<QueueView> uncalled = new LinkedHashSet<>();
   private boolean reviewPlanned;
 
-  public PermitBroker(FrontParts parts, Courier courier, Dispatcher dispatcher) {
+  public PermitBroker(FrontParts parts, OutboxRelay courier, Dispatcher dispatcher) {
     this.parts = parts;
     this.courier = courier;
     calls = new PermitCalls(parts, dispatcher);

@@ -21,7 +21,7 @@ import squall.server.board.Board;
 import squall.server.board.LaneView;
 import squall.server.board.Line;
 import squall.server.call.Refusal;
-import squall.server.route.Command;
+import squall.server.route.PartitionCommand;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
 
@@ -259,7 +259,7 @@ public final class Dispatcher {
             .build();
     partitions.send(
         lane.partition(),
-        new Command.GrantJobs(grant, new Asked(pull, line, lane, jobs, expectedBytes)));
+        new PartitionCommand.GrantJobs(grant, new Asked(pull, line, lane, jobs, expectedBytes)));
   }
 
   private static long mostBytes(long expectedBytes) {

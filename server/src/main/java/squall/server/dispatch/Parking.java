@@ -13,12 +13,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import squall.core.proto.Shape;
-import squall.server.board.Traits;
+import squall.server.board.PlacementKeys;
 
 /**
- * Pulls that have room and nothing to take. Each is filed under all its {@link Traits}, by its
- * room, so new work does not visit those that lack a label, slots or memory for it. It goes to the
- * fullest machines first, so that empty ones stay empty and can leave.
+ * Pulls that have room and nothing to take. Each is filed under all its {@link PlacementKeys}, by
+ * its room, so new work does not visit those that lack a label, slots or memory for it. It goes to
+ * the fullest machines first, so that empty ones stay empty and can leave.
  */
 final class Parking {
   private static final int EIGHTHS = 8;
@@ -77,7 +77,7 @@ final class Parking {
 
   /** The first few that may have room for such a job and that pass a test, fullest first. */
   List<Pull> find(Shape shape, Predicate<Pull> test, int limit) {
-    Filed filed = byTrait.get(Collections.min(Traits.of(shape), comparingInt(this::count)));
+    Filed filed = byTrait.get(Collections.min(PlacementKeys.of(shape), comparingInt(this::count)));
     List<Pull> found = new ArrayList<>();
     long memoryMib = Integer.toUnsignedLong(shape.getMemoryMib());
     var next = filed == null ? null : filed.byRoom.firstEntry();

@@ -12,8 +12,8 @@ import squall.api.Preemptible;
 import squall.core.proto.Shape;
 import squall.server.board.Fit;
 import squall.server.board.Line.Rank;
+import squall.server.board.PlacementKeys;
 import squall.server.board.ShapeGroup;
-import squall.server.board.Traits;
 
 /** A worker's free room, parked at this server until jobs fill it. The front's loop owns it. */
 public final class Pull {
@@ -79,7 +79,7 @@ public final class Pull {
 
   private Pull(Hello machine, Taker taker, boolean oneOff) {
     this.machine = machine;
-    traits = Traits.of(machine);
+    traits = PlacementKeys.of(machine);
     this.taker = taker;
     this.oneOff = oneOff;
     memoryMib = machine.getMemoryMib() == 0 ? UNLIMITED : 0;

@@ -69,7 +69,8 @@ final class Consolidator {
   }
 
   CompletableFuture<?> turn(boolean on, Stamp stamp) {
-    return Settings.change(parts, SETTING, on ? ByteString.copyFromUtf8("on") : null, stamp);
+    return ClusterSettingsClient.change(
+        parts, SETTING, on ? ByteString.copyFromUtf8("on") : null, stamp);
   }
 
   private void round() {

@@ -73,7 +73,9 @@ final class Drains {
   Drains(FrontParts parts, Sessions sessions) {
     this.parts = parts;
     this.sessions = sessions;
-    latest = new SharedRead<>(() -> Settings.refresh(parts).thenApply(_ -> reviewAndList()));
+    latest =
+        new SharedRead<>(
+            () -> ClusterSettingsClient.refresh(parts).thenApply(_ -> reviewAndList()));
     reviews =
         new Survey<>(
             parts,
@@ -140,7 +142,7 @@ final class Drains {
   }
 
   private CompletableFuture<?> change(Drain drain, @Nullable ByteString value, Stamp stamp) {
-    return Settings.change(parts, keyOf(drain), value, stamp)
+    return ClusterSettingsClient.change(parts, keyOf(drain), value, stamp)
         .thenCompose(_ -> reviews.ask(Done.getDefaultInstance()))
         .thenCompose(
             told ->
@@ -232,7 +234,7 @@ final class Drains {
     boolean wasCutOff = hearsNoPartition();
     long gapsNow = gaps;
     Calls.whenDone(
-        Settings.refresh(parts),
+        ClusterSettingsClient.refresh(parts),
         _ -> {
           gapsCovered = Math.max(gapsCovered, gapsNow);
           caughtUp();

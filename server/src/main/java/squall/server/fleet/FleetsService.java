@@ -54,7 +54,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   private final QueueSettings queues;
   private final Survey<FleetRequest, Fleet> headcounts;
   private final Drains drains;
-  private final Groups groups;
+  private final MachineGroups groups;
   private final Retirements retirements;
   private final Consolidator consolidator;
   private final Historian historian;
@@ -71,7 +71,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
             request -> Headcount.of(parts.cluster().self(), sessions, request));
     headcounts = new Survey<>(parts, "fleet", FleetRequest.parser(), Fleet.parser(), headcount);
     drains = new Drains(parts, sessions);
-    groups = new Groups(parts, sessions);
+    groups = new MachineGroups(parts, sessions);
     retirements = new Retirements(parts, sessions, drains::apply);
     sessions.onJoin(
         session -> {
@@ -99,7 +99,7 @@ public final class FleetsService extends FleetsGrpc.FleetsImplBase {
   }
 
   /** Any thread may ask. */
-  public Tally tally() {
+  public ClusterTotals tally() {
     return historian.tally();
   }
 

@@ -35,7 +35,7 @@ final class Historian {
   private final Turnover turnover;
   private @Nullable Totals totalsBefore;
   private volatile Sample latest = Sample.getDefaultInstance();
-  private volatile Tally tally = Tally.NOTHING;
+  private volatile ClusterTotals tally = ClusterTotals.NOTHING;
 
   /** {@code onCensus} is told how many machines each server has. */
   Historian(
@@ -71,7 +71,7 @@ final class Historian {
   }
 
   /** Any thread may ask. */
-  Tally tally() {
+  ClusterTotals tally() {
     return tally;
   }
 
@@ -159,7 +159,7 @@ final class Historian {
   }
 
   private void remember(Sample sample) {
-    Tally before = tally;
+    ClusterTotals before = tally;
     tally = before.plus(sample);
     samples.addLast(sample);
     growth.add(sample);

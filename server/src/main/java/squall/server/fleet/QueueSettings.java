@@ -32,9 +32,9 @@ import squall.server.board.Board;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.jobs.input.Checks;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Stamp;
 
 /** Shows and changes how queues share the fleet, and the sizes of pools. */
@@ -45,9 +45,9 @@ public final class QueueSettings {
   private static final int BEHIND_WAIT_MS = 1_000;
 
   private final FrontParts parts;
-  private final Courier courier;
+  private final OutboxRelay courier;
 
-  public QueueSettings(FrontParts parts, Courier courier) {
+  public QueueSettings(FrontParts parts, OutboxRelay courier) {
     this.parts = parts;
     this.courier = courier;
   }
@@ -180,7 +180,7 @@ public final class QueueSettings {
     return sent.thenCompose(
         reply -> {
           if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
-            throw Keys.conflict();
+            throw IdempotencyKeys.conflict();
           }
           if (reply.getRuling() == Ruling.RULING_SETTINGS_BEHIND) {
             throw Refusal.overloaded(

@@ -79,7 +79,7 @@ final class Retirements {
     sessions
         .all()
         .filter(session -> names.contains(session.hello().getWorker()))
-        .filter(session -> Groups.isMember(session, request.getGroup()))
+        .filter(session -> MachineGroups.isMember(session, request.getGroup()))
         .filter(session -> request.getNow() || session.status().getBusySlots() == 0)
         .forEach(
             session -> {

@@ -15,8 +15,8 @@ import squall.platform.real.RealPlatform;
 import squall.platform.real.RocksStore;
 import squall.platform.real.ThreadLoop;
 import squall.replication.Node;
+import squall.server.fleet.ClusterTotals;
 import squall.server.fleet.FleetsService;
-import squall.server.fleet.Tally;
 import squall.server.host.security.TlsFiles;
 
 /** Names a server's figures. Each is read only when it is scraped, so none costs anything. */
@@ -138,7 +138,7 @@ record Metrics(MeterRegistry registry) {
   }
 
   /** These too are of the whole cluster. */
-  private void addChurn(Supplier<Tally> tally) {
+  private void addChurn(Supplier<ClusterTotals> tally) {
     counter("squall.fleet.joins", "Machines that joined.", () -> tally.get().joins());
     counter(
         "squall.fleet.losses",

@@ -39,7 +39,7 @@ import squall.platform.Loop;
 import squall.server.FrontParts;
 import squall.server.call.Caller;
 import squall.server.call.Calls;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.fleet.Machines;
 import squall.server.jobs.act.ActionLog;
 import squall.server.jobs.act.Acts;
@@ -53,7 +53,7 @@ import squall.server.jobs.read.JobReads;
 import squall.server.jobs.read.Listing;
 import squall.server.jobs.read.SweepListing;
 import squall.server.jobs.read.SweepReads;
-import squall.server.jobs.submit.Submissions;
+import squall.server.jobs.submit.SubmitCalls;
 
 /**
  * Submitting, watching and steering jobs. Each call has two steps: its request is checked on the
@@ -61,7 +61,7 @@ import squall.server.jobs.submit.Submissions;
  */
 public final class JobsService extends JobsGrpc.JobsImplBase {
   private final Loop loop;
-  private final Submissions submissions;
+  private final SubmitCalls submissions;
   private final JobReads jobs;
   private final SweepReads sweeps;
   private final SweepListing sweepListing;
@@ -74,11 +74,11 @@ public final class JobsService extends JobsGrpc.JobsImplBase {
   private final ActionLog actionLog;
 
   /** Call it on the front's loop. */
-  public JobsService(FrontParts parts, Courier courier, Machines machines) {
+  public JobsService(FrontParts parts, OutboxRelay courier, Machines machines) {
     loop = parts.loop();
     Finder finder = new Finder(parts.partitions(), courier);
     Obstacles obstacles = new Obstacles(parts, machines);
-    submissions = new Submissions(parts, finder, courier);
+    submissions = new SubmitCalls(parts, finder, courier);
     jobs = new JobReads(finder, machines);
     sweeps = new SweepReads(loop, finder, obstacles);
     sweepListing = new SweepListing(loop, finder, sweeps);

@@ -15,14 +15,14 @@ import squall.api.Outcome;
 import squall.api.Outputs;
 import squall.api.ReleaseRequest;
 import squall.api.ResultData;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.JobId;
 import squall.core.proto.Finish;
 import squall.core.proto.Ruling;
 import squall.core.proto.Save;
 import squall.core.proto.Verdict;
 import squall.server.call.Refusal;
-import squall.server.route.Command;
+import squall.server.route.PartitionCommand;
 import squall.server.route.Partitions;
 import squall.server.route.Reply;
 
@@ -34,7 +34,7 @@ final class Reports {
   private final Partitions partitions;
 
   /** A report that is ready to be sent, from the front's loop. */
-  record Checked(int partition, Function<Reply<Ruling>, Command> command) {}
+  record Checked(int partition, Function<Reply<Ruling>, PartitionCommand> command) {}
 
   Reports(Partitions partitions) {
     this.partitions = partitions;
@@ -58,10 +58,11 @@ final class Reports {
             .setEpoch(request.getEpoch())
             .setSequence(request.getSequence())
             .setSize(data.size())
-            .setCrc32C(Entry.checksum(data))
+            .setCrc32C(EntryLayout.checksum(data))
             .build();
     return new Checked(
-        job.partition(partitions.count()), reply -> new Command.SaveCheckpoint(save, data, reply));
+        job.partition(partitions.count()),
+        reply -> new PartitionCommand.SaveCheckpoint(save, data, reply));
   }
 
   Checked complete(CompleteRequest request) {
@@ -189,7 +190,8 @@ final class Reports {
     JobId job = job(id);
     Finish finish = how.setBatch(job.batch()).setIndex(job.index()).setEpoch(epoch).build();
     return new Checked(
-        job.partition(partitions.count()), reply -> new Command.FinishAttempt(finish, reply));
+        job.partition(partitions.count()),
+        reply -> new PartitionCommand.FinishAttempt(finish, reply));
   }
 
   private JobId job(String id) {

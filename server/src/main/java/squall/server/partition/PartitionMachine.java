@@ -22,10 +22,10 @@ import squall.core.state.StateHashes;
 import squall.platform.Loop;
 import squall.platform.StoreException;
 import squall.replication.Keyspace;
-import squall.replication.Machine;
+import squall.replication.ReplicatedStateMachine;
 
 /** Runs a partition's rules as one replica's state machine. The replica's loop owns it. */
-public final class PartitionMachine implements Machine {
+public final class PartitionMachine implements ReplicatedStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionMachine.class);
 
   /** A read of up to this many jobs by ID does not wait for its turn among long reads. */
@@ -54,7 +54,7 @@ public final class PartitionMachine implements Machine {
   private record Held(Query query, Consumer<ByteString> answer, Loop.Timer timer) {}
 
   /** Makes the machines of a cluster's partitions. {@code diskShort} is asked on their loops. */
-  public static Machine.Factory factory(
+  public static ReplicatedStateMachine.Factory factory(
       int partitions, int leaseMs, BooleanSupplier diskShort, Comparisons comparisons) {
     Map<Loop, ReadSlices> slices = new ConcurrentHashMap<>();
     return (number, loop, state, log) ->

@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.Store;
 import squall.replication.Keyspace;
-import squall.replication.Machine.CommandLog;
+import squall.replication.ReplicatedStateMachine.CommandLog;
 
 /** A replica's keyspace and log, as a partition's rules see them. */
 record ReplicaStore(Keyspace keys, CommandLog log) implements Store {

@@ -3,12 +3,12 @@ package squall.server.partition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.core.proto.RollCall;
 import squall.platform.Loop;
 import squall.replication.Answer;
-import squall.replication.Machine.Leadership;
+import squall.replication.ReplicatedStateMachine.Leadership;
 
 /**
  * Writes the voters' continuity IDs to a partition's log, at the start of one term of leadership
@@ -52,7 +52,8 @@ final class RollCaller {
       call.setTerm(leadership.term()).setMembersTerm(leadership.membersTerm());
       call.setOnTrust(leadership.trustedSince(calledInTerm)).setLossTerm(leadership.lossTerm());
     }
-    leadership.propose(Entry.encode(commands.build(), List.of()), answer -> answered(ids, answer));
+    leadership.propose(
+        EntryLayout.encode(commands.build(), List.of()), answer -> answered(ids, answer));
   }
 
   private void answered(Map<String, Long> ids, Answer answer) {

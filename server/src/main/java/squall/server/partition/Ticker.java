@@ -2,10 +2,10 @@ package squall.server.partition;
 
 import java.util.List;
 import squall.core.Partition;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.platform.Loop;
-import squall.replication.Machine.Leadership;
+import squall.replication.ReplicatedStateMachine.Leadership;
 
 /**
  * Advances a partition's lease clock for one term of leadership, by the time in which the leader
@@ -106,7 +106,7 @@ final class Ticker {
       if (++ticks % TICKS_IN_CHECK == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }
-      leadership.propose(Entry.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
+      leadership.propose(EntryLayout.encode(tick.build(), List.of()), _ -> answered(elapsedMs));
     }
   }
 

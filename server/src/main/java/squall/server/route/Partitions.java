@@ -35,8 +35,8 @@ public final class Partitions {
 
   private final Cluster cluster;
   private final Loop loop;
-  private final Beat beat;
-  private final List<Link> links;
+  private final Linger beat;
+  private final List<PartitionBatcher> links;
   private final List<Runnable> gathered = new ArrayList<>();
   private long gatheredForMs = Long.MIN_VALUE;
   private int queries;
@@ -44,10 +44,11 @@ public final class Partitions {
   public Partitions(Cluster cluster, Loop loop, FrontConfig config, HintListener hints) {
     this.cluster = cluster;
     this.loop = loop;
-    beat = new Beat(cluster.partitions(), config.thresholds().manyWorkers());
+    beat = new Linger(cluster.partitions(), config.thresholds().manyWorkers());
     links =
         IntStream.range(0, cluster.partitions())
-            .mapToObj(partition -> new Link(partition, cluster, loop, config, beat, hints))
+            .mapToObj(
+                partition -> new PartitionBatcher(partition, cluster, loop, config, beat, hints))
             .toList();
     loop.execute(this::review);
   }
@@ -57,7 +58,7 @@ public final class Partitions {
     return links.size();
   }
 
-  public Beat beat() {
+  public Linger beat() {
     return beat;
   }
 
@@ -81,7 +82,7 @@ public final class Partitions {
     return links.stream().anyMatch(link -> link.slowAtMs > loop.nowMs() - ms);
   }
 
-  public void send(int partition, Command command) {
+  public void send(int partition, PartitionCommand command) {
     links.get(partition).send(command);
   }
 
@@ -97,7 +98,7 @@ public final class Partitions {
 
   private CompletableFuture<OrderReply> order(int partition, Order order, boolean repeatable) {
     CompletableFuture<OrderReply> reply = new CompletableFuture<>();
-    send(partition, new Command.Ask(order, repeatable, Reply.completing(reply)));
+    send(partition, new PartitionCommand.Ask(order, repeatable, Reply.completing(reply)));
     return reply;
   }
 
@@ -108,7 +109,7 @@ public final class Partitions {
 
   /** Of commands that have yet to be sent, to all partitions. */
   public long waitingBytes() {
-    return links.stream().mapToLong(Link::waitingBytes).sum();
+    return links.stream().mapToLong(PartitionBatcher::waitingBytes).sum();
   }
 
   public CompletableFuture<QueryReply> query(int partition, Query query) {
@@ -186,7 +187,7 @@ public final class Partitions {
   }
 
   private void review() {
-    links.forEach(Link::review);
+    links.forEach(PartitionBatcher::review);
     loop.schedule(REVIEW_MS, this::review);
   }
 }

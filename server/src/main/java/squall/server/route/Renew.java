@@ -11,7 +11,7 @@ import squall.core.proto.Renewals;
  * priority. It holds bare numbers: a million leases may be waiting, and an object for each would
  * stall the collector.
  */
-public final class Renew implements Command {
+public final class Renew implements PartitionCommand {
   private static final int NUMBERS_IN_LEASE = 2;
 
   private final Reply<List<LeaseRef>> reply;

@@ -6,14 +6,14 @@ import squall.server.call.Refusal;
 
 /** A command between its arrival and its answer. */
 final class Waiting {
-  final Command command;
+  final PartitionCommand command;
   final int bytes;
   final long arrivedMs;
 
   /** It was in an entry whose fate is unknown. */
   boolean maybeApplied;
 
-  Waiting(Command command, long arrivedMs) {
+  Waiting(PartitionCommand command, long arrivedMs) {
     this.command = command;
     this.bytes = command.bytes();
     this.arrivedMs = arrivedMs;

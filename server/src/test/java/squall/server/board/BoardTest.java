@@ -43,7 +43,7 @@ final class BoardTest {
       change();
       Fit fit = new Fit(1_000 + random.nextInt(4_000), Set.of("s" + random.nextInt(4)));
       Rank best = null;
-      for (ShapeGroup group : board.groupsFor(Traits.of(MACHINE), 2)) {
+      for (ShapeGroup group : board.groupsFor(PlacementKeys.of(MACHINE), 2)) {
         best = Rank.better(best, group.best(fit));
       }
 
@@ -62,7 +62,7 @@ final class BoardTest {
     asked.forEach(lane -> board.settled(lane, 1));
     assertThat(board.queues()).isEmpty();
     assertThat(board.pools()).isEmpty();
-    assertThat(board.groupsFor(Traits.of(MACHINE), 2)).isEmpty();
+    assertThat(board.groupsFor(PlacementKeys.of(MACHINE), 2)).isEmpty();
   }
 
   /** If it did, two partitions could pass a permit back and forth, each ahead of its own grant. */

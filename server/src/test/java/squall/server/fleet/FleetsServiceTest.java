@@ -199,8 +199,8 @@ class FleetsServiceTest {
     assertThat(samples.stream().mapToInt(Sample::getRequeues).sum()).isEqualTo(8);
     assertThat(samples.getLast().getQueued()).isEqualTo(8);
     assertThat(cluster.front(0).fleets().tally())
-        .returns(2L, Tally::losses)
-        .returns(8L, Tally::requeues);
+        .returns(2L, ClusterTotals::losses)
+        .returns(8L, ClusterTotals::requeues);
   }
 
   @Test
@@ -233,8 +233,8 @@ class FleetsServiceTest {
     cluster.advance(60_000);
 
     assertThat(cluster.front(0).fleets().tally())
-        .returns(3L, Tally::retirements)
-        .returns(1L, Tally::losses);
+        .returns(3L, ClusterTotals::retirements)
+        .returns(1L, ClusterTotals::losses);
   }
 
   @Test

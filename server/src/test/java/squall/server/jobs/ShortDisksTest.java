@@ -17,7 +17,7 @@ import squall.api.Lease;
 import squall.api.SetPoolRequest;
 import squall.api.SetQueueRequest;
 import squall.core.model.JobId;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 
 /** One partition of four starts no job, since most of its disks are short. */
 final class ShortDisksTest {
@@ -39,7 +39,8 @@ final class ShortDisksTest {
     List<String> keys =
         Stream.iterate(0, i -> i + 1)
             .map(i -> "k" + i)
-            .filter(key -> Keys.home(Keys.hash("submit", key), PARTITIONS) == 1)
+            .filter(
+                key -> IdempotencyKeys.home(IdempotencyKeys.hash("submit", key), PARTITIONS) == 1)
             .limit(2)
             .toList();
     List<String> ids = desk.submit(jobs(1, "q").setKey(keys.getFirst()));

@@ -35,7 +35,7 @@ import squall.api.SubmitSweepRequest;
 import squall.api.Sweep;
 import squall.api.SweepOptions;
 import squall.api.Verb;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 
 class SweepTest {
   private final Desk desk = new Desk();
@@ -106,7 +106,7 @@ class SweepTest {
 
   @Test
   void aSweepThatWasCommittedButNeverAnsweredIsWholeForItsRepeat() {
-    int other = (Keys.home(Keys.hash("submit", "k"), 4) + 1) % 4;
+    int other = (IdempotencyKeys.home(IdempotencyKeys.hash("submit", "k"), 4) + 1) % 4;
     desk.cluster.partition(other).setDown(true);
     assertRefused(503, () -> desk.submit(array("1-5000").setKey("k")));
     desk.cluster.partition(other).setDown(false);
@@ -120,7 +120,7 @@ class SweepTest {
 
   @Test
   void aJobIsNotCalledMissingBeforeItsPartitionHasHeardOfItsSweep() {
-    int other = (Keys.home(Keys.hash("submit", "k"), 4) + 1) % 4;
+    int other = (IdempotencyKeys.home(IdempotencyKeys.hash("submit", "k"), 4) + 1) % 4;
     String id = new Desk().submit(array("1-5000").setKey("k")); // IDs are the same in a twin.
     desk.cluster.partition(other).setCommitMs(1_000);
     var _ = desk.start(JobsService::submitSweep, array("1-5000").setKey("k").build());

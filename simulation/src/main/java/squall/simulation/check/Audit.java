@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import squall.core.model.EncodedLeases;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.proto.Commands;
 import squall.core.proto.Replies;
 import squall.core.state.StateHashes.Comparison;
 import squall.platform.sim.World;
-import squall.replication.Machine;
+import squall.replication.ReplicatedStateMachine;
 import squall.server.partition.Comparisons;
 
 /** The checks that look inside the servers. They run each time that a replica applies an entry. */
@@ -75,7 +75,8 @@ public final class Audit {
     watching = false;
   }
 
-  public Machine.Factory watch(String server, Machine.Factory machines) {
+  public ReplicatedStateMachine.Factory watch(
+      String server, ReplicatedStateMachine.Factory machines) {
     if (!watching) {
       return machines;
     }
@@ -139,7 +140,7 @@ public final class Audit {
   void committed(int partition, long index, ByteString command) {
     Reference reference = truth.partition(partition);
     Replies replies = reference.apply(index, command).replies();
-    Commands commands = Entry.decode(command).commands();
+    Commands commands = EntryLayout.decode(command).commands();
     trace.mix(command.hashCode());
     if (commands.getOrdersList().stream().anyMatch(order -> order.getActOnQueue().hasAtOnce())) {
       trace.count("acts at once", 1);

@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import squall.core.Partition;
-import squall.core.model.Entry;
+import squall.core.model.EntryLayout;
 import squall.core.model.Store;
 import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
@@ -100,7 +100,7 @@ final class Reference {
     @Override
     public Supplier<byte[]> excerpt(long index, int offset, int length, int crc32c) {
       ByteString part = requireNonNull(at(index)).command().substring(offset, offset + length);
-      checkState(Entry.checksum(part) == crc32c, "entry %s has a bad checksum", index);
+      checkState(EntryLayout.checksum(part) == crc32c, "entry %s has a bad checksum", index);
       return part::toByteArray;
     }
   }

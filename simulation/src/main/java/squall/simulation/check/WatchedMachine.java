@@ -14,25 +14,25 @@ import squall.core.proto.Query;
 import squall.core.proto.QueryReply;
 import squall.core.proto.Replies;
 import squall.core.proto.ScanQuery;
-import squall.replication.Machine;
+import squall.replication.ReplicatedStateMachine;
 
 /**
  * One replica's real state machine, held against the {@link Reference}: each entry and each answer,
  * and its whole state after a start or a snapshot, and when the {@link Audit} asks.
  */
-final class WatchedMachine implements Machine {
+final class WatchedMachine implements ReplicatedStateMachine {
   /** Keeps a comparison quick in a run with a huge sweep. */
   private static final int JOBS_COMPARED = 500;
 
   private final Audit audit;
   private final String server;
   private final int partition;
-  private final Machine machine;
+  private final ReplicatedStateMachine machine;
   private final Reference reference;
   private long applied;
   private boolean compared;
 
-  WatchedMachine(Audit audit, String server, int partition, Machine machine) {
+  WatchedMachine(Audit audit, String server, int partition, ReplicatedStateMachine machine) {
     this.audit = audit;
     this.server = server;
     this.partition = partition;

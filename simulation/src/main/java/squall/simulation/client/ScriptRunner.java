@@ -10,7 +10,7 @@ import squall.api.Lease;
 import squall.api.Outcome;
 import squall.simulation.check.Check;
 import squall.simulation.check.Trace;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.Scheduler;
 import squall.worker.Slices;
@@ -55,7 +55,7 @@ final class ScriptRunner implements Runner {
     if (timeoutMs > 0) {
       scheduler.schedule(
           Math.max(0, timeoutMs - Slices.spentMs(lease)),
-          () -> copy.end(Ending.of(Outcome.OUTCOME_TIMEOUT, KILLED, "")));
+          () -> copy.end(AttemptResult.of(Outcome.OUTCOME_TIMEOUT, KILLED, "")));
     }
     return copy;
   }
@@ -86,7 +86,7 @@ final class ScriptRunner implements Runner {
           progress.advance(),
           () -> {
             if (progress.isDone()) {
-              exit(Ending.exited(progress.exitCode(), progress.output()));
+              exit(AttemptResult.exited(progress.exitCode(), progress.output()));
             } else if (!ended) {
               events.saved(progress.checkpoint());
               work();
@@ -103,7 +103,7 @@ final class ScriptRunner implements Runner {
 
     @Override
     public void stop(Outcome reason) {
-      scheduler.execute(() -> end(Ending.exited(KILLED, "")));
+      scheduler.execute(() -> end(AttemptResult.exited(KILLED, "")));
     }
 
     @Override
@@ -111,7 +111,7 @@ final class ScriptRunner implements Runner {
       return "";
     }
 
-    private void exit(Ending ending) {
+    private void exit(AttemptResult ending) {
       int finallyMs = Script.finallyMs(progress.lease);
       if (finallyMs == 0 || ended) {
         end(ending);
@@ -121,7 +121,7 @@ final class ScriptRunner implements Runner {
       }
     }
 
-    private void end(Ending ending) {
+    private void end(AttemptResult ending) {
       if (!ended) {
         if (asked && ending.exitCode() != KILLED) {
           events.decided(ending);

@@ -16,9 +16,9 @@ import squall.simulation.cluster.Stage;
 import squall.simulation.cluster.Wire;
 import squall.worker.Exit;
 import squall.worker.Scheduler;
-import squall.worker.Settings;
 import squall.worker.Witness;
 import squall.worker.Worker;
+import squall.worker.WorkerConfig;
 
 /** A machine that runs the real worker, and all that can happen to it. */
 public final class SimWorker {
@@ -40,8 +40,8 @@ public final class SimWorker {
     link = new SimLink(stage, servers, wire, scheduler, tap);
     runner = new ScriptRunner(scheduler, stage.trace(), slots);
     List<String> devices = IntStream.rangeClosed(0, slots / 2).mapToObj(Integer::toString).toList();
-    Settings settings =
-        new Settings(
+    WorkerConfig settings =
+        new WorkerConfig(
             "w" + number,
             slots,
             0,

@@ -9,9 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import squall.platform.Loop;
 import squall.platform.Platform;
-import squall.replication.Machine;
 import squall.replication.Node;
 import squall.replication.NodeConfig;
+import squall.replication.ReplicatedStateMachine;
 import squall.server.Front;
 import squall.simulation.check.Check;
 
@@ -35,7 +35,7 @@ public final class ServerProcess {
     this.stage = stage;
     this.server = server;
     Setup setup = stage.setup();
-    Machine.Factory machines =
+    ReplicatedStateMachine.Factory machines =
         Front.machines(
             setup.partitions(),
             setup.leaseMs(),

@@ -14,10 +14,10 @@ import squall.api.WorkerMessage;
 import squall.core.model.EncodedLeases;
 import squall.rig.check.WorkerTap;
 import squall.simulation.check.Trace;
-import squall.worker.Link;
+import squall.worker.ServerTransport;
 
 /** A worker's streams, over a {@link Wire}. Like TCP, a stream keeps its order or breaks. */
-public final class SimLink implements Link {
+public final class SimLink implements ServerTransport {
   private final Stage stage;
   private final Servers servers;
   private final Wire wire;

@@ -67,13 +67,13 @@ public final class Spawner {
   private Spawner() {}
 
   /** Starts a command that reads {@code input} and writes to {@code output}. */
-  public static Child spawn(Command command, long mark, Descriptor input, Descriptor output)
+  public static Child spawn(SpawnRequest command, long mark, Descriptor input, Descriptor output)
       throws IOException {
     return spawn(command, mark, input, output, new ArrayList<>());
   }
 
   private static Child spawn(
-      Command command, long mark, Descriptor input, Descriptor output, List<Path> refused)
+      SpawnRequest command, long mark, Descriptor input, Descriptor output, List<Path> refused)
       throws IOException {
     Path program = command.program(refused);
     try (ChildSteps steps = new ChildSteps()) {
@@ -166,7 +166,8 @@ public final class Spawner {
     steps.add(SystemCall.RT_SIGPROCMASK, SIG_SETMASK, zeros, 0, Long.BYTES);
   }
 
-  private static void exec(ChildSteps steps, String program, Command command) throws IOException {
+  private static void exec(ChildSteps steps, String program, SpawnRequest command)
+      throws IOException {
     List<String> variables = new ArrayList<>();
     command.environment().forEach((name, value) -> variables.add(name + "=" + value));
     long environment = steps.texts(variables);

@@ -29,14 +29,14 @@ import squall.api.WorkerMessage;
 import squall.client.Channels;
 import squall.client.FrameChannel;
 import squall.client.ServerUrl;
-import squall.worker.Link;
+import squall.worker.ServerTransport;
 import squall.worker.Witness;
 
 /**
  * One worker's link over real sockets. Each stream has a connection of its own, and the worker's
  * few other calls borrow the newest, so it never holds more than one.
  */
-public final class NetworkLink implements Link, Witness {
+public final class NetworkLink implements ServerTransport, Witness {
   private static final long QUESTION_MS = 3_000;
   private static final long FILES_MS = 30_000;
 

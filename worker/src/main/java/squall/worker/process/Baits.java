@@ -28,7 +28,7 @@ final class Baits {
   static final String REMOVED = "files in the worker's folder were removed";
 
   private static final FileTime LONG_AGO = FileTime.fromMillis(0);
-  private static final Ages ANCIENT = new Ages(LONG_AGO, LONG_AGO, LONG_AGO);
+  private static final FolderTimes ANCIENT = new FolderTimes(LONG_AGO, LONG_AGO, LONG_AGO);
 
   private static final long FIRST_LOOK_MS = 500;
   private static final long SLOWEST_LOOK_MS = 4_000;
@@ -138,7 +138,7 @@ final class Baits {
       unharmedAt = Comparators.max(unharmedAt, lately);
       return false;
     }
-    if (Ages.of(folder, FEW_NAMES).namesChanged().compareTo(unharmedAt) > 0) {
+    if (FolderTimes.of(folder, FEW_NAMES).namesChanged().compareTo(unharmedAt) > 0) {
       return true;
     }
     try {
@@ -159,14 +159,15 @@ final class Baits {
     nextLook = supervisor.loop.schedule(delayMs, () -> look(delayMs));
   }
 
-  private record Look(Ages files, Ages links, long tookNanos) {}
+  private record Look(FolderTimes files, FolderTimes links, long tookNanos) {}
 
   private void look(long lastDelayMs) {
     supervisor.survey(
         () -> {
           long beganNanos = System.nanoTime();
-          Ages.Kinds seen = Ages.byKind(folder, Long.MAX_VALUE);
-          Ages files = result == null ? seen.files() : seen.files().with(Ages.ofFile(result));
+          FolderTimes.Kinds seen = FolderTimes.byKind(folder, Long.MAX_VALUE);
+          FolderTimes files =
+              result == null ? seen.files() : seen.files().with(FolderTimes.ofFile(result));
           return new Look(files, seen.links(), System.nanoTime() - beganNanos);
         },
         look -> {

@@ -82,7 +82,7 @@ final class CheckpointFile {
   private final Path path;
   private final Supervisor supervisor;
   private final FolderEvents events;
-  private final Health health;
+  private final MachineHealth health;
   private final Output output;
   private final Listener listener;
   private final Runnable unwatch;
@@ -132,7 +132,7 @@ final class CheckpointFile {
   private boolean finished;
 
   /** Starts to watch. A save that is too large is passed on cut short, but still too large. */
-  CheckpointFile(JobFolder folder, Machine machine, Output output, Listener listener)
+  CheckpointFile(JobFolder folder, RunnerContext machine, Output output, Listener listener)
       throws IOException {
     this.folder = folder;
     path = folder.checkpoint();

@@ -13,11 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import squall.worker.linux.Child;
-import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Namespaces;
 import squall.worker.linux.Namespaces.Extra;
 import squall.worker.linux.Self;
+import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
 import squall.worker.linux.Spawner.CannotRun;
 
@@ -61,8 +61,8 @@ final class Confinement {
             "Jobs could not run their files in %s, which is mounted noexec. Choose another --work-dir."
                 .formatted(settings.workDir()));
       }
-      Command trial =
-          new Command(List.of(program.toString()), Map.of(), program.resolveSibling(""));
+      SpawnRequest trial =
+          new SpawnRequest(List.of(program.toString()), Map.of(), program.resolveSibling(""));
       if (!isWanted || !choose(trial)) {
         succeeds(user.impersonate(trial));
         requireTokensUnreadable();
@@ -78,7 +78,7 @@ final class Confinement {
   }
 
   /** The command as jobs run it: of all the worker's folders, it sees only {@code own}. */
-  Command apply(Command command, List<Path> own) throws IOException {
+  SpawnRequest apply(SpawnRequest command, List<Path> own) throws IOException {
     if (extras == null) {
       return user.impersonate(command);
     }
@@ -108,7 +108,7 @@ final class Confinement {
 
   private boolean jobsCanRead(Path file) throws IOException, InterruptedException {
     return Files.isRegularFile(file)
-        && succeeds(user.impersonate(Command.chore("[ -r \"$1\" ]", file.toString())));
+        && succeeds(user.impersonate(SpawnRequest.chore("[ -r \"$1\" ]", file.toString())));
   }
 
   boolean isInForce() {
@@ -138,7 +138,7 @@ final class Confinement {
         .formatted(what, refusal);
   }
 
-  private boolean choose(Command trial) throws IOException, InterruptedException {
+  private boolean choose(SpawnRequest trial) throws IOException, InterruptedException {
     for (Set<Extra> choice : Self.userId() == 0 ? FOR_ROOT : FOR_OTHERS) {
       extras = choice;
       // A hidden path may vanish under one trial, as another worker's folder does when it leaves.
@@ -152,7 +152,7 @@ final class Confinement {
     return false;
   }
 
-  private boolean passes(Command trial) throws IOException, InterruptedException {
+  private boolean passes(SpawnRequest trial) throws IOException, InterruptedException {
     try {
       if (succeeds(apply(trial, List.of(trial.folder())))) {
         return true;
@@ -201,7 +201,7 @@ final class Confinement {
     return paths;
   }
 
-  private static boolean succeeds(Command command) throws IOException, InterruptedException {
+  private static boolean succeeds(SpawnRequest command) throws IOException, InterruptedException {
     try (Descriptor nothing = Descriptor.open(Path.of("/dev/null"))) {
       Child child = Spawner.spawn(command, Spawner.UNMARKED, nothing, nothing);
       return child.await(TRIAL_MS).filter(remains -> remains.exitCode() == 0).isPresent();

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import squall.api.Columns;
 import squall.api.JobSpec;
 import squall.api.Lease;
-import squall.worker.linux.Command;
+import squall.worker.linux.SpawnRequest;
 
 /** The variables that jobs and their scripts see. docs/jobs.md lists them. */
 public final class Environments {
@@ -20,7 +20,7 @@ public final class Environments {
   /** What jobs inherit from a worker's environment: a few variables, and any that it passes on. */
   public static Map<String, String> inherited(Map<String, String> own, Collection<String> passed) {
     Map<String, String> variables = new HashMap<>();
-    variables.put("PATH", Command.DEFAULT_PATH);
+    variables.put("PATH", SpawnRequest.DEFAULT_PATH);
     variables.put("LANG", "C.UTF-8");
     own.forEach(
         (name, value) -> {

@@ -28,7 +28,7 @@ record JobFolder(Path root) {
   /** Fills it first, and only then gives it away, so that no job can steer the worker's writes. */
   void create(Lease lease, squall.api.Files files, Output output, JobUser user) throws IOException {
     Files.createDirectory(root);
-    ShippedFiles.layOut(files, work(), user);
+    ShippedFileCache.layOut(files, work(), user);
     if (lease.getCheckpoint().getSequence() > 0) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());
       user.give(checkpoint());

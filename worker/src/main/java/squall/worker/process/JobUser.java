@@ -8,8 +8,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Map;
 import squall.worker.linux.Account;
-import squall.worker.linux.Command;
 import squall.worker.linux.Self;
+import squall.worker.linux.SpawnRequest;
 
 /** The account that jobs run under. */
 public sealed interface JobUser {
@@ -23,7 +23,7 @@ public sealed interface JobUser {
   void giveAlone(Path folder) throws IOException;
 
   /** The command, changed to run as them. */
-  Command impersonate(Command command);
+  SpawnRequest impersonate(SpawnRequest command);
 
   /** The variables that describe them, where those differ from the worker's. */
   Map<String, String> variables();
@@ -66,7 +66,7 @@ public sealed interface JobUser {
     public void giveAlone(Path folder) {}
 
     @Override
-    public Command impersonate(Command command) {
+    public SpawnRequest impersonate(SpawnRequest command) {
       return command;
     }
 
@@ -96,7 +96,7 @@ public sealed interface JobUser {
     }
 
     @Override
-    public Command impersonate(Command command) {
+    public SpawnRequest impersonate(SpawnRequest command) {
       return command.with(account);
     }
 

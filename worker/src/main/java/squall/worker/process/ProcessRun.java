@@ -23,15 +23,15 @@ import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
 import squall.api.Retries;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.Slices;
 import squall.worker.Texts;
 import squall.worker.Trouble;
-import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Signal;
+import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
 import squall.worker.linux.Spawner.CannotRun;
 
@@ -62,7 +62,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** A signal to save that the job is free to ignore. */
   private record SaveRequest(Signal signal, long untilMs, long changesBefore) {}
 
-  private final Machine machine;
+  private final RunnerContext machine;
   private final RunnerSettings settings;
   private final Lease lease;
   private final JobSpec spec;
@@ -104,7 +104,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   /** Why we cut the job short, if we did. */
   private Outcome interruption = Outcome.OUTCOME_UNSPECIFIED;
 
-  ProcessRun(Machine machine, Lease lease, Runner.Events events) {
+  ProcessRun(RunnerContext machine, Lease lease, Runner.Events events) {
     this.machine = machine;
     this.lease = lease;
     this.events = events;
@@ -218,7 +218,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
   @Override
   public void onSetupFailed(String setupOutput) {
     launched = true;
-    end(Ending.of(Outcome.OUTCOME_SETUP_FAILED, NOT_STARTED, setupOutput));
+    end(AttemptResult.of(Outcome.OUTCOME_SETUP_FAILED, NOT_STARTED, setupOutput));
   }
 
   @Override
@@ -282,7 +282,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     } else if (!launched) {
       launched = true;
       withdrawFetch.run();
-      end(Ending.of(reason, NOT_STARTED, ""));
+      end(AttemptResult.of(reason, NOT_STARTED, ""));
     } else if (starting != null) {
       starting.hurry();
     }
@@ -314,7 +314,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     new Launch(new JobFolder(machine.workspace().newPath("job")), setupFolder).start();
   }
 
-  private void end(Ending ending) {
+  private void end(AttemptResult ending) {
     if (setup != null) {
       setup.leave(this);
     }
@@ -329,7 +329,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     private boolean checkpointTooLarge;
     private int savesInCheck;
     private boolean droppedASave;
-    private final Health.Before before = machine.health().before(lease.getJobId());
+    private final MachineHealth.Before before = machine.health().before(lease.getJobId());
     private final FreshSaves freshSaves = new FreshSaves(machine.supervisor(), output);
     private @Nullable Trouble trouble;
     private long cleaningsBefore;
@@ -408,10 +408,10 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
     }
 
-    private Command command(List<String> arguments) throws IOException {
+    private SpawnRequest command(List<String> arguments) throws IOException {
       Path cwd = folder.work().resolve(spec.getCwd());
-      Command command =
-          machine.confinement().apply(new Command(arguments, variables, cwd), visible);
+      SpawnRequest command =
+          machine.confinement().apply(new SpawnRequest(arguments, variables, cwd), visible);
       pastWorkersFiles = true;
       if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
         throw new CannotRun("the machine " + settings.worker() + " has no folder " + spec.getCwd());
@@ -655,7 +655,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     /** A job may remove them itself, so a cleaner must have shown too. */
     private boolean lostFiles() {
       return (baits != null && baits.showALoss())
-          || (wasCleaned() && !ShippedFiles.areAllIn(files, folder.work()));
+          || (wasCleaned() && !ShippedFileCache.areAllIn(files, folder.work()));
     }
 
     private boolean wasCleaned() {
@@ -690,8 +690,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
     /** While the machine cannot start the script, it is tried again for as long as it may run. */
     private void runFinally(ProcessTree.Result verdict, long leftMs) {
       variables.put("SQUALL_OUTPUT", folder.output().toString());
-      Ending own = Ending.of(verdict.outcome(), verdict.exitCode(), "");
-      Ending told = decided ? events.asRecorded(own) : own;
+      AttemptResult own = AttemptResult.of(verdict.outcome(), verdict.exitCode(), "");
+      AttemptResult told = decided ? events.asRecorded(own) : own;
       variables.put("SQUALL_OUTCOME", outcomeWord(told));
       variables.put("SQUALL_EXIT_CODE", String.valueOf(told.exitCode()));
       Output said = new Output(secrets);
@@ -729,7 +729,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       tidy(verdict);
     }
 
-    private String outcomeWord(Ending verdict) {
+    private String outcomeWord(AttemptResult verdict) {
       Outcome outcome =
           interruption != Outcome.OUTCOME_UNSPECIFIED ? interruption : verdict.outcome();
       if (outcome == Outcome.OUTCOME_UNSPECIFIED) {
@@ -751,8 +751,8 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
       }
     }
 
-    private Ending ending(ProcessTree.Result verdict, OutputEnd said, Struct data) {
-      return new Ending(
+    private AttemptResult ending(ProcessTree.Result verdict, OutputEnd said, Struct data) {
+      return new AttemptResult(
           verdict.outcome(),
           // A job that we stopped has not failed.
           droppedASave && !decided ? 0 : verdict.exitCode(),
@@ -782,7 +782,7 @@ final class ProcessRun implements Runner.Run, SetupCache.User {
         output.note("SQUALL_RESULT was not stored: the machine could not open it.");
         data = Struct.getDefaultInstance();
       }
-      Ending ending = ending(verdict, output.end(), data);
+      AttemptResult ending = ending(verdict, output.end(), data);
       if (decided) {
         events.decided(ending);
       }

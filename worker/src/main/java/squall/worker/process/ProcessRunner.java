@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import squall.api.Lease;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.FolderEvents;
@@ -19,7 +19,7 @@ import squall.worker.linux.Self;
  */
 public final class ProcessRunner implements Runner {
   private final Executor scheduler;
-  private final Machine machine;
+  private final RunnerContext machine;
 
   /**
    * Prepares the machine, which includes killing what a dead worker left in the same work folder.
@@ -29,33 +29,34 @@ public final class ProcessRunner implements Runner {
    */
   public ProcessRunner(
       RunnerSettings settings,
-      ShippedFiles.Source files,
+      ShippedFileCache.Source files,
       Executor scheduler,
       Consumer<Throwable> onCrash)
       throws IOException, InterruptedException {
     this.scheduler = scheduler;
     Self.adoptOrphans();
-    Marks marks =
-        new Marks(new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
+    ProcessTags marks =
+        new ProcessTags(
+            new SplittableRandom(System.nanoTime() ^ (ProcessHandle.current().pid() << 32)));
     Workspace workspace =
         new Workspace(settings.workDir(), marks, settings.user() instanceof JobUser.Other);
     Confinement confinement = new Confinement(settings, workspace);
     EventLoop loop = new EventLoop("squall-jobs", onCrash);
     Supervisor supervisor = new Supervisor(loop, marks, settings.grace());
-    Health health = new Health(settings, loop);
+    MachineHealth health = new MachineHealth(settings, loop);
     FolderEvents events = new FolderEvents(loop);
     if (confinement.isInForce()) {
       TokenFiles.keepHidden(settings.hidden(), supervisor, events);
     }
     machine =
-        new Machine(
+        new RunnerContext(
             settings,
             workspace,
             confinement,
             supervisor,
             events,
             health,
-            new ShippedFiles(loop, files),
+            new ShippedFileCache(loop, files),
             new SetupCache(settings, supervisor, workspace, confinement, health));
     loop.start();
   }
@@ -133,22 +134,22 @@ public final class ProcessRunner implements Runner {
       }
 
       @Override
-      public void decided(Ending soFar) {
+      public void decided(AttemptResult soFar) {
         scheduler.execute(() -> events.decided(soFar));
       }
 
       @Override
-      public void beforeFinally(Ending ifLost, Runnable begin) {
+      public void beforeFinally(AttemptResult ifLost, Runnable begin) {
         scheduler.execute(() -> events.beforeFinally(ifLost, begin));
       }
 
       @Override
-      public Ending asRecorded(Ending ending) {
+      public AttemptResult asRecorded(AttemptResult ending) {
         return events.asRecorded(ending);
       }
 
       @Override
-      public void ended(Ending ending) {
+      public void ended(AttemptResult ending) {
         scheduler.execute(() -> events.ended(ending));
       }
     };

@@ -17,7 +17,7 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
-import squall.worker.linux.Command;
+import squall.worker.linux.SpawnRequest;
 
 /**
  * Runs each setup script once, and keeps its folder for the jobs that share it. Folders that no job
@@ -42,7 +42,7 @@ final class SetupCache {
   private final Supervisor supervisor;
   private final Workspace workspace;
   private final Confinement confinement;
-  private final Health health;
+  private final MachineHealth health;
   private final Map<String, Setup> byKey = new LinkedHashMap<>(16, 0.75f, true);
 
   SetupCache(
@@ -50,7 +50,7 @@ final class SetupCache {
       Supervisor supervisor,
       Workspace workspace,
       Confinement confinement,
-      Health health) {
+      MachineHealth health) {
     this.confinement = confinement;
     this.health = health;
     this.settings = settings;
@@ -257,12 +257,12 @@ final class SetupCache {
       scriptEndedMs = Long.MAX_VALUE;
       Map<String, String> variables = Environments.shared(settings, spec);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
-      Command command =
-          new Command(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
+      SpawnRequest command =
+          new SpawnRequest(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
       try {
         workspace.restore();
         seal.toFile().createNewFile();
-        ShippedFiles.layOut(files, folder, settings.user());
+        ShippedFileCache.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
         baits = new Baits(folder, folder, metACleaner, supervisor);
         start =
@@ -306,7 +306,7 @@ final class SetupCache {
     private void measure() {
       Output size = Output.withoutSecrets();
       supervisor.runChore(
-          Command.chore("du -skx -- \"$1\" 2>/dev/null | cut -f1", folder.toString()),
+          SpawnRequest.chore("du -skx -- \"$1\" 2>/dev/null | cut -f1", folder.toString()),
           size,
           () -> {
             String kib = size.tail().strip();
@@ -319,7 +319,7 @@ final class SetupCache {
       try {
         Manifest made = Manifest.of(folder);
         if (seal.toFile().exists()) {
-          Ages.of(folder).date(seal);
+          FolderTimes.of(folder).date(seal);
         }
         return Optional.of(made);
       } catch (IOException e) {

@@ -19,9 +19,9 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
-import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.EventLoop;
+import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
 
 /** Starts process trees, and says which of them each orphan belongs to. Lives on the event loop. */
@@ -52,7 +52,7 @@ final class Supervisor {
   /** Scratch space for reading pipes. */
   final byte[] chunk = new byte[Descriptor.CHUNK_BYTES];
 
-  private final Marks marks;
+  private final ProcessTags marks;
   private final Descriptor nothing;
   private final Map<Long, ProcessTree> trees = new HashMap<>();
   private final ExecutorService removers = threads("squall-remover", REMOVERS);
@@ -65,7 +65,7 @@ final class Supervisor {
   private boolean reaping;
   private long sweptAtMs = Long.MIN_VALUE;
 
-  Supervisor(EventLoop loop, Marks marks, Duration grace) throws IOException {
+  Supervisor(EventLoop loop, ProcessTags marks, Duration grace) throws IOException {
     this.loop = loop;
     this.marks = marks;
     this.grace = grace;
@@ -80,7 +80,7 @@ final class Supervisor {
    * the two callbacks is then run on the loop.
    */
   Start start(
-      Callable<Command> command,
+      Callable<SpawnRequest> command,
       ProcessTree.Bounds bounds,
       Output output,
       ProcessTree.Listener listener,
@@ -131,7 +131,7 @@ final class Supervisor {
                     }));
   }
 
-  private Spawned spawn(Command command, long mark) throws IOException {
+  private Spawned spawn(SpawnRequest command, long mark) throws IOException {
     Descriptor.Pipe pipe = Descriptor.Pipe.open();
     try (Descriptor writer = pipe.writer()) {
       writer.allowAnyUser();
@@ -154,7 +154,7 @@ final class Supervisor {
   }
 
   /** Runs a script of the worker's own, and then a task, whether or not it worked. */
-  void runChore(Command chore, Output output, Runnable then) {
+  void runChore(SpawnRequest chore, Output output, Runnable then) {
     try {
       adopt(spawn(chore, marks.next()), ProcessTree.Bounds.NONE, output, _ -> then.run());
     } catch (IOException _) {

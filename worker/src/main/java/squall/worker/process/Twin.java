@@ -20,11 +20,11 @@ final class Twin {
    */
   private final Path file;
 
-  private Ages own = Ages.NO_FILES;
-  private Ages lastSeen = Ages.NO_FILES;
+  private FolderTimes own = FolderTimes.NO_FILES;
+  private FolderTimes lastSeen = FolderTimes.NO_FILES;
 
   /** The dates that gave the greatest ages at the last look. */
-  private Ages greatest = Ages.NO_FILES;
+  private FolderTimes greatest = FolderTimes.NO_FILES;
 
   private long lookedAtMs;
 
@@ -45,7 +45,7 @@ final class Twin {
     }
   }
 
-  void age(Ages seen, long nowMs) {
+  void age(FolderTimes seen, long nowMs) {
     // What the last look saw may have stayed until just now.
     greatest = greatest.later(nowMs - lookedAtMs).with(lastSeen).with(seen);
     lastSeen = seen;

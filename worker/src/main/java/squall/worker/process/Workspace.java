@@ -20,12 +20,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import squall.api.FileTrees;
 import squall.worker.linux.Child;
-import squall.worker.linux.Command;
 import squall.worker.linux.Descriptor;
 import squall.worker.linux.Disk;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.Hardware;
 import squall.worker.linux.Self;
+import squall.worker.linux.SpawnRequest;
 import squall.worker.linux.Spawner;
 
 /**
@@ -84,7 +84,7 @@ final class Workspace {
   private long cleanings;
 
   /** Clears up after dead workers in {@code workDir}, and makes a folder there. */
-  Workspace(Path workDir, Marks marks, boolean sharedWithJobUser)
+  Workspace(Path workDir, ProcessTags marks, boolean sharedWithJobUser)
       throws IOException, InterruptedException {
     this.sharedWithJobUser = sharedWithJobUser;
     makeMissing(workDir.toAbsolutePath());
@@ -254,15 +254,15 @@ final class Workspace {
 
   private boolean isWorkspace(Path path) {
     String name = String.valueOf(path.getFileName());
-    return name.startsWith(namePrefix) && name.matches(namePrefix + Marks.PREFIX_PATTERN);
+    return name.startsWith(namePrefix) && name.matches(namePrefix + ProcessTags.PREFIX_PATTERN);
   }
 
   private record Watchdog(Child shell, Descriptor leash, Descriptor voice) {
     static Watchdog start(Path folder) throws IOException {
       String name = String.valueOf(folder.getFileName());
       String prefix = name.substring(name.lastIndexOf('-') + 1);
-      Command command =
-          Command.chore(
+      SpawnRequest command =
+          SpawnRequest.chore(
               WATCHDOG, folder.toString(), prefix, java(), classPath(), FileTrees.class.getName());
       Descriptor.Pipe leash = Descriptor.Pipe.open();
       Descriptor.Pipe voice = Descriptor.Pipe.open();

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import squall.api.Lease;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 
 /** A real runner for tests, with no worker or server around it. */
@@ -37,8 +37,8 @@ abstract class Bench {
 
   final AtomicInteger fetches = new AtomicInteger();
   volatile squall.api.Files shipped = squall.api.Files.getDefaultInstance();
-  private final CompletableFuture<Ending> crash = new CompletableFuture<>();
-  volatile @Nullable Ending recordedInstead;
+  private final CompletableFuture<AttemptResult> crash = new CompletableFuture<>();
+  volatile @Nullable AttemptResult recordedInstead;
   ProcessRunner runner;
 
   @BeforeEach
@@ -91,7 +91,7 @@ abstract class Bench {
     return new Job(lease.build());
   }
 
-  Ending run(Lease.Builder lease) throws Exception {
+  AttemptResult run(Lease.Builder lease) throws Exception {
     return start(lease).end();
   }
 
@@ -144,8 +144,8 @@ abstract class Bench {
     final List<String> answers = new CopyOnWriteArrayList<>();
 
     final Runner.Run run;
-    volatile @Nullable Ending decided;
-    private final CompletableFuture<Ending> ending = new CompletableFuture<>();
+    volatile @Nullable AttemptResult decided;
+    private final CompletableFuture<AttemptResult> ending = new CompletableFuture<>();
 
     private Job(Lease lease) {
       run = runner.start(lease, this);
@@ -163,17 +163,17 @@ abstract class Bench {
     }
 
     @Override
-    public void decided(Ending soFar) {
+    public void decided(AttemptResult soFar) {
       decided = soFar;
     }
 
     @Override
-    public Ending asRecorded(Ending own) {
+    public AttemptResult asRecorded(AttemptResult own) {
       return requireNonNullElse(recordedInstead, own);
     }
 
     @Override
-    public void ended(Ending how) {
+    public void ended(AttemptResult how) {
       ending.complete(how);
     }
 
@@ -182,7 +182,7 @@ abstract class Bench {
       return this;
     }
 
-    Ending end() throws Exception {
+    AttemptResult end() throws Exception {
       return ending.applyToEither(crash, how -> how).get(30, TimeUnit.SECONDS);
     }
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Checkpoint;
 import squall.api.JobSpec;
 import squall.api.Limits;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 
 class CheckpointFileTest extends Bench {
   private static final String SAVE = "save() { printf \"$1\" > new; mv new $SQUALL_CHECKPOINT; }; ";
@@ -410,7 +410,7 @@ class CheckpointFileTest extends Bench {
   void anExitInAnswerToARequestToSaveIsNoVerdict() throws Exception {
     Job unsaved = askedToSaveOrRunOn("trap 'exit 0' USR1;", 60_000);
     Job late = askedToSaveOrRunOn("trap 'sleep 0.1; save late; exit 0' USR1;", 0);
-    assertThat(List.of(unsaved.end(), late.end())).allMatch(Ending::succeeded);
+    assertThat(List.of(unsaved.end(), late.end())).allMatch(AttemptResult::succeeded);
     assertThat(unsaved.decided).isNull();
     assertThat(late.decided).isNull();
     assertThat(late.saves).containsExactly("late");

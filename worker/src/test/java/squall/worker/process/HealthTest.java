@@ -24,7 +24,7 @@ class HealthTest {
         "terminated by signal 9"
       })
   void theseWordsSayThatAProcessWasKilled(String words) {
-    assertThat(Health.saysKilled(words)).isTrue();
+    assertThat(MachineHealth.saysKilled(words)).isTrue();
   }
 
   @ParameterizedTest
@@ -41,6 +41,6 @@ class HealthTest {
         "no edge on signal 95"
       })
   void theseDoNot(String words) {
-    assertThat(Health.saysKilled(words)).isFalse();
+    assertThat(MachineHealth.saysKilled(words)).isFalse();
   }
 }

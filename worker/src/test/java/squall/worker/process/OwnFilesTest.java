@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Attempt;
 import squall.api.Lease;
 import squall.api.Outcome;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Trouble;
 
 /** Cleaners, and the files that a job or a setup script makes as it runs. */
@@ -89,7 +89,7 @@ class OwnFilesTest extends Bench {
     eventually(() -> outside("find work -name '*.link' | grep ."));
     onceReady("for it in $(find work -type l); do [ $it -nt before ] || rm $it; done");
 
-    Ending ending = job.end();
+    AttemptResult ending = job.end();
     assertThat(ending.succeeded()).isTrue();
     assertThatThrownBy(() -> assertThat(ending.trouble()).as("the loss").isNotNull())
         .hasMessageContaining("the loss");
@@ -124,7 +124,7 @@ class OwnFilesTest extends Bench {
   void aCleanerThatTakesNoneOfItsFilesErasesNoFailure(String save) throws Exception {
     Job job = start(script("sleep 0.1; touch log; " + PAUSE + save + "exit 1"));
     onceReady(BY_AGE);
-    assertThat(job.end()).returns(null, Ending::trouble).returns(1, Ending::exitCode);
+    assertThat(job.end()).returns(null, AttemptResult::trouble).returns(1, AttemptResult::exitCode);
     assertThat(job.saves).hasSize(save.isEmpty() ? 0 : 1);
   }
 
@@ -179,7 +179,7 @@ class OwnFilesTest extends Bench {
   @Test
   @Tag("known-issue")
   void aSecondLossIsMissedIfTheFilesComeAndGoBetweenTwoLooks() throws Throwable {
-    Ending ending = robbedBetweenTwoLooks(OwnFilesTest::again, ":").end();
+    AttemptResult ending = robbedBetweenTwoLooks(OwnFilesTest::again, ":").end();
     assertThatThrownBy(() -> assertThat(ending.trouble()).as("the trouble").isNotNull())
         .hasMessageContaining("the trouble");
   }

@@ -21,14 +21,14 @@ import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Limits;
 import squall.api.Outcome;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Runner;
 import squall.worker.linux.Self;
 
 class RunningTest extends Bench {
   @Test
   void recordsTheExitCodeAndBothStreams() throws Exception {
-    Ending ending = run(script("echo one; echo two > /dev/stderr; echo three; exit 7"));
+    AttemptResult ending = run(script("echo one; echo two > /dev/stderr; echo three; exit 7"));
     assertThat(ending.exitCode()).isEqualTo(7);
     assertThat(ending.output()).isEqualTo("one\ntwo\nthree\n");
   }
@@ -54,7 +54,7 @@ class RunningTest extends Bench {
               public void saved(ByteString checkpoint) {}
 
               @Override
-              public void ended(Ending ending) {
+              public void ended(AttemptResult ending) {
                 steps.add("ended");
               }
             });
@@ -114,7 +114,7 @@ class RunningTest extends Bench {
 
   @Test
   void itsFolderIsFreshAndIsRemovedWhateverItHolds() throws Exception {
-    Ending ending =
+    AttemptResult ending =
         run(script("ls -A; pwd; mkdir -p a/b; touch a/b/c $DIR/keep; ln -s $DIR d; chmod 0 a/b a"));
     assertThat(Path.of(ending.output().strip())).startsWithRaw(dir).doesNotExist();
     assertThat(dir.resolve("keep")).exists();
@@ -133,7 +133,7 @@ class RunningTest extends Bench {
   void runsInAnExistingFolderIfAsked() throws Exception {
     assertThat(run(command("pwd").setSpec(JobSpec.newBuilder().setCwd(dir.toString()))).output())
         .isEqualTo(dir + "\n");
-    Ending missing = run(command("pwd").setSpec(JobSpec.newBuilder().setCwd("/no/such")));
+    AttemptResult missing = run(command("pwd").setSpec(JobSpec.newBuilder().setCwd("/no/such")));
     assertThat(missing.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
     assertThat(missing.output()).contains("has no folder /no/such");
   }
@@ -145,7 +145,7 @@ class RunningTest extends Bench {
     "/etc/passwd, Permission denied"
   })
   void aCommandThatCannotStartSaysWhy(String program, String why) throws Exception {
-    Ending ending = run(command(program));
+    AttemptResult ending = run(command(program));
     assertThat(ending.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
     assertThat(ending.output()).contains(program, why);
   }
@@ -161,7 +161,7 @@ class RunningTest extends Bench {
   @Test
   void anIntegerTooWideForADoubleKeepsItsDigitsAsText() throws Exception {
     String data = "{\"fits\": 9007199254740992, \"wide\": -9007199254740993}";
-    Ending ending = run(script("echo '" + data + "' > $SQUALL_RESULT"));
+    AttemptResult ending = run(script("echo '" + data + "' > $SQUALL_RESULT"));
 
     assertThat(ending.data().getFieldsOrThrow("fits").getNumberValue()).isEqualTo(0x1p53);
     assertThat(ending.data().getFieldsOrThrow("wide").getStringValue())
@@ -172,7 +172,7 @@ class RunningTest extends Bench {
   void aResultFileOfTheLargestSizeIsStoredHoweverManyNumbersItHolds() throws Exception {
     String data = "{\"n\":[" + "0,".repeat(8_187) + "0]} ";
     Files.writeString(dir.resolve("data"), data);
-    Ending ending = run(script("cp $DIR/data $SQUALL_RESULT"));
+    AttemptResult ending = run(script("cp $DIR/data $SQUALL_RESULT"));
 
     assertThat(data).hasSize(Limits.RESULT_DATA_BYTES);
     assertThat(ending.output()).isEmpty();
@@ -185,7 +185,7 @@ class RunningTest extends Bench {
     String text =
         "printf 'a hunter2'; sleep 0.1; echo \"${LICENCE#hunter2} b hunter\"; echo \"{\\\"k\\\":"
             + " \\\"$LICENCE\\\"}\" > $SQUALL_RESULT";
-    Ending asked = run(script(text).setSpec(JobSpec.newBuilder().addSecrets("LICENCE")));
+    AttemptResult asked = run(script(text).setSpec(JobSpec.newBuilder().addSecrets("LICENCE")));
 
     assertThat(asked.output()).isEqualTo("a *** b hunter\n");
     assertThat(asked.data().getFieldsOrThrow("k").getStringValue()).isEqualTo("***");
@@ -196,8 +196,8 @@ class RunningTest extends Bench {
   void aSecretWithoutQuotesInTheResultFileIsNotRecorded() throws Exception {
     JobSpec.Builder spec = JobSpec.newBuilder().addSecrets("LICENCE").addSecrets("PIN");
     String writing = "echo \"{\\\"k\\\": $%s, \\\"n\\\": 7}\" > $SQUALL_RESULT";
-    Ending number = run(script(writing.formatted("PIN")).setSpec(spec));
-    Ending word = run(script(writing.formatted("LICENCE")).setSpec(spec));
+    AttemptResult number = run(script(writing.formatted("PIN")).setSpec(spec));
+    AttemptResult word = run(script(writing.formatted("LICENCE")).setSpec(spec));
 
     assertThat(number.data().getFieldsOrThrow("k").getStringValue()).isEqualTo("***");
     assertThat(number.data().getFieldsOrThrow("n").getNumberValue()).isEqualTo(7);
@@ -216,14 +216,14 @@ class RunningTest extends Bench {
         "mkdir"
       })
   void aBadResultFileIsReportedAndChangesNoVerdict(String making) throws Exception {
-    Ending ending = run(script(making + " $SQUALL_RESULT"));
+    AttemptResult ending = run(script(making + " $SQUALL_RESULT"));
     assertThat(ending.succeeded()).isTrue();
     assertThat(ending.output()).startsWith("squall: SQUALL_RESULT was not stored");
   }
 
   @Test
   void aJobOverItsTimeIsStoppedAndHasFailedWhateverItExitsWith() throws Exception {
-    Ending ending =
+    AttemptResult ending =
         run(
             script("trap 'seq 99999; exit 0' TERM; sleep 60 & wait")
                 .setSpec(JobSpec.newBuilder().setTimeoutMs(300)));
@@ -246,7 +246,7 @@ class RunningTest extends Bench {
   @Test
   void aJobOverItsMemoryIsKilledAndToldSo() throws Exception {
     String hog = "x=$(head -c 40000000 /dev/zero | tr '\\0' x); sleep 60";
-    Ending ending = run(script(hog).setSpec(JobSpec.newBuilder().setMemoryMib(20)));
+    AttemptResult ending = run(script(hog).setSpec(JobSpec.newBuilder().setMemoryMib(20)));
     assertThat(ending.outcome()).isEqualTo(OUTCOME_OUT_OF_MEMORY);
     assertThat(ending.output()).contains("over its limit of 20 MiB");
     assertThat(ending.peakMemoryMib()).isGreaterThan(20);
@@ -257,14 +257,15 @@ class RunningTest extends Bench {
     String forks =
         "x=$(head -c 10000000 /dev/zero | tr '\\0' x); for i in $(seq 12); do (sleep 0.7; :) &"
             + " done; wait";
-    Ending ending = run(script(forks).setSpec(JobSpec.newBuilder().setMemoryMib(80)));
+    AttemptResult ending = run(script(forks).setSpec(JobSpec.newBuilder().setMemoryMib(80)));
     assertThat(ending.succeeded()).isTrue();
     assertThat(ending.peakMemoryMib()).isBetween(10, 80);
   }
 
   @Test
   void usageIsTheJobsOwnAndNotTheWorkers() throws Exception {
-    Ending ending = run(script("(i=0; while [ $i -lt 100000 ]; do i=$((i+1)); done); sleep 0.2"));
+    AttemptResult ending =
+        run(script("(i=0; while [ $i -lt 100000 ]; do i=$((i+1)); done); sleep 0.2"));
     assertThat(ending.cpuMs()).isPositive();
     assertThat(ending.peakMemoryMib()).isBetween(1, 15);
   }

@@ -17,7 +17,7 @@ import squall.api.Attempt;
 import squall.api.File;
 import squall.api.JobSpec;
 import squall.api.Lease;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 
 class ScriptsTest extends Bench {
   @Test
@@ -66,7 +66,7 @@ class ScriptsTest extends Bench {
   void aFailedSetupIsNoFailedJobAndIsNotCached() throws Exception {
     Lease.Builder lease =
         withSetup("echo job", "test -e $DIR/up || { echo server is down; exit 6; }");
-    Ending first = run(lease);
+    AttemptResult first = run(lease);
     assertThat(first.outcome()).isEqualTo(OUTCOME_SETUP_FAILED);
     assertThat(first.output()).contains("server is down", "code 6");
 
@@ -106,7 +106,7 @@ class ScriptsTest extends Bench {
     String upload =
         "cp $SQUALL_OUTPUT left $DIR; echo \"{\\\"was\\\": \\\"$SQUALL_OUTCOME\\\"}\" >"
             + " $SQUALL_RESULT";
-    Ending ending =
+    AttemptResult ending =
         run(
             script("seq 200000; touch left; exit 3")
                 .setSpec(JobSpec.newBuilder().setFinallyScript(upload)));
@@ -149,7 +149,7 @@ class ScriptsTest extends Bench {
 
   @Test
   void andOfTheFailureThatIsRecordedInPlaceOfAPass() throws Exception {
-    recordedInstead = Ending.exited(3, "");
+    recordedInstead = AttemptResult.exited(3, "");
     String tell = "echo $SQUALL_OUTCOME $SQUALL_EXIT_CODE > $DIR/told";
     run(script("true").setSpec(JobSpec.newBuilder().setFinallyScript(tell)));
     assertThat(read("told")).isEqualTo("failed 3\n");
@@ -157,7 +157,7 @@ class ScriptsTest extends Bench {
 
   @Test
   void aFinallyThatHangsIsStoppedAndChangesNoVerdict() throws Exception {
-    Ending ending =
+    AttemptResult ending =
         run(script("echo fine").setSpec(JobSpec.newBuilder().setFinallyScript("sleep 60")));
     assertThat(ending.succeeded()).isTrue();
     assertThat(ending.output()).startsWith("fine\n").contains("finally script", "timed out");

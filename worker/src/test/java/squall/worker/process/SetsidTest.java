@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 
 /** Commands that end as setsid, which forks since they lead their process group. */
 class SetsidTest extends Bench {
@@ -21,7 +21,7 @@ class SetsidTest extends Bench {
         "/bin/true && exec setsid 'false' 'a & b' 2>&1"
       })
   void oneThatDoesNotWaitCannotPass(String text) throws Exception {
-    Ending ending = run(script(text));
+    AttemptResult ending = run(script(text));
     assertThat(ending.exitCode()).isOne();
     assertThat(ending.output()).contains("Use setsid -w");
   }
@@ -37,7 +37,9 @@ class SetsidTest extends Bench {
         "setsid sleep 60 & exec true"
       })
   void otherUsesPass(String text) throws Exception {
-    assertThat(run(script(text))).returns(0, Ending::exitCode).returns("", Ending::output);
+    assertThat(run(script(text)))
+        .returns(0, AttemptResult::exitCode)
+        .returns("", AttemptResult::output);
   }
 
   @Test
@@ -50,7 +52,7 @@ class SetsidTest extends Bench {
   @Tag("known-issue")
   void aScriptFileThatRunsAProgramAndThenBecomesSetsidPasses() throws Exception {
     String file = Files.writeString(dir.resolve("s"), "/bin/true; exec setsid false").toString();
-    Ending ending = run(command("sh", file));
+    AttemptResult ending = run(command("sh", file));
     assertThatThrownBy(() -> assertThat(ending.exitCode()).as("the exit code").isNotZero())
         .hasMessageContaining("the exit code");
   }

@@ -15,10 +15,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import squall.worker.linux.Command;
 import squall.worker.linux.EventLoop;
 import squall.worker.linux.FolderEvents;
 import squall.worker.linux.Namespaces;
+import squall.worker.linux.SpawnRequest;
 
 class TokenFilesTest {
   @Test
@@ -30,15 +30,15 @@ class TokenFilesTest {
     var end = new CompletableFuture<ProcessTree.Result>();
     var loop = new EventLoop("jobs", end::completeExceptionally);
     var supervisor =
-        new Supervisor(loop, new Marks(new SplittableRandom(1)), Duration.ofSeconds(1));
+        new Supervisor(loop, new ProcessTags(new SplittableRandom(1)), Duration.ofSeconds(1));
     try (var events = new FolderEvents(loop)) {
       TokenFiles.keepHidden(List.of(token), supervisor, events);
       // The job gets no cover, as if that had gone with the old file before the loop knew the job.
-      Callable<Command> command =
+      Callable<SpawnRequest> command =
           () -> {
             Files.move(Files.writeString(dir.resolve("next"), "new"), token, ATOMIC_MOVE);
             CompletableFuture.runAsync(events::catchUp, loop).get();
-            return Command.chore("until [ -c \"$1\" ]; do sleep 0.02; done", token.toString())
+            return SpawnRequest.chore("until [ -c \"$1\" ]; do sleep 0.02; done", token.toString())
                 .with(new Namespaces(Set.of(USER_NAMESPACE), List::of, List.of(), false));
           };
       var bounds = new ProcessTree.Bounds(Duration.ofSeconds(30), 0);

@@ -21,7 +21,7 @@ import squall.api.File;
 import squall.api.JobSpec;
 import squall.api.Lease;
 import squall.api.Outcome;
-import squall.worker.Ending;
+import squall.worker.AttemptResult;
 import squall.worker.Trouble;
 
 /** What a runner puts down to the machine, and what to the job. */
@@ -41,7 +41,7 @@ class TroubleTest extends Bench {
     run(lease);
     outside(cleaner);
 
-    Ending ending = run(lease);
+    AttemptResult ending = run(lease);
     assertThat(ending.output()).isEqualTo("v1");
     assertThat(ending.trouble()).isNull();
   }
@@ -204,7 +204,7 @@ class TroubleTest extends Bench {
     Path program = Files.write(dir.resolve("test"), Arrays.copyOf(whole, loader));
     outside("chmod +x test");
 
-    Ending ending = run(command(program.toString()));
+    AttemptResult ending = run(command(program.toString()));
     assertThat(ending.trouble()).matches(it -> it != null && it.mayBeJobsDoing());
     assertThat(ending.output()).contains("cannot run " + program, "Input/output error");
   }
@@ -305,7 +305,7 @@ class TroubleTest extends Bench {
   }
 
   private void assertOwnFault(Lease.Builder lease) throws Exception {
-    Ending ending = run(lease);
+    AttemptResult ending = run(lease);
     assertThat(ending.outcome()).isEqualTo(OUTCOME_LAUNCH_FAILED);
     assertThat(ending.trouble()).isNull();
     assertThat(ending.output()).contains("cannot run");

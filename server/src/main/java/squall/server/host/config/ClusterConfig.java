@@ -81,20 +81,22 @@ public record ClusterConfig(
     return new ClusterConfig(id, secret, partitions, replicas, newLease, newBacklogLimit, servers);
   }
 
-  static ClusterConfig read(Settings settings) {
+  static ClusterConfig read(NamedValues settings) {
     String format = settings.required("format", Function.identity());
     checkArgument(
         format.equals(FORMAT), "This config has format %s, and Squall reads %s.", format, FORMAT);
     return new ClusterConfig(
         settings.required("cluster_id", Function.identity()),
         settings.required("cluster_secret", Function.identity()),
-        settings.required("partitions", Settings.between(1, NodeConfig.MAX_PARTITIONS)).intValue(),
-        settings.required("replicas", Settings.between(1, 5)).intValue(),
+        settings
+            .required("partitions", NamedValues.between(1, NodeConfig.MAX_PARTITIONS))
+            .intValue(),
+        settings.required("replicas", NamedValues.between(1, 5)).intValue(),
         settings.optional("lease", Durations::parse).orElse(DEFAULT_LEASE),
         // A limit refuses a flood early, with a hint, so the backlog stays short; the gain was not
         // measured. Off, since no number fits every fleet, and short memory or disk refuses by
         // itself. Set it where callers can slow down. See journal/backlog-limit.md.
-        settings.optional("backlog_limit", Settings.between(0, Long.MAX_VALUE)).orElse(0L),
+        settings.optional("backlog_limit", NamedValues.between(0, Long.MAX_VALUE)).orElse(0L),
         settings.tables("servers", ClusterConfig::readServer));
   }
 
@@ -137,7 +139,7 @@ public record ClusterConfig(
         .formatted(server.name(), server.url(), server.peerAddress(), server.zone());
   }
 
-  private static Server readServer(Settings table) {
+  private static Server readServer(NamedValues table) {
     return new Server(
         table.required("name", Function.identity()),
         table.required("url", Function.identity()),

@@ -78,7 +78,7 @@ public record ClusterFolder(Path root) {
 
   public ClusterConfig config() throws IOException {
     checkArgument(exists(), "%s holds no cluster. Name the folder of 'squall cluster init'.", root);
-    return ClusterConfig.read(Settings.read(root.resolve(CLUSTER)));
+    return ClusterConfig.read(NamedValues.read(root.resolve(CLUSTER)));
   }
 
   public void checkHoldsNoCluster() {

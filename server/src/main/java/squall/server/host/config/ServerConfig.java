@@ -45,7 +45,7 @@ public record ServerConfig(
   private static final int PEER_PROTOCOL = 7;
 
   /** Throws IllegalArgumentException, with a message for the operator, if anything is amiss. */
-  public static ServerConfig read(Settings settings) {
+  public static ServerConfig read(NamedValues settings) {
     ClusterConfig cluster = ClusterConfig.read(settings);
     Server self = settings.required("name", name -> find(cluster, name));
     HostAndPort listen = listen(settings, "listen", Addresses.ofUrl(self));
@@ -58,23 +58,26 @@ public record ServerConfig(
             listen(settings, "peer_listen", Addresses.hostAndPort(self.peerAddress())),
             readTls(settings, cluster),
             settings
-                .optional("max_connections", Settings.between(0, 1 << 24))
+                .optional("max_connections", NamedValues.between(0, 1 << 24))
                 .orElse(0L)
                 .intValue(),
             settings
-                .optional("open_metrics", Settings.truth())
+                .optional("open_metrics", NamedValues.truth())
                 .orElse(Addresses.isLoopback(listen)),
             settings.optional("disk_reserve_mib", mebibytes(0)).orElse(DEFAULT_DISK_RESERVE_BYTES),
             settings
                 .optional("checkpoint_mib_per_s", mebibytes(1))
                 .orElse(FrontConfig.HEAVY_SAVE_BYTES_PER_SECOND),
             readTuning(settings),
-            settings.optional("log_format", Settings.oneOf("text", "json")).orElse("text"),
-            settings.optional("log_level", Settings.oneOf("debug", "info", "warn")).orElse("info"));
+            settings.optional("log_format", NamedValues.oneOf("text", "json")).orElse("text"),
+            settings
+                .optional("log_level", NamedValues.oneOf("debug", "info", "warn"))
+                .orElse("info"));
     // Spares a cluster its certificates; what it saves in CPU was not measured for a whole
     // cluster. Off, since tokens and secrets would cross the network in the clear. Turn it on only
     // where something else encrypts that network. journal/peer-links.md has one link's figures.
-    boolean allowPlaintext = settings.optional("allow_plaintext", Settings.truth()).orElse(false);
+    boolean allowPlaintext =
+        settings.optional("allow_plaintext", NamedValues.truth()).orElse(false);
     settings.checkAllRead();
     config.checkPorts(allowPlaintext);
     return config;
@@ -114,11 +117,11 @@ public record ServerConfig(
     }
   }
 
-  private static HostAndPort listen(Settings settings, String key, HostAndPort advertised) {
+  private static HostAndPort listen(NamedValues settings, String key, HostAndPort advertised) {
     return settings.optional(key, Addresses::hostAndPort).orElse(Addresses.toListenOn(advertised));
   }
 
-  private static PeerSettings.@Nullable Tls readTls(Settings settings, ClusterConfig cluster) {
+  private static PeerSettings.@Nullable Tls readTls(NamedValues settings, ClusterConfig cluster) {
     Optional<Path> certificate = settings.path("tls_certificate");
     Optional<Path> key = settings.path("tls_key");
     Optional<Path> authority = settings.path("tls_ca");
@@ -134,7 +137,7 @@ public record ServerConfig(
         authority.orElseThrow(() -> missing("tls_ca")));
   }
 
-  private static Tuning readTuning(Settings settings) {
+  private static Tuning readTuning(NamedValues settings) {
     Tuning usual = Tuning.DEFAULT;
     Function<String, Long> millis = text -> Durations.parse(text).toMillis();
     // It does nothing now, but a file that has it must not keep a server from starting.
@@ -154,7 +157,7 @@ public record ServerConfig(
   }
 
   private static Function<String, Long> mebibytes(int min) {
-    return Settings.between(min, 1 << 24).andThen(mib -> mib << 20);
+    return NamedValues.between(min, 1 << 24).andThen(mib -> mib << 20);
   }
 
   private static Server find(ClusterConfig cluster, String name) {

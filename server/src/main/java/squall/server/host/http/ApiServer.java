@@ -43,11 +43,11 @@ import squall.server.dashboard.Dashboard;
 import squall.server.host.security.TlsFiles;
 import squall.server.host.security.TokenCheck;
 import squall.server.host.transport.Acceptor;
+import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.BatchedReads;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.ClientConnection;
 import squall.server.host.transport.Connections;
-import squall.server.host.transport.Endpoint;
 
 /** A server's one port for clients: every service in every protocol, health and metrics. */
 public final class ApiServer implements AutoCloseable {
@@ -112,10 +112,10 @@ public final class ApiServer implements AutoCloseable {
   /** Binds the port and serves. The services run on event loops, and must not block. */
   public void start(List<ServerServiceDefinition> services, BooleanSupplier healthy)
       throws IOException {
-    Map<String, Endpoint> endpoints =
+    Map<String, ApiMethod> endpoints =
         services.stream()
             .flatMap(service -> service.getMethods().stream())
-            .map(method -> new Endpoint(method, metrics))
+            .map(method -> new ApiMethod(method, metrics))
             .collect(toUnmodifiableMap(each -> each.method().getFullMethodName(), each -> each));
     ServerBuilder builder = transport();
     endpoints.values().forEach(endpoint -> routes.addCall(builder, endpoint));

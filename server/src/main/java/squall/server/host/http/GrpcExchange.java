@@ -21,7 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import squall.server.call.Refusal;
-import squall.server.host.transport.Endpoint;
+import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.MessageReader;
 
 /** One call as gRPC. */
@@ -59,7 +59,7 @@ final class GrpcExchange extends HttpExchange {
         }
       };
 
-  GrpcExchange(ServiceRequestContext context, Endpoint endpoint) {
+  GrpcExchange(ServiceRequestContext context, ApiMethod endpoint) {
     super(context, endpoint);
   }
 

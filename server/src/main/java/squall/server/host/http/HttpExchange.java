@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 import squall.server.call.Calls;
+import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.ClientConnection;
-import squall.server.host.transport.Endpoint;
 import squall.server.host.transport.Exchange;
 import squall.server.host.transport.IncomingCall;
 
@@ -35,7 +35,7 @@ abstract class HttpExchange implements Exchange, Subscriber<HttpObject> {
   private @Nullable Runnable whenOver;
   private boolean listening;
 
-  HttpExchange(ServiceRequestContext context, Endpoint endpoint) {
+  HttpExchange(ServiceRequestContext context, ApiMethod endpoint) {
     this.context = context;
     context.setRequestAutoAbortDelayMillis(DRAIN_MS);
     loop = context.eventLoop().withoutContext();

@@ -27,9 +27,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import squall.server.call.Calls;
 import squall.server.host.security.Access;
+import squall.server.host.transport.ApiMethod;
 import squall.server.host.transport.CallGuard;
 import squall.server.host.transport.ClientConnection;
-import squall.server.host.transport.Endpoint;
 
 /** The paths of the HTTP API. */
 final class HttpRoutes {
@@ -65,7 +65,7 @@ final class HttpRoutes {
   }
 
   /** As gRPC and, unless it is a stream, as JSON at the path that the .proto gives. */
-  void addCall(ServerBuilder builder, Endpoint endpoint) {
+  void addCall(ServerBuilder builder, ApiMethod endpoint) {
     HttpService grpc = (context, _) -> new GrpcExchange(context, endpoint).serve();
     add(
         builder,
@@ -94,7 +94,7 @@ final class HttpRoutes {
   }
 
   static void addPage(ServerBuilder builder, Route route, HttpService page) {
-    builder.route().addRoute(route).maxRequestLength(0).build(new Pages(page));
+    builder.route().addRoute(route).maxRequestLength(0).build(new PageRequests(page));
   }
 
   /** For all that no other route takes, but for HEAD, which Armeria serves as GET. */

@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import squall.api.Limits;
 import squall.server.call.Calls;
-import squall.server.host.transport.Endpoint;
+import squall.server.host.transport.ApiMethod;
 
 /** One call as JSON. */
 final class JsonExchange extends HttpExchange {
@@ -38,7 +38,7 @@ final class JsonExchange extends HttpExchange {
   private byte[] body = EMPTY;
   private int size;
 
-  JsonExchange(ServiceRequestContext context, Endpoint endpoint, SideThreads side) {
+  JsonExchange(ServiceRequestContext context, ApiMethod endpoint, SideThreads side) {
     super(context, endpoint);
     this.side = side;
   }
@@ -89,7 +89,7 @@ final class JsonExchange extends HttpExchange {
   }
 
   @Override
-  public CompletableFuture<Message> parse(Endpoint endpoint, byte[] request) {
+  public CompletableFuture<Message> parse(ApiMethod endpoint, byte[] request) {
     return convert(
         request.length,
         side.requests(),

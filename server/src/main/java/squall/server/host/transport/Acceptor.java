@@ -68,7 +68,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
   private final Connections connections;
   private final CallGuard guard;
-  private final Map<String, Endpoint> endpoints;
+  private final Map<String, ApiMethod> endpoints;
   private final @Nullable SslContext tls;
   private final Line workers;
   private final Line callers;
@@ -77,7 +77,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
   public Acceptor(
       Connections connections,
       CallGuard guard,
-      Map<String, Endpoint> endpoints,
+      Map<String, ApiMethod> endpoints,
       @Nullable SslContext tls,
       Loops workers,
       Loops callers) {

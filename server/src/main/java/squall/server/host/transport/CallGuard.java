@@ -92,7 +92,7 @@ public final class CallGuard {
   }
 
   /** Whether a call would be served sooner by another server, as this one is busy catching up. */
-  boolean isBetterElsewhere(Endpoint endpoint, CallLoop loop) {
+  boolean isBetterElsewhere(ApiMethod endpoint, CallLoop loop) {
     return starting && !endpoint.isVital() && loop.isSlow();
   }
 

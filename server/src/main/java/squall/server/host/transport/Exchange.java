@@ -19,7 +19,7 @@ public interface Exchange {
   }
 
   /** Completes on the event loop, or fails with a refusal. */
-  default CompletableFuture<Message> parse(Endpoint endpoint, byte[] request) {
+  default CompletableFuture<Message> parse(ApiMethod endpoint, byte[] request) {
     return CompletableFuture.completedFuture(endpoint.parse(request));
   }
 

@@ -48,7 +48,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final ClientConnection connection;
-  private final Map<String, Endpoint> endpoints;
+  private final Map<String, ApiMethod> endpoints;
   private final IntObjectMap<IncomingCall> calls = new IntObjectHashMap<>(2);
   private final Reader reader = new Reader();
   private final Future<?> idleChecks;
@@ -59,7 +59,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private boolean dropDue;
   private long unwrittenFrames;
 
-  FrameConnection(ClientConnection connection, Map<String, Endpoint> endpoints) {
+  FrameConnection(ClientConnection connection, Map<String, ApiMethod> endpoints) {
     this.channel = connection.channel;
     this.connection = connection;
     this.endpoints = endpoints;
@@ -124,7 +124,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
       dropDue = true;
       var _ = channel.eventLoop().schedule(() -> ClientConnection.drop(channel), 1, SECONDS);
     }
-    Endpoint endpoint = endpoints.get(method);
+    ApiMethod endpoint = endpoints.get(method);
     FrameExchange exchange = new FrameExchange(id);
     if (endpoint == null) {
       String why = "This server has no call " + method + ". It may be older than its client.";

@@ -23,7 +23,7 @@ import squall.server.host.security.Tokens;
  */
 public abstract sealed class IncomingCall extends ServerCall<Message, Message>
     permits SingleCall, StreamCall {
-  final Endpoint endpoint;
+  final ApiMethod endpoint;
   final ClientConnection connection;
   final Exchange exchange;
   final CallLoop loop;
@@ -44,14 +44,15 @@ public abstract sealed class IncomingCall extends ServerCall<Message, Message>
   private @Nullable Listener<Message> service;
   private volatile boolean cancelled;
 
-  IncomingCall(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+  IncomingCall(ApiMethod endpoint, ClientConnection connection, Exchange exchange) {
     this.endpoint = endpoint;
     this.connection = connection;
     this.exchange = exchange;
     this.loop = connection.loop;
   }
 
-  public static IncomingCall of(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+  public static IncomingCall of(
+      ApiMethod endpoint, ClientConnection connection, Exchange exchange) {
     return endpoint.isStream()
         ? new StreamCall(endpoint, connection, exchange)
         : new SingleCall(endpoint, connection, exchange);

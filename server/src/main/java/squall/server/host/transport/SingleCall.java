@@ -25,7 +25,7 @@ final class SingleCall extends IncomingCall {
   private boolean lateAtCheck;
   private boolean parsing;
 
-  SingleCall(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+  SingleCall(ApiMethod endpoint, ClientConnection connection, Exchange exchange) {
     super(endpoint, connection, exchange);
   }
 

@@ -40,7 +40,7 @@ final class StreamCall extends IncomingCall {
   private boolean delivering;
   private boolean stuckAtCheck;
 
-  StreamCall(Endpoint endpoint, ClientConnection connection, Exchange exchange) {
+  StreamCall(ApiMethod endpoint, ClientConnection connection, Exchange exchange) {
     super(endpoint, connection, exchange);
   }
 

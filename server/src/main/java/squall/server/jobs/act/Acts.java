@@ -25,22 +25,22 @@ import squall.core.proto.OrderReply;
 import squall.server.FrontParts;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
 import squall.server.jobs.find.Standings;
 import squall.server.jobs.find.Target;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
 
 /**
  * Cancels, holds, releases, reprioritises, waives and deletes jobs, and leaves a record of who did.
  */
-public record Acts(FrontParts parts, Finder finder, Courier courier) {
+public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
 
   /** Checks the request, on any thread, and returns what the loop is to do. */
   public Supplier<CompletableFuture<ActReply>> act(ActRequest request, Token token) {
-    Deed deed = Deed.of(request, token, finder.partitionCount());
+    ValidatedAction deed = ValidatedAction.of(request, token, finder.partitionCount());
     return () ->
         (deed.target().batch() == 0 ? onQueue(deed) : onBatch(deed))
             .thenApply(changed -> ActReply.newBuilder().setChanged(changed).build());
@@ -53,7 +53,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
         ActRequest.newBuilder()
             .setVerb(Verb.VERB_CANCEL)
             .setSelector(Selector.newBuilder().setId(text));
-    Deed deed = Deed.of(request.build(), token, finder.partitionCount());
+    ValidatedAction deed = ValidatedAction.of(request.build(), token, finder.partitionCount());
     return () ->
         finder
             .job(id, false)
@@ -67,7 +67,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
                 });
   }
 
-  private CompletableFuture<Long> onQueue(Deed deed) {
+  private CompletableFuture<Long> onQueue(ValidatedAction deed) {
     String queue = deed.target().scope().getQueue();
     Rights.checkQueue(deed.token(), queue);
     if (deed.act().getVerb() == Verb.VERB_HOLD && deed.target().isWhole()) {
@@ -82,7 +82,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             _ -> Calls.afterSaving(new QueueAct(parts, finder, courier, keyed(deed)).run()));
   }
 
-  private CompletableFuture<Long> onBatch(Deed deed) {
+  private CompletableFuture<Long> onBatch(ValidatedAction deed) {
     Target target = deed.target();
     CompletableFuture<OrderReply> attempt =
         finder
@@ -103,7 +103,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   }
 
   /** A part takes no waiver that its home sent before it had heard of the loss. */
-  private CompletableFuture<?> tellHomeOfLosses(Deed deed) {
+  private CompletableFuture<?> tellHomeOfLosses(ValidatedAction deed) {
     long sweep = deed.target().batch();
     return deed.act().getVerb() == Verb.VERB_WAIVE_LOSS && BatchIds.isSpread(sweep)
         ? courier.collect(BatchIds.home(sweep))
@@ -114,7 +114,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
    * A spread sweep's home sees only its own part. Ended jobs stay so, which makes a read enough.
    * Gives whether a sweep that is to be deleted has left no result.
    */
-  private CompletableFuture<Boolean> checkEnded(Deed deed) {
+  private CompletableFuture<Boolean> checkEnded(ValidatedAction deed) {
     Target target = deed.target();
     if (deed.act().getVerb() != Verb.VERB_DELETE || !target.isSweep()) {
       return completedFuture(false);
@@ -135,7 +135,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   }
 
   /** A batch is deleted whole. Its size never changes, which makes a read enough. */
-  private CompletableFuture<?> checkNamed(Deed deed) {
+  private CompletableFuture<?> checkNamed(ValidatedAction deed) {
     Target target = deed.target();
     if (deed.act().getVerb() != Verb.VERB_DELETE || target.isSweep()) {
       return completedFuture(true);
@@ -151,7 +151,8 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
             });
   }
 
-  private CompletableFuture<OrderReply> send(Deed deed, JobSpec spec, boolean allCancelled) {
+  private CompletableFuture<OrderReply> send(
+      ValidatedAction deed, JobSpec spec, boolean allCancelled) {
     ActOnBatch.Builder act =
         ActOnBatch.newBuilder()
             .setBatch(deed.target().batch())
@@ -179,7 +180,7 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
   static OrderReply accepted(OrderReply reply, Target target) {
     return switch (reply.getRuling()) {
       case RULING_ACCEPTED -> reply;
-      case RULING_KEY_CONFLICT -> throw Keys.conflict();
+      case RULING_KEY_CONFLICT -> throw IdempotencyKeys.conflict();
       case RULING_UNFINISHED -> throw unfinished(target);
       case RULING_ORIGINAL_KEPT ->
           throw CONFLICT.because(
@@ -199,8 +200,8 @@ public record Acts(FrontParts parts, Finder finder, Courier courier) {
     };
   }
 
-  private Deed keyed(Deed deed) {
-    return deed.withKey(Keys.orDraw(deed.stamp().getKey(), parts.loop()));
+  private ValidatedAction keyed(ValidatedAction deed) {
+    return deed.withKey(IdempotencyKeys.orDraw(deed.stamp().getKey(), parts.loop()));
   }
 
   private static int partition(Target target) {

@@ -19,7 +19,7 @@ import squall.core.proto.SetPolicy;
 import squall.server.FrontParts;
 import squall.server.board.QueueView;
 import squall.server.call.Calls;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Standings;
 
@@ -29,7 +29,7 @@ import squall.server.jobs.find.Standings;
  * was left, and does nothing more. A partition with more than one slice is asked to do the rest at
  * once. It runs on the front's loop.
  */
-record QueueAct(FrontParts parts, Finder finder, Courier courier, Deed deed) {
+record QueueAct(FrontParts parts, Finder finder, OutboxRelay courier, ValidatedAction deed) {
 
   /** Gives the number of jobs changed. */
   CompletableFuture<Long> run() {

@@ -13,7 +13,7 @@ import squall.core.proto.ScanQuery;
 import squall.core.proto.Scope;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Indexes;
-import squall.server.jobs.find.Scan;
+import squall.server.jobs.find.JobWalk;
 import squall.server.jobs.find.SharedReads;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
@@ -51,8 +51,8 @@ public final class Failures {
     @Override
     public CompletableFuture<?> each(Scope scope, int bytesAtOnce, Consumer<Job> visitor) {
       int bytes = Math.min(PAGE_BYTES, bytesAtOnce);
-      Scan scan =
-          new Scan(
+      JobWalk scan =
+          new JobWalk(
               page -> Query.newBuilder().setList(page.setLimit(PAGE_JOBS).setLimitBytes(bytes)),
               reply -> reply.getJobsList().forEach(visitor));
       return finder.scan(target.with(scope), scan);

@@ -24,7 +24,7 @@ import squall.core.proto.QueryReply;
 import squall.core.proto.ScanQuery;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.route.Partitions;
 
 /**
@@ -34,11 +34,11 @@ import squall.server.route.Partitions;
  */
 public final class Finder {
   private final Partitions partitions;
-  private final Courier courier;
+  private final OutboxRelay courier;
   private final JobLookups briefJobs;
   private final JobLookups fullJobs;
 
-  public Finder(Partitions partitions, Courier courier) {
+  public Finder(Partitions partitions, OutboxRelay courier) {
     this.partitions = partitions;
     this.courier = courier;
     briefJobs = new JobLookups(partitions, true);
@@ -163,8 +163,8 @@ public final class Finder {
     if (target.withReruns()) {
       sum.setReruns(target.scope().getRerunsCount());
     }
-    Scan scan =
-        new Scan(
+    JobWalk scan =
+        new JobWalk(
             page -> Query.newBuilder().setCount(page),
             reply -> JobCounts.add(sum, reply.getCounts()));
     return scan(target, scan).thenApply(_ -> sum.build());
@@ -212,12 +212,12 @@ public final class Finder {
   }
 
   /** Scans a target's partitions side by side, each to its end, with one page of each in hand. */
-  public CompletableFuture<?> scan(Target target, Scan scan) {
+  public CompletableFuture<?> scan(Target target, JobWalk scan) {
     JobRef start = JobRef.getDefaultInstance();
     return Calls.all(target.partitions().stream().map(p -> scan(target, scan, p, start)).toList());
   }
 
-  private CompletableFuture<Boolean> scan(Target target, Scan scan, int partition, JobRef from) {
+  private CompletableFuture<Boolean> scan(Target target, JobWalk scan, int partition, JobRef from) {
     ScanQuery.Builder page = ScanQuery.newBuilder().setScope(target.scope()).setFrom(from);
     return ask(target, partition, scan.query().apply(page).build())
         .thenCompose(

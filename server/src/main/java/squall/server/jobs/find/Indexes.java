@@ -11,8 +11,8 @@ public final class Indexes {
 
   public static CompletableFuture<RoaringBitmap> select(Finder finder, Target sweep) {
     RoaringBitmap indexes = new RoaringBitmap();
-    Scan scan =
-        new Scan(
+    JobWalk scan =
+        new JobWalk(
             page -> Query.newBuilder().setSelect(page),
             reply -> indexes.or(Codecs.bitmap(reply.getBitmap())));
     return finder.scan(sweep, scan).thenApply(_ -> indexes);

@@ -260,7 +260,7 @@ final class FollowCall {
     return recent == null ? null : recent.after(topic, place);
   }
 
-  private JournalReader reader(Place place) {
+  private CompletionLogPoller reader(Place place) {
     return shared.readers.get(place.partition);
   }
 

@@ -30,7 +30,7 @@ public final class Following {
   final Loop loop;
   final Finder finder;
   final Sleepers sleepers;
-  final List<JournalReader> readers;
+  final List<CompletionLogPoller> readers;
 
   // Apart, so that calls that keep up never wait behind those that search.
   final ReadLimit fetches;
@@ -49,7 +49,7 @@ public final class Following {
     origins = new long[finder.partitionCount()];
     readers =
         IntStream.range(0, finder.partitionCount())
-            .mapToObj(partition -> new JournalReader(parts, partition, sleepers))
+            .mapToObj(partition -> new CompletionLogPoller(parts, partition, sleepers))
             .toList();
     fetches = new ReadLimit(loop, PAGES_AT_ONCE * FULL_PAGE);
     searches = new ReadLimit(loop, PAGES_AT_ONCE * FULL_PAGE);

@@ -18,7 +18,7 @@ final class Course implements Projection {
   /** Started jobs of one age, and the chance that a job gets that old. */
   private record Cohort(double ageMs, long jobs, double chance) {}
 
-  Course(Ages seen, LongRuns tail, long waiting) {
+  Course(JobAges seen, LongRuns tail, long waiting) {
     runTimes = new RunTimes(seen, tail);
     this.waiting = waiting;
     meanLeftMs = runTimes.meanLeft();

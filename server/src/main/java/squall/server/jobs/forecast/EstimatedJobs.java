@@ -127,7 +127,7 @@ final class EstimatedJobs {
       waiting.add(new Cohort(estimateMs, 0, sum.waiting));
     }
     for (HistogramIterationValue age : sum.startedMs.recordedValues()) {
-      double ageMs = Ages.middle(sum.startedMs, age);
+      double ageMs = JobAges.middle(sum.startedMs, age);
       started.add(new Cohort(estimateMs, ageMs, age.getCountAtValueIteratedTo()));
     }
   }

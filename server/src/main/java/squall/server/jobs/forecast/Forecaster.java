@@ -59,7 +59,7 @@ public final class Forecaster {
       return Optional.empty();
     }
     Forecaster forecaster = new Forecaster(sweep, capacity, nowMs, deadlineMs);
-    Ages seen = new Ages(endedMs, startedMs);
+    JobAges seen = new JobAges(endedMs, startedMs);
     long waiting = Math.max(0, forecaster.unfinished - startedMs.getTotalCount());
     return Optional.of(
         forecaster.forecast(
@@ -128,7 +128,7 @@ public final class Forecaster {
   }
 
   /** A time limit is for each attempt, so it bounds a job's whole life only until one is lost. */
-  private Course course(Ages seen, LongRuns tail, long waiting) {
+  private Course course(JobAges seen, LongRuns tail, long waiting) {
     JobSpec job = sweep.getJob();
     double limitMs = job.getTimeoutMs() * (1.0 + job.getRetries());
     boolean limited = job.getTimeoutColumn().isEmpty() && limitMs > seen.oldestMs();

@@ -16,7 +16,7 @@ record LongRuns(double fromMs, double gapMs, double slope, double ceilingMs) {
   private static final double HEAVY = 0.4;
 
   /** No job lasts longer than the oldest. */
-  static LongRuns shortest(Ages seen) {
+  static LongRuns shortest(JobAges seen) {
     return new LongRuns(seen.oldestMs(), seen.oldestMs(), 0, seen.oldestMs());
   }
 
@@ -24,7 +24,7 @@ record LongRuns(double fromMs, double gapMs, double slope, double ceilingMs) {
    * Follows a measured fall in the time between endings. A rise is not followed: real run times are
    * cut off somewhere, and a heavy tail that goes on would put the last job days away.
    */
-  static LongRuns likeliest(Ages seen) {
+  static LongRuns likeliest(JobAges seen) {
     double oldestMs = seen.oldestMs();
     double slope = Math.clamp(slope(seen), STEEPEST_FALL, 0);
     double lateGapMs = lateGapMs(seen);
@@ -33,7 +33,7 @@ record LongRuns(double fromMs, double gapMs, double slope, double ceilingMs) {
   }
 
   /** A heavy tail, as far as several times the oldest job. */
-  static LongRuns longest(Ages seen) {
+  static LongRuns longest(JobAges seen) {
     double oldestMs = seen.oldestMs();
     double gapMs = lateGapMs(seen) + HEAVY * oldestMs / 4;
     return new LongRuns(oldestMs, gapMs, HEAVY, oldestMs + Math.max(3 * oldestMs, 12 * gapMs));
@@ -54,16 +54,16 @@ record LongRuns(double fromMs, double gapMs, double slope, double ceilingMs) {
   }
 
   /** Over the later half of the oldest job's age. With no ending there, that job is half way. */
-  private static double lateGapMs(Ages seen) {
-    Ages.Window late = seen.between(seen.oldestMs() / 2, 2 * seen.oldestMs());
+  private static double lateGapMs(JobAges seen) {
+    JobAges.Window late = seen.between(seen.oldestMs() / 2, 2 * seen.oldestMs());
     return late.ended() == 0 ? seen.oldestMs() : late.gapMs();
   }
 
   /** From the last two quarters of that age, raised by two standard errors: hope needs evidence. */
-  private static double slope(Ages seen) {
+  private static double slope(JobAges seen) {
     double quarterMs = seen.oldestMs() / 4;
-    Ages.Window third = seen.between(2 * quarterMs, 3 * quarterMs);
-    Ages.Window fourth = seen.between(3 * quarterMs, seen.oldestMs());
+    JobAges.Window third = seen.between(2 * quarterMs, 3 * quarterMs);
+    JobAges.Window fourth = seen.between(3 * quarterMs, seen.oldestMs());
     if (third.ended() == 0 || fourth.ended() == 0) {
       return 0;
     }

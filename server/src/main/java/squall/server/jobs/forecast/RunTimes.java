@@ -21,7 +21,7 @@ final class RunTimes {
   /** The integral of the survival from {@code times[i]} on. */
   private final double[] areas;
 
-  RunTimes(Ages seen, LongRuns tail) {
+  RunTimes(JobAges seen, LongRuns tail) {
     DoubleList ages = DoubleArrayList.of(0);
     DoubleList chances = DoubleArrayList.of(1);
     estimate(seen, ages, chances);
@@ -78,7 +78,7 @@ final class RunTimes {
    * A running job is half way through its bucket, on average. But where more jobs have ended in the
    * last bucket than still run in it, that is a wall such as a timeout, and none gets past it.
    */
-  private static void estimate(Ages seen, DoubleList ages, DoubleList chances) {
+  private static void estimate(JobAges seen, DoubleList ages, DoubleList chances) {
     double chance = 1;
     long left = seen.jobs;
     for (var entry : seen.byAge.entrySet()) {

@@ -18,7 +18,7 @@ public record Stamp(ByteString key, ByteString digest) {
   public static Stamp of(String scope, String key, MessageLite request) {
     return key.isEmpty()
         ? NONE
-        : new Stamp(Keys.hash(scope, key), new Digest().add(request).finish());
+        : new Stamp(IdempotencyKeys.hash(scope, key), new Digest().add(request).finish());
   }
 
   /** For one of a call's several steps, each of which a repeat must skip. */
@@ -49,7 +49,7 @@ public record Stamp(ByteString key, ByteString digest) {
     Receipt own = receipt();
     var kept = cluster.receipt(own.key());
     if (kept.isPresent() && !kept.get().equals(own)) {
-      throw Keys.conflict();
+      throw IdempotencyKeys.conflict();
     }
     return kept.isPresent();
   }

@@ -66,7 +66,7 @@ final class Admission {
     Checks.atMost(
         "Bytes in a submission, with its indexes", order.getSerializedSize(), ORDER_BYTES);
     checkOtherDisks(order.getSubmit());
-    Load load = Load.of(order.getSubmit());
+    SubmissionLoad load = SubmissionLoad.of(order.getSubmit());
     checkPressure(partition, rates.offer(load));
     checkMemory(load);
     CompletableFuture<OrderReply> reply =
@@ -136,7 +136,7 @@ final class Admission {
     }
   }
 
-  private void checkMemory(Load load) {
+  private void checkMemory(SubmissionLoad load) {
     MemoryBudget memory = parts.memory();
     memory.checkCouldHold(load.rowLaneBytes());
     String shortage = memory.startedShortage();

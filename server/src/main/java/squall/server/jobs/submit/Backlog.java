@@ -48,7 +48,7 @@ final class Backlog {
     parts.cluster().serve(SERVICE, parts.loop(), this::takeOver);
   }
 
-  CompletableFuture<OrderReply> submit(int partition, Order order, Load load) {
+  CompletableFuture<OrderReply> submit(int partition, Order order, SubmissionLoad load) {
     long ifAllDidLikewise = (unseen + load.jobs()) * parts.cluster().members().size();
     if (ifAllDidLikewise <= limit.jobs() * SLACK
         && limit.fits(load, ifAllDidLikewise)

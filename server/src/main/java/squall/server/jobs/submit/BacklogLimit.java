@@ -24,13 +24,13 @@ record BacklogLimit(FrontParts parts) {
   }
 
   /** Whether a submission fits, with this many jobs on their way that the board may not show. */
-  boolean fits(Load load, long unseen) {
+  boolean fits(SubmissionLoad load, long unseen) {
     long backlog = parts.board().unfinished() + unseen;
     if (load.jobs() > jobs()) { // It would never fit, so it gets in whenever there is any room.
       return backlog < jobs();
     }
     long own = load.queues().stream().mapToLong(this::unfinished).max().orElse(0) + load.jobs();
-    return backlog + load.jobs() <= jobs() * (1 + HEADROOM * Load.lightness(own, jobs()));
+    return backlog + load.jobs() <= jobs() * (1 + HEADROOM * SubmissionLoad.lightness(own, jobs()));
   }
 
   /** Brings the board up to date with every call that was answered before this one. */

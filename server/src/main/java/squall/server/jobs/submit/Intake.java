@@ -14,19 +14,19 @@ import squall.core.proto.Ruling;
 import squall.core.proto.Submit;
 import squall.server.FrontParts;
 import squall.server.call.Refusal;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 
 /** The way into a partition that every kind of submission takes. The front's loop owns it. */
 final class Intake {
   private final FrontParts parts;
   private final Finder finder;
-  private final Courier courier;
+  private final OutboxRelay courier;
   private final Admission admission;
 
-  Intake(FrontParts parts, Finder finder, Courier courier, Admission admission) {
+  Intake(FrontParts parts, Finder finder, OutboxRelay courier, Admission admission) {
     this.parts = parts;
     this.finder = finder;
     this.courier = courier;
@@ -37,7 +37,7 @@ final class Intake {
   int home(ByteString key) {
     int count = parts.partitions().count();
     if (!key.isEmpty()) {
-      return Keys.home(key, count);
+      return IdempotencyKeys.home(key, count);
     }
     int first = parts.loop().random().nextInt(count);
     for (int i = 0; i < count; i++) {
@@ -89,7 +89,7 @@ final class Intake {
         .thenCompose(new Dependencies(finder)::check)
         .thenCompose(
             submit -> {
-              ByteString key = Keys.orDraw(order.getKey(), parts.loop());
+              ByteString key = IdempotencyKeys.orDraw(order.getKey(), parts.loop());
               return admission.submit(
                   home, order.toBuilder().setKey(key).setSubmit(submit).build());
             });
@@ -97,7 +97,7 @@ final class Intake {
 
   private static OrderReply accepted(OrderReply reply) {
     if (reply.getRuling() == Ruling.RULING_KEY_CONFLICT) {
-      throw Keys.conflict();
+      throw IdempotencyKeys.conflict();
     }
     if (reply.getRuling() == Ruling.RULING_ROWS_CHANGED) {
       throw Refusal.Kind.UNAVAILABLE.because(

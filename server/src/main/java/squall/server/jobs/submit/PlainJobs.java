@@ -15,8 +15,8 @@ import squall.core.proto.Submit;
 import squall.server.call.Refusal;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
-import squall.server.jobs.input.ShippedFiles;
 import squall.server.jobs.input.Specs;
+import squall.server.jobs.input.SubmittedFiles;
 
 /**
  * Turns a submission into batches: runs of jobs that differ only in their command. Every submitted
@@ -26,15 +26,15 @@ import squall.server.jobs.input.Specs;
  */
 final class PlainJobs {
   private final Token token;
-  private final ShippedFiles files;
+  private final SubmittedFiles files;
   private final Submit.Builder submit = Submit.newBuilder();
   private final Digest digest = new Digest();
 
   private byte[] lastSettings = new byte[0];
   private JobSpec spec = JobSpec.getDefaultInstance();
-  private Pages commands = new Pages();
+  private RowPages commands = new RowPages();
 
-  private PlainJobs(ShippedFiles files, Token token) {
+  private PlainJobs(SubmittedFiles files, Token token) {
     this.files = files;
     this.token = token;
   }
@@ -48,7 +48,7 @@ final class PlainJobs {
         "Jobs in one submission (split it, or make it a sweep)",
         request.getJobsCount(),
         Limits.JOBS_IN_SUBMISSION);
-    PlainJobs jobs = new PlainJobs(ShippedFiles.of(request.getFiles()), token);
+    PlainJobs jobs = new PlainJobs(SubmittedFiles.of(request.getFiles()), token);
     for (int i = 0; i < request.getJobsCount(); i++) {
       try {
         jobs.add(request.getJobs(i));
@@ -98,10 +98,10 @@ final class PlainJobs {
     digest.add(spec).add(commands.rows());
     for (byte[] page : commands.finish()) {
       digest.add(page);
-      batch.addPages(Pages.wrap(page));
+      batch.addPages(RowPages.wrap(page));
     }
     submit.addBatches(batch);
-    commands = new Pages();
+    commands = new RowPages();
   }
 
   /** Skips the arguments: each is a tag of one byte, a length as a varint, and that many bytes. */

@@ -25,7 +25,7 @@ final class QueueRates {
   }
 
   /** Counts a submission, and gives the lightness of its heaviest queue beside all the others. */
-  double offer(Load load) {
+  double offer(SubmissionLoad load) {
     age();
     long share = Math.ceilDiv(load.jobs(), load.queues().size());
     long own = share;
@@ -35,7 +35,7 @@ final class QueueRates {
       }
     }
     heaviest = Math.max(heaviest, own);
-    return Load.lightness(own, heaviest);
+    return SubmissionLoad.lightness(own, heaviest);
   }
 
   private void age() {

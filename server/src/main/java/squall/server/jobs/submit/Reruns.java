@@ -28,7 +28,7 @@ import squall.server.jobs.find.Indexes;
 import squall.server.jobs.find.Target;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
 
 /**
@@ -48,8 +48,8 @@ record Reruns(Finder finder, Intake intake) {
     // The digest is of the request, not the selection: more jobs may have failed by a repeat.
     Order order =
         Order.newBuilder()
-            .setKey(Keys.hash("rerun " + target.id(), request.getKey()))
-            .setCall(Keys.call(request.getCallId()))
+            .setKey(IdempotencyKeys.hash("rerun " + target.id(), request.getKey()))
+            .setCall(IdempotencyKeys.call(request.getCallId()))
             .setDigest(new Digest().add(request.toBuilder().clearCallId().build()).finish())
             .setBy(token.getName())
             .build();

@@ -38,7 +38,7 @@ import squall.core.proto.Staged;
 import squall.core.proto.SweepDefinition;
 import squall.server.call.Calls;
 import squall.server.call.Refusal;
-import squall.server.chores.Courier;
+import squall.server.chores.OutboxRelay;
 import squall.server.jobs.find.Finder;
 import squall.server.jobs.find.Repeats;
 import squall.server.jobs.input.Checks;
@@ -48,7 +48,7 @@ import squall.server.route.Partitions;
 final class Staging {
   private final Finder finder;
   private final Partitions partitions;
-  private final Courier courier;
+  private final OutboxRelay courier;
   private final Admission admission;
 
   /**
@@ -70,7 +70,7 @@ final class Staging {
     }
   }
 
-  Staging(Finder finder, Courier courier, Admission admission) {
+  Staging(Finder finder, OutboxRelay courier, Admission admission) {
     this.courier = courier;
     this.finder = finder;
     this.partitions = finder.partitions();
@@ -83,7 +83,7 @@ final class Staging {
         Table.of(request.getKey(), request.getRowSet(), request.getOptions(), partitions.count());
     checkPlace(request);
     Map<Integer, StagePages.Builder> shares = deal(table, request);
-    Order keyed = Order.newBuilder().setKey(Submissions.hashKey(request.getKey())).build();
+    Order keyed = Order.newBuilder().setKey(SubmitCalls.hashKey(request.getKey())).build();
     return () ->
         completedFuture(shares)
             .thenCompose(this::store)
@@ -197,7 +197,7 @@ final class Staging {
   }
 
   private Map<Integer, StagePages.Builder> deal(Table table, StageRowsRequest request) {
-    Pages pages = new Pages();
+    RowPages pages = new RowPages();
     BitSet notDurations = new BitSet();
     List<Integer> lengths = new ArrayList<>();
     for (Row given : request.getRowsList()) {
@@ -221,7 +221,7 @@ final class Staging {
       shares
           .computeIfAbsent(table.partitionOf(number, partitions.count()), _ -> common.toBuilder())
           .addNumbers(number++)
-          .addPages(Pages.wrap(page))
+          .addPages(RowPages.wrap(page))
           .addAllLengths(table.estimates().areGiven() ? byPage.next() : List.of());
     }
     if (table.settings() != null) {

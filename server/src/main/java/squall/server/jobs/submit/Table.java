@@ -15,7 +15,7 @@ import squall.api.SweepOptions;
 import squall.core.model.JobId;
 import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
-import squall.server.jobs.input.Keys;
+import squall.server.jobs.input.IdempotencyKeys;
 
 /**
  * Where the rows of a sweep are kept. Staging and submitting each work that out from the same three
@@ -59,7 +59,7 @@ record Table(
     }
     return new Table(
         id.finish(),
-        Keys.home(Submissions.hashKey(key), partitions),
+        IdempotencyKeys.home(SubmitCalls.hashKey(key), partitions),
         spread,
         rows,
         estimates,

@@ -43,7 +43,7 @@ final class Turnstile {
   private long answered;
 
   private record Waiter(
-      HandOver submission, Load load, long sinceMs, CompletableFuture<Boolean> turn) {}
+      HandOver submission, SubmissionLoad load, long sinceMs, CompletableFuture<Boolean> turn) {}
 
   Turnstile(FrontParts parts, BacklogLimit limit) {
     this.parts = parts;
@@ -55,7 +55,7 @@ final class Turnstile {
     if (waitingBytes > parts.config().bufferBytes() / MEMORY_DIVISOR) {
       return failedFuture(limit.full());
     }
-    Load load = Load.of(submission.getOrder().getSubmit());
+    SubmissionLoad load = SubmissionLoad.of(submission.getOrder().getSubmit());
     Waiter waiter = new Waiter(submission, load, parts.loop().nowMs(), new CompletableFuture<>());
     waiting.add(waiter);
     waitingBytes += submission.getSerializedSize();
@@ -65,7 +65,7 @@ final class Turnstile {
     return waiter.turn.thenCompose(_ -> send(submission, load));
   }
 
-  private CompletableFuture<OrderReply> send(HandOver submission, Load load) {
+  private CompletableFuture<OrderReply> send(HandOver submission, SubmissionLoad load) {
     return parts
         .partitions()
         .order(submission.getPartition(), submission.getOrder())
@@ -107,7 +107,7 @@ final class Turnstile {
     parts.loop().schedule(undecided.isEmpty() ? 0 : PAUSE_MS, this::round);
   }
 
-  private boolean withinShare(Load load, long inFlight) {
+  private boolean withinShare(SubmissionLoad load, long inFlight) {
     return inFlight == 0 || inFlight + load.jobs() <= limit.jobs() * SHARE_IN_FLIGHT;
   }
 

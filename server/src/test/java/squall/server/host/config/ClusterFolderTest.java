@@ -55,7 +55,7 @@ class ClusterFolderTest {
     Path file = root.resolve("a/server.toml");
     Files.writeString(file, Files.readString(file).replace("data = \"data\"\n", ""));
 
-    assertThat(ServerConfig.read(Settings.read(file)).data()).isEqualTo(root.resolve("a/data"));
+    assertThat(ServerConfig.read(NamedValues.read(file)).data()).isEqualTo(root.resolve("a/data"));
   }
 
   @Test

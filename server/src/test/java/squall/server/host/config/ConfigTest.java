@@ -260,6 +260,6 @@ class ConfigTest {
       ClusterFolder folder, Map<String, String> environment, Map<String, String> flags)
       throws IOException {
     return ServerConfig.read(
-        Settings.read(folder.serverConfig("a")).withEnvironment(environment).withFlags(flags));
+        NamedValues.read(folder.serverConfig("a")).withEnvironment(environment).withFlags(flags));
   }
 }

@@ -1,0 +1,199 @@
+package squall.core.command;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.After;
+import squall.core.model.BatchIds;
+import squall.core.model.Codecs;
+import squall.core.model.IndexRanges;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.BatchProgress;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Notice;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Ruling;
+import squall.core.proto.Staged;
+import squall.core.proto.Submit;
+import squall.core.proto.SweepDefinition;
+import squall.core.state.ApplyContext;
+import squall.core.state.Batch;
+import squall.core.state.Branches;
+import squall.core.state.Prerequisites;
+import squall.core.state.State;
+import squall.core.state.SweepLists;
+
+/** How batches come into a partition, and how they are forgotten. */
+final class BatchCommands {
+  private final State state;
+  private final ApplyContext now;
+  private final Prerequisites.Gate gate;
+
+  BatchCommands(State state, Prerequisites.Gate gate) {
+    this.gate = gate;
+    this.state = state;
+    now = state.now;
+  }
+
+  OrderReply.Builder submit(Order order) {
+    OrderReply.Builder reply = OrderReply.newBuilder();
+    for (NewBatch submitted : order.getSubmit().getBatchesList()) {
+      BatchHeader header = stamp(submitted.getHeader(), order);
+      SweepDefinition sweep = header.getSweep();
+      if (sweep.getRerunOf() != 0 && !canBeRerun(sweep.getRerunOf())) {
+        return reply.setRuling(Ruling.RULING_NO_SUCH_JOB);
+      }
+      if (now.format() >= 3 && !rowsAreAsChecked(sweep, order.getSubmit())) {
+        return reply.setRuling(Ruling.RULING_ROWS_CHANGED);
+      }
+      long id = state.nextBatchId(header.hasSweep(), sweep.getSpread());
+      Batch batch =
+          header.hasSweep() ? submitSweep(id, header, reply) : submitJobs(id, header, submitted);
+      state.files.claim(batch, order.getSubmit().getFiles());
+      if (now.format() >= 3) {
+        state.dependants.add(batch);
+      } else {
+        state.watches.begin(batch);
+      }
+      reply.addBatches(id);
+    }
+    return reply;
+  }
+
+  private boolean canBeRerun(long sweep) {
+    Batch original = state.batches.find(sweep);
+    return original != null && !original.header().getFilesLost();
+  }
+
+  private BatchHeader stamp(BatchHeader given, Order order) {
+    BatchHeader.Builder header =
+        given.toBuilder().setSubmittedMs(now.wallMs()).setSubmittedBy(order.getBy());
+    if (now.format() >= 4) {
+      header.setActionsBefore(state.actionsReached());
+    }
+    return header.setKey(order.getKey()).build();
+  }
+
+  /**
+   * A delete takes rows from other partitions only after it has changed their version here. A rerun
+   * needs no check, as its original has them.
+   */
+  private boolean rowsAreAsChecked(SweepDefinition sweep, Submit submit) {
+    if (sweep.getRowsId().isEmpty() || sweep.getRerunOf() != 0) {
+      return true;
+    }
+    Staged staged = state.rows.staged(sweep.getRowsId());
+    return staged.getPages() > 0
+        && (!submit.hasRowsVersion() || submit.getRowsVersion() == staged.getVersion());
+  }
+
+  private Batch submitJobs(long id, BatchHeader header, NewBatch submitted) {
+    state.rows.putCommands(id, submitted.getPagesList());
+    return create(id, header, RoaringBitmap.bitmapOfRange(0, submitted.getCount()));
+  }
+
+  /** This one entry commits the whole sweep. The other partitions get their parts by notice. */
+  private Batch submitSweep(long id, BatchHeader header, OrderReply.Builder reply) {
+    SweepDefinition sweep = header.getSweep();
+    if (sweep.getSpread()) {
+      reply.setNotice(state.outbox.post(Notice.newBuilder().setSweep(id).setInstall(header)));
+    }
+    reply.setChanged(sweep.getTotal());
+    return install(id, header);
+  }
+
+  /** Makes this partition's part of a sweep, which may be empty. */
+  Batch install(long id, BatchHeader header) {
+    return install(id, header, null);
+  }
+
+  /** The same, with all its jobs cancelled if there is a reason. */
+  Batch install(long id, BatchHeader given, @Nullable String cancelReason) {
+    BatchHeader header = now.isHomeOf(id) || now.format() < 6 ? given : state.noteArrival(given);
+    SweepDefinition sweep = header.getSweep();
+    if (sweep.getSpread() && sweep.getIndexes().isEmpty() && now.format() >= 4) {
+      state.batches.keepIndexes(id, sweep.getIndexBitmap());
+    }
+    RoaringBitmap indexes =
+        sweep.getIndexes().isEmpty()
+            ? Codecs.bitmap(sweep.getIndexBitmap())
+            : IndexRanges.parse(sweep.getIndexes());
+    if (sweep.getSpread()) {
+      indexes = IndexRanges.share(indexes, BatchIds.home(id), now.partition, now.partitions);
+    }
+    boolean hasRows = sweep.getRowsId().isEmpty() || state.rows.claim(sweep.getRowsId(), indexes);
+    Batch batch =
+        create(
+            id, header.toBuilder().setSweep(sweep.toBuilder().clearIndexBitmap()).build(), indexes);
+    state.families.add(batch);
+    if (cancelReason != null) {
+      state.ledger.cancel(batch, batch.all(), cancelReason);
+    }
+    state.dependants.addEach(batch);
+    if (!hasRows && now.format() >= 3) {
+      // Its notice was held up until they had expired. Without them a job would run wrongly.
+      state.ledger.cancel(batch, batch.all(), "its row had expired when the sweep reached it");
+    }
+    return batch;
+  }
+
+  /** What another partition needs to install a spread sweep. Formats up to 3 kept no bitmap. */
+  Optional<BatchHeader> headerWithIndexes(Batch part) {
+    BatchHeader header = part.header();
+    SweepDefinition.Builder sweep = header.getSweep().toBuilder();
+    return sweep.getIndexes().isEmpty()
+        ? state
+            .batches
+            .keptIndexes(part.id)
+            .map(bitmap -> header.toBuilder().setSweep(sweep.setIndexBitmap(bitmap)).build())
+        : Optional.of(header);
+  }
+
+  private Batch create(long id, BatchHeader header, RoaringBitmap jobs) {
+    BatchProgress progress =
+        BatchProgress.newBuilder()
+            .setTotal(jobs.getCardinality())
+            .setBlocked(!After.of(header.getSpec()).isEmpty())
+            .setJournalStart(state.journal.end())
+            .build();
+    int branch = Branches.ofNewBatch(id, header.getSubmittedMs(), now);
+    // A parsed header shares the memory of its whole log entry, which it would keep alive.
+    byte[] bytes =
+        header.toBuilder()
+            .setBranch(branch)
+            .setAfterLoss(now.branch().getLastLoss())
+            .build()
+            .toByteArray();
+    BatchHeader own = Codecs.parse(BatchHeader.parser(), bytes);
+    Batch batch = state.batches.create(id, own, progress);
+    if (own.hasSweep() && now.isHomeOf(id)) {
+      SweepLists.add(state.store, batch);
+    }
+    state.ledger.admit(batch, jobs);
+    return batch;
+  }
+
+  /** Its jobs must all have ended. */
+  void delete(Batch batch) {
+    ByteString rowsId = batch.header().getSweep().getRowsId();
+    if (!rowsId.isEmpty()) {
+      state.rows.release(rowsId);
+    }
+    if (now.isHomeOf(batch.id)) {
+      state.keys.batchDeleted(batch.header());
+      state.files.release(batch);
+      state.watches.change(batch.id, watch -> watch.clearAfter().clearMaxFailures());
+    }
+    state.prerequisites.deleted(batch, gate);
+    state.failureLimits.deleted(batch);
+    state.losses.deleted(batch);
+    state.records.forget(batch);
+    state.batches.delete(batch);
+    if (batch.header().hasSweep() && now.isHomeOf(batch.id)) {
+      SweepLists.remove(state.store, batch);
+    }
+    state.families.remove(batch);
+  }
+}

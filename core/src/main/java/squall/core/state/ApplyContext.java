@@ -1,0 +1,121 @@
+package squall.core.state;
+
+import com.google.protobuf.ByteString;
+import squall.core.model.BatchIds;
+import squall.core.model.EntryLayout;
+import squall.core.proto.Branch;
+
+/** Which partition this is, and the moment that it has reached. All of it comes from the log. */
+public final class ApplyContext {
+  /** How often a leader advances the lease clock. */
+  public static final int TICK_MS = 200;
+
+  /** The wall clock is believed while it is this close to the lease clock. */
+  static final int CLOCKS_AGREE_MS = 2_000;
+
+  public final int partition;
+  public final int partitions;
+
+  /** The entry that is being applied, or was last. */
+  long index;
+
+  /** The bytes of the entry that is being applied; empty between entries. */
+  ByteString entry = ByteString.EMPTY;
+
+  /**
+   * The format of the entry that is being applied. A rule that came with a later format must not
+   * change what an earlier entry did, since that was acknowledged.
+   */
+  int format = EntryLayout.FORMAT;
+
+  /** The lease clock, which moves only by ticks. */
+  long clockMs;
+
+  /** What it showed at the last election or stall, when it may have stood still for any time. */
+  long stoodClockMs;
+
+  Branch branch = Branch.getDefaultInstance();
+
+  long wallMs;
+  int leaseMs;
+  long shipment;
+
+  ApplyContext(int partition, int partitions) {
+    this.partition = partition;
+    this.partitions = partitions;
+  }
+
+  void beginEntry(long index, ByteString bytes, EntryLayout decoded) {
+    this.index = index;
+    entry = bytes;
+    format = decoded.format();
+    wallMs = decoded.commands().getWallMs();
+    leaseMs = decoded.commands().getLeaseMs();
+    shipment = decoded.commands().getShipment();
+    if (format >= 4
+        && (decoded.commands().getRollCall().hasSeed() || decoded.commands().getStoodStill())) {
+      // A stall is of the jobs that have only just started too.
+      stoodClockMs = clockMs + (decoded.commands().getStoodStill() ? 1 : 0);
+    }
+  }
+
+  /**
+   * The time since both clocks showed these. Wall clocks are exact, but may be stepped, and differ
+   * between servers. The lease clock is coarse, and stops in an outage, but never runs ahead.
+   */
+  long elapsedSince(long thenWallMs, long thenClockMs) {
+    long byWall = wallMs - thenWallMs;
+    if (format < 4) {
+      return byWall;
+    }
+    long byLeases = clockMs - thenClockMs;
+    boolean tooShort = byWall < Math.max(0, byLeases - CLOCKS_AGREE_MS);
+    boolean tooLong = byWall > byLeases + CLOCKS_AGREE_MS && stoodClockMs <= thenClockMs;
+    return tooShort || tooLong ? byLeases : byWall;
+  }
+
+  void endEntry() {
+    entry = ByteString.EMPTY;
+  }
+
+  void advance(int elapsedMs) {
+    clockMs += elapsedMs;
+  }
+
+  public boolean isHomeOf(long batch) {
+    return BatchIds.home(batch) == partition;
+  }
+
+  public long index() {
+    return index;
+  }
+
+  public ByteString entry() {
+    return entry;
+  }
+
+  public int format() {
+    return format;
+  }
+
+  /** For rules that reads share. A read goes by today's, whatever the last entry's format was. */
+  public boolean isApplyingFormatBelow(int first) {
+    return format < first && !entry.isEmpty();
+  }
+
+  public long clockMs() {
+    return clockMs;
+  }
+
+  public Branch branch() {
+    return branch;
+  }
+
+  public long wallMs() {
+    return wallMs;
+  }
+
+  public int leaseMs() {
+    return leaseMs;
+  }
+}

@@ -1,0 +1,492 @@
+package squall.core.state;
+
+import com.google.common.base.Preconditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import squall.api.Attempt;
+import squall.api.Outcome;
+import squall.core.proto.Ended;
+import squall.core.proto.Phase;
+import squall.core.proto.Save;
+import squall.core.proto.StoredStarted;
+import squall.core.proto.Totals;
+import squall.core.proto.Verdict;
+
+/**
+ * Every move that a job can make, but for those that {@link WholeQueues} makes in bulk. Each keeps
+ * batches, lanes, queues and totals in step. Whether a move is allowed is for its callers to
+ * decide.
+ */
+public final class JobTransitions {
+  private static final Verdict CANCELLED =
+      Verdict.newBuilder().setOutcome(Outcome.OUTCOME_CANCELLED).build();
+
+  private final ApplyContext now;
+  private final Batches batches;
+  private final Queues queues;
+  private final Timers timers;
+  private final Records records;
+  private final CompletionLog journal;
+  private final Checkpoints checkpoints;
+  private final Attempts attempts;
+  private final ProvisionalResults provisionalResults;
+  private final Prerequisites prerequisites;
+  private final StartOrder order;
+  private final RowGroupIndex rowGroups;
+
+  /** Jobs that are running or backing off. */
+  private int timed;
+
+  /** The sum of the hashes of the jobs that were granted, renewed or halted since it was taken. */
+  private long moves;
+
+  private int running;
+
+  JobTransitions(
+      ApplyContext now,
+      Batches batches,
+      Queues queues,
+      Timers timers,
+      Records records,
+      CompletionLog journal,
+      Checkpoints checkpoints,
+      Attempts attempts,
+      ProvisionalResults provisionalResults,
+      Prerequisites prerequisites,
+      StartOrder order,
+      RowGroupIndex rowGroups) {
+    this.order = order;
+    this.rowGroups = rowGroups;
+    this.now = now;
+    this.batches = batches;
+    this.queues = queues;
+    this.timers = timers;
+    this.records = records;
+    this.journal = journal;
+    this.checkpoints = checkpoints;
+    this.attempts = attempts;
+    this.provisionalResults = provisionalResults;
+    this.prerequisites = prerequisites;
+  }
+
+  public boolean hasTimers() {
+    return timed > 0;
+  }
+
+  public int started() {
+    return batches.started().size();
+  }
+
+  long takeMoves() {
+    long taken = moves;
+    moves = 0;
+    return taken;
+  }
+
+  public int running() {
+    return running;
+  }
+
+  /** Puts back a job that was saved with the partition. */
+  void restore(StoredStarted stored) {
+    Started job = batches.started().add(batches.pin(stored.getBatch()), stored.getIndex());
+    job.restore(stored);
+    timed += job.phase() == Phase.PHASE_WAITING ? 0 : 1;
+    if (job.isRunning()) {
+      countRunning(job, 1, _ -> {});
+    }
+  }
+
+  /** New jobs join the back of their lane. */
+  public void admit(Batch batch, RoaringBitmap jobs) {
+    if (batch.total > 0) {
+      queues.change(batch.queue()).unfinished += batch.total;
+      Totals.Builder totals = queues.changeTotals();
+      totals.setSubmitted(totals.getSubmitted() + batch.total);
+      boolean awaiting = !batch.spec().getAfterEach().isEmpty();
+      Map<Bucket.Kind, RoaringBitmap> byKind =
+          batch.hasRowSettings()
+              ? rowGroups.split(batch, jobs)
+              : Map.of(new Bucket.Kind(batch.spec().getPriority(), false, false, 0, 0), jobs);
+      byKind.forEach(
+          (kind, alike) -> addToBucket(batch, kind.withAwaiting(awaiting), alike, false));
+      batches.recount(batch);
+    }
+  }
+
+  public void unblock(Batch batch) {
+    if (batch.blocked) {
+      batch.blocked = false;
+      batches.changed(batch);
+      for (Bucket bucket : batch.buckets) {
+        joinLane(batch, bucket.kind(), bucket.jobs().getCardinality(), true, false);
+        updateLength(batch, bucket);
+      }
+      queues.noteSetAside(batch, batch.hasSetAside());
+    }
+  }
+
+  /** Leases the next job of a bucket, which is at the head of the lane. */
+  public Started start(Lane lane, Batch batch, Bucket bucket, String worker) {
+    int index = order.next(batch, bucket);
+    bucket.jobs().remove(index);
+    if (batch.sliceMs() != 0) {
+      StartOrder.left(bucket, RoaringBitmap.bitmapOf(index));
+    }
+    if (bucket.jobs().isEmpty()) {
+      batch.removeBucket(bucket);
+      lane.removeFirst();
+    }
+    lane.waiting--;
+    queues.dropIfEmpty(lane);
+    batches.changed(batch);
+    Started job = batch.started(index);
+    if (job == null) {
+      job = batches.started().add(batch, index);
+    }
+    Branches.raiseEpoch(job, now.branch);
+    job.setPriority(bucket.kind().priority());
+    job.setSize(bucket.kind().slots(), bucket.kind().memoryMib());
+    job.beginAttempt(worker, now);
+    timed++;
+    extendLease(job);
+    countRunning(job, 1, Permits::take);
+    updateRoom(batch);
+    updateLength(batch, bucket);
+    return job;
+  }
+
+  public void advanceClock(int elapsedMs) {
+    now.advance(elapsedMs);
+  }
+
+  public void renew(Started job) {
+    job.confirm();
+    extendLease(job);
+  }
+
+  /** The data is at this offset of the entry that is being applied. */
+  public void acceptCheckpoint(Started job, Save save, int offset) {
+    Preconditions.checkState(job.isRunning() && save.getSequence() > job.checkpointSequence());
+    job.acceptCheckpoint(save, now, offset);
+    job.setLosses(0);
+  }
+
+  /** Its lease was lost with no checkpoint. */
+  public void countLoss(Started job) {
+    job.setLosses(job.losses() + 1);
+  }
+
+  /** A machine ran it and lived to hand it back. */
+  public void forgetLosses(Started job) {
+    job.setLosses(0);
+  }
+
+  public List<Attempt> earlierAttempts(Started job) {
+    return attempts.of(job);
+  }
+
+  public boolean hasFailedBefore(Started job) {
+    return job.failures() > 0 || attempts.of(job).stream().anyMatch(Attempt::getFailedInDoubt);
+  }
+
+  /** Whether its present worker, by name, has lost it before. */
+  public boolean wasLostByItsWorker(Started job) {
+    return attempts.of(job).stream()
+        .anyMatch(
+            it -> it.getOutcome() == Outcome.OUTCOME_LOST && it.getWorker().equals(job.worker()));
+  }
+
+  /** An attempt failed, and the job is to run again. */
+  public void countRetry(Started job, boolean excused) {
+    if (excused) {
+      job.setExcuses(job.excuses() + 1);
+    } else {
+      job.setFailures(job.failures() + 1);
+    }
+    job.setLosses(0);
+  }
+
+  /** The clock may be a tick behind the world, so a lease gets one more. */
+  void extendLease(Started job) {
+    moves += StateHashes.ofMove(job);
+    timers.set(job, now.clockMs + now.leaseMs + ApplyContext.TICK_MS);
+  }
+
+  public void keepProvisionalResult(Started job, Verdict verdict) {
+    provisionalResults.put(job, verdict);
+  }
+
+  /** The job must have one. */
+  public Verdict provisionalResult(Started job) {
+    return provisionalResults.of(job);
+  }
+
+  public void dropProvisionalResult(Started job) {
+    provisionalResults.drop(job);
+  }
+
+  /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
+  public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
+    if (attempt.getEndedMs() == 0) {
+      attempt.setEndedMs(wallMsFor(job));
+    }
+    attempts.add(job, attempt.build());
+    halt(job);
+    if (pauseMs > 0) {
+      job.setPhase(Phase.PHASE_BACKING_OFF);
+      timed++;
+      timers.set(job, now.clockMs + pauseMs);
+    } else {
+      Totals.Builder totals = queues.changeTotals();
+      totals.setRequeued(totals.getRequeued() + 1);
+      resume(job);
+    }
+  }
+
+  /** The same at the end of a slice, but it goes behind the jobs that have run less. */
+  public void endSlice(Started job, Attempt.Builder attempt) {
+    attempts.add(job, attempt.build());
+    job.noteSliced();
+    resume(job);
+  }
+
+  /** Puts a job that is not running at the head of its lane. */
+  public void resume(Started job) {
+    halt(job);
+    addToBucket(job.batch, job.bucketKind(), RoaringBitmap.bitmapOf(job.index), true);
+  }
+
+  /** Records a running job's one result. A success with an exit code is a skip. */
+  public void finish(Started job, Verdict verdict) {
+    Batch batch = job.batch;
+    boolean succeeded = verdict.getOutcome() == Outcome.OUTCOME_SUCCEEDED;
+    if (succeeded) {
+      batch.addSucceeded(job.index, hasFailedBefore(job), verdict.getExitCode() != 0);
+    } else {
+      batch.addFailed(job.index);
+    }
+    if (batch.usage != null) {
+      batch.usage.add(job, job.heldMs(now.clockMs) - withheldMs(job, verdict), verdict, now.wallMs);
+    }
+    retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
+    journal.add(batch.id, job.index);
+    prerequisites.ended(batch, job.index);
+    countEnded(batch, 1);
+  }
+
+  /** Cancels those of the jobs that have not ended, and returns how many. */
+  public int cancel(Batch batch, RoaringBitmap chosen, String reason) {
+    boolean endedSlices = StartOrder.endsSlices(batch);
+    List<RoaringBitmap> taken = new ArrayList<>();
+    for (Bucket bucket : batch.buckets()) {
+      taken.add(takeFromBucket(batch, bucket, chosen));
+    }
+    RoaringBitmap cancelled = RoaringBitmap.or(taken.iterator());
+    for (Started job : batch.startedAmong(chosen)) {
+      cancelled.add(job.index);
+      retire(job, job.isRunning() ? CANCELLED : null, false);
+    }
+    int count = cancelled.getCardinality();
+    if (count > 0) {
+      batch.addCancelled(reason, cancelled);
+      journal.addAll(batch.id, cancelled);
+      prerequisites.ended(batch, cancelled);
+      countEnded(batch, count);
+    }
+    updateSliceTakers(batch, endedSlices);
+    return count;
+  }
+
+  /** Changes the priority or the hold of unfinished jobs, and returns how many it changed. */
+  public int reclassify(Batch batch, RoaringBitmap chosen, UnaryOperator<Bucket.Kind> change) {
+    boolean endedSlices = StartOrder.endsSlices(batch);
+    int changed = 0;
+    for (Bucket bucket : batch.buckets()) {
+      Bucket.Kind kind = change.apply(bucket.kind());
+      if (!kind.equals(bucket.kind())) {
+        RoaringBitmap moved = takeFromBucket(batch, bucket, chosen);
+        changed += moved.getCardinality();
+        addToBucket(batch, kind, moved, false);
+      }
+    }
+    // Only for such a job does its priority matter while it runs.
+    boolean signalled = batch.running > 0 && !batch.spec().getCheckpointSignal().isEmpty();
+    for (Started job : batch.startedAmong(chosen)) {
+      Bucket.Kind kind = change.apply(job.bucketKind());
+      changed += job.phase() != Phase.PHASE_WAITING && !kind.equals(job.bucketKind()) ? 1 : 0;
+      if (signalled && job.isRunning() && job.priority() != kind.priority()) {
+        job.noteReprioritized();
+      }
+      job.setPriority(kind.priority());
+      job.setHeld(kind.held());
+    }
+    updateSliceTakers(batch, endedSlices);
+    return changed;
+  }
+
+  /** Stops its timer, and if it is running, its lease. From here on its epoch is stale. */
+  private void halt(Started job) {
+    moves += StateHashes.ofMove(job);
+    timed -= job.phase() == Phase.PHASE_WAITING ? 0 : 1;
+    if (job.isRunning()) {
+      job.setHeldBeforeMs(job.heldMs(now.clockMs));
+      countRunning(job, -1, Permits::giveBack);
+      updateRoom(job.batch);
+    }
+    job.setPhase(Phase.PHASE_WAITING);
+  }
+
+  /** Turns a started job into its record. Only a running one has a verdict. */
+  private void retire(Started job, @Nullable Verdict verdict, boolean keepCheckpoint) {
+    Ended.Builder record =
+        Ended.newBuilder().setIndex(job.index).setEpoch(job.epoch()).setPriority(job.priority());
+    attempts.of(job).forEach(record::addEarlier);
+    attempts.drop(job);
+    provisionalResults.drop(job);
+    if (verdict != null) {
+      record
+          .setVerdict(verdict.getRanMs() == 0 ? verdict : verdict.toBuilder().clearRanMs().build())
+          .setWorker(job.worker())
+          .setStartedMs(job.startedWallMs())
+          .setTookMs(tookMs(job, verdict));
+    }
+    if (keepCheckpoint && job.checkpointSequence() != 0) {
+      checkpoints.keep(job);
+      record.setCheckpoint(job.checkpointInfo());
+    } else {
+      checkpoints.drop(job);
+    }
+    records.add(job.batch.id, record.build());
+    halt(job);
+    batches.started().remove(job);
+  }
+
+  /** The time by the wall clock that a running job's attempt began with, had that run evenly. */
+  public long wallMsFor(Started job) {
+    return job.startedWallMs() + now.elapsedSince(job.startedWallMs(), job.startedClockMs());
+  }
+
+  /** After an election the wall clock may have been stepped, which only the worker can tell. */
+  public long tookMs(Started job, Verdict verdict) {
+    long withheldMs = withheldMs(job, verdict);
+    long byServers = wallMsFor(job) - job.startedWallMs() - withheldMs;
+    long sureMs = Math.max(verdict.getRanMs(), now.clockMs - job.startedClockMs() - withheldMs);
+    return verdict.getRanMs() > 0 && byServers - ApplyContext.CLOCKS_AGREE_MS > sureMs
+        ? sureMs
+        : byServers;
+  }
+
+  /** The time between an attempt's end and its report, which is at most the whole attempt. */
+  private long withheldMs(Started job, Verdict verdict) {
+    return Math.clamp(
+        wallMsFor(job) - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
+  }
+
+  private void countEnded(Batch batch, int jobs) {
+    batch.ended += jobs;
+    batches.changed(batch);
+    if (batch.hasEnded()) {
+      batches.allEnded(batch);
+    }
+    QueueState queue = queues.change(batch.queue());
+    queue.unfinished -= jobs;
+    queues.dropIfIdle(queue);
+    Totals.Builder totals = queues.changeTotals();
+    totals.setEnded(totals.getEnded() + jobs);
+  }
+
+  /**
+   * Counts a job in or out of its queue and its pool, and uses the permits of each that has any.
+   */
+  private void countRunning(Started job, int change, Consumer<Permits> use) {
+    running += change;
+    job.batch.running += change;
+    queues.change(job.batch.queue()).countRunning(change, job.slots(), use);
+    if (!job.batch.poolKey().isEmpty()) {
+      QueueState counted = queues.change(job.batch.poolKey());
+      counted.countRunning(change, job.slots(), use);
+      queues.dropIfIdle(counted);
+    }
+  }
+
+  private void updateRoom(Batch batch) {
+    if (batch.cap() != 0) {
+      batch.buckets.forEach(bucket -> joinLane(batch, bucket.kind(), 0, false, false));
+    }
+  }
+
+  /**
+   * Dispatchers compare a sweep's lanes by their next jobs, with each other and with running jobs.
+   */
+  private void updateLength(Batch batch, Bucket bucket) {
+    if (batch.showsLength() && batch.isStartable(bucket.kind()) && !bucket.jobs().isEmpty()) {
+      Lane lane = queues.change(batch.laneKey(bucket.kind()));
+      lane.length = order.nextLength(batch, bucket);
+      lane.sliceTakers = order.sliceTakers(batch, bucket);
+    }
+  }
+
+  /** An act may bring a sweep near its end, or take it back, with no grant to tell its lanes. */
+  private void updateSliceTakers(Batch batch, boolean endedSlices) {
+    if (StartOrder.endsSlices(batch) != endedSlices) {
+      batch.buckets.forEach(bucket -> updateLength(batch, bucket));
+    }
+  }
+
+  private void addToBucket(Batch batch, Bucket.Kind kind, RoaringBitmap jobs, boolean atHead) {
+    if (jobs.isEmpty()) {
+      return;
+    }
+    Bucket bucket = batch.bucket(kind);
+    joinLane(batch, kind, jobs.getCardinality(), bucket == null, atHead);
+    if (bucket == null) {
+      bucket = new Bucket(kind, jobs);
+      batch.addBucket(bucket);
+    } else if (jobs.cardinalityExceeds(1)) {
+      bucket.jobs().or(jobs);
+    } else {
+      bucket.jobs().add(jobs.first());
+    }
+    StartOrder.joined(batch, bucket, jobs, atHead);
+    updateLength(batch, bucket);
+    batches.changed(batch);
+  }
+
+  private RoaringBitmap takeFromBucket(Batch batch, Bucket bucket, RoaringBitmap chosen) {
+    RoaringBitmap taken = RoaringBitmap.and(bucket.jobs(), chosen);
+    if (!taken.isEmpty()) {
+      bucket.jobs().andNot(taken);
+      StartOrder.left(bucket, taken);
+      if (bucket.jobs().isEmpty()) {
+        batch.removeBucket(bucket);
+      }
+      joinLane(batch, bucket.kind(), -taken.getCardinality(), false, false);
+      updateLength(batch, bucket);
+      batches.changed(batch);
+    }
+    return taken;
+  }
+
+  /** Counts jobs into their lane, or out of it. A bucket that is new there gets an entry. */
+  private void joinLane(Batch batch, Bucket.Kind kind, int jobs, boolean isNew, boolean atHead) {
+    if (!batch.isStartable(kind)) {
+      queues.noteSetAside(batch, jobs > 0 || batch.hasSetAside());
+      return;
+    }
+    Lane lane = queues.change(batch.laneKey(kind));
+    lane.waiting += jobs;
+    lane.room = batch.cap() == 0 ? Integer.MAX_VALUE : Math.max(0, batch.cap() - batch.running);
+    if (isNew && atHead) {
+      lane.addFirst(batch);
+    } else if (isNew) {
+      lane.addLast(batch);
+    }
+    queues.dropIfEmpty(lane);
+  }
+}

@@ -1,0 +1,56 @@
+package squall.core.state;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import squall.api.JobSpec;
+import squall.core.model.Store;
+
+/** The files shipped with submissions: one copy in a partition, while any batch there uses them. */
+public final class StoredFiles {
+  private final Store store;
+
+  StoredFiles(Store store) {
+    this.store = store;
+  }
+
+  public void claim(Batch batch, ByteString files) {
+    ByteString digest = batch.spec().getFilesDigestBytes();
+    if (!digest.isEmpty() && addUsers(digest, 1) == 1) {
+      store.put(TableKeys.files(digest), files.toByteArray());
+    }
+  }
+
+  /** Whether these settings name files that are not here. */
+  public boolean lacks(JobSpec spec) {
+    ByteString digest = spec.getFilesDigestBytes();
+    return !digest.isEmpty() && store.get(TableKeys.filesUsers(digest)) == null;
+  }
+
+  /** Claims the copy of another batch, unless there is none. */
+  public void share(Batch batch) {
+    if (!batch.header().getFilesLost()) {
+      claim(batch, ByteString.EMPTY);
+    }
+  }
+
+  public void release(Batch batch) {
+    ByteString digest = batch.spec().getFilesDigestBytes();
+    if (!digest.isEmpty() && !batch.header().getFilesLost() && addUsers(digest, -1) == 0) {
+      store.delete(TableKeys.files(digest));
+      store.delete(TableKeys.filesUsers(digest));
+    }
+  }
+
+  ByteString of(Batch batch) {
+    byte[] files = store.get(TableKeys.files(batch.spec().getFilesDigestBytes()));
+    return files == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(files);
+  }
+
+  private long addUsers(ByteString digest, int more) {
+    byte[] stored = store.get(TableKeys.filesUsers(digest));
+    long users = (stored == null ? 0 : Longs.fromByteArray(stored)) + more;
+    store.put(TableKeys.filesUsers(digest), Longs.toByteArray(users));
+    return users;
+  }
+}

@@ -1,0 +1,44 @@
+package squall.core.state;
+
+import com.google.common.primitives.Ints;
+import squall.core.model.BatchIds;
+import squall.core.model.Store;
+
+/**
+ * Which sweeps may lack runs. A partition that goes on from an older copy has no trace of the
+ * reruns and results that came after it, so each sweep from before may have had a failure that is
+ * now gone. Such a sweep passes no gate until somebody waives the loss.
+ */
+public final class SweepLosses {
+  private final Store store;
+  private final ApplyContext now;
+
+  SweepLosses(Store store, ApplyContext now) {
+    this.store = store;
+    this.now = now;
+  }
+
+  boolean mayLackRuns(Batch batch) {
+    int loss = now.branch.getLastLoss();
+    if (loss == 0 || !BatchIds.isSweep(batch.id) || batch.header().getAfterLoss() >= loss) {
+      return false;
+    }
+    byte[] waived = store.get(TableKeys.waivedLoss(batch.id));
+    return waived == null || Ints.fromByteArray(waived) < loss;
+  }
+
+  /** Returns whether there was one to waive. */
+  boolean waive(Batch batch) {
+    boolean lacks = mayLackRuns(batch);
+    if (lacks) {
+      store.put(TableKeys.waivedLoss(batch.id), Ints.toByteArray(now.branch.getLastLoss()));
+    }
+    return lacks;
+  }
+
+  public void deleted(Batch batch) {
+    if (now.branch.getLastLoss() > 0 && BatchIds.isSweep(batch.id)) {
+      store.delete(TableKeys.waivedLoss(batch.id));
+    }
+  }
+}

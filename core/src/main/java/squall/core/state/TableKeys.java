@@ -1,0 +1,265 @@
+package squall.core.state;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The keys of a partition's store. Each starts with its table's letter; numbers are big-endian. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here is allocated to fit.
+final class TableKeys {
+  static final byte[] IMAGE = {'I'};
+  static final byte[] BATCHES = {'P'};
+  static final byte[] DEPENDANTS = {'D'};
+  static final byte[] WATCHES = {'W'};
+  static final byte[] ACTIONS = {'A'};
+  static final byte[] LATE_ACTIONS = {'a'};
+  static final byte[] JOURNAL = {'J'};
+  static final byte[] UNCLAIMED_ROWS = {'T'};
+
+  private TableKeys() {}
+
+  static byte[] startedChunk(int number) {
+    return table('I', 4).putInt(number).array();
+  }
+
+  static byte[] header(long batch) {
+    return numbered('H', batch);
+  }
+
+  /** Every batch has this key, whose value also holds a small header. */
+  static byte[] progress(long batch) {
+    return numbered('P', batch);
+  }
+
+  /** A spread sweep's indexes in all partitions, if its header does not have them as text. */
+  static byte[] sweepIndexes(long sweep) {
+    return numbered('i', sweep);
+  }
+
+  static byte[] commands(long batch, int page) {
+    return table('C', 12).putLong(batch).putInt(page).array();
+  }
+
+  /** The records of jobs that ended, in pieces that are named by their lowest index. */
+  static byte[] ended(long batch, long index) {
+    return table('E', 12).putLong(batch).putInt((int) index).array();
+  }
+
+  static byte[] checkpoint(long batch, int index) {
+    return table('X', 12).putLong(batch).putInt(index).array();
+  }
+
+  /** The earlier attempts of a job that has not ended, if they are too large for memory. */
+  static byte[] attempts(long batch, int index) {
+    return table('Y', 12).putLong(batch).putInt(index).array();
+  }
+
+  static byte[] provisionalResult(long batch, int index) {
+    return table('v', 12).putLong(batch).putInt(index).array();
+  }
+
+  /** It lies after all of the batch's records, and goes with them. No index starts with 0xff. */
+  static byte[] lastWords(long batch, int index) {
+    return table('E', 13).putLong(batch).put((byte) 0xff).putInt(index).array();
+  }
+
+  /** The start of the keys of a batch's records. */
+  static byte[] allEnded(long batch) {
+    return numbered('E', batch);
+  }
+
+  /** The start of the keys of its checkpoints. */
+  static byte[] allCheckpoints(long batch) {
+    return numbered('X', batch);
+  }
+
+  /** Lists a batch under its queue. The value says whether all its jobs have ended. */
+  static byte[] inQueue(ByteString queue, long batch) {
+    return ByteBuffer.allocate(queue.size() + 11).put(queue(queue)).putLong(batch).array();
+  }
+
+  static byte[] queue(ByteString name) {
+    return table('Q', 2 + name.size())
+        .putShort((short) name.size())
+        .put(name.toByteArray())
+        .array();
+  }
+
+  /** The counts of a queue's batches, or with an empty name of all. */
+  static byte[] tally(ByteString queue) {
+    return named('N', queue);
+  }
+
+  /** The start of one of the {@code SweepLists}: a queue's, or with an empty name that of all. */
+  static byte[] sweeps(ByteString queue, int kind) {
+    if (queue.isEmpty() && kind == 0) {
+      return new byte[] {'S'};
+    }
+    return table('B', 3 + queue.size())
+        .put((byte) kind)
+        .putShort((short) queue.size())
+        .put(queue.toByteArray())
+        .array();
+  }
+
+  /** A sweep's place in such a list, newest first. */
+  static byte[] sweep(byte[] list, long batch) {
+    return ByteBuffer.allocate(list.length + 8).put(list).putLong(~batch).array();
+  }
+
+  static byte[] watch(long batch) {
+    return numbered('W', batch);
+  }
+
+  /** Lists a batch under the event of another that it waits for. */
+  static byte[] dependant(long prerequisite, int event, long batch) {
+    return table('D', 20).putLong(prerequisite).putInt(event).putLong(batch).array();
+  }
+
+  /** The prerequisite in such a key. */
+  static long dependantsPrerequisite(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  /** The event in such a key. */
+  static int dependantsEvent(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1 + Long.BYTES);
+  }
+
+  /** How many prerequisites a batch still waits for, if that is more than one. */
+  static byte[] unmet(long batch) {
+    return numbered('u', batch);
+  }
+
+  /** The round of questions about a spread sweep that is under way. */
+  static byte[] round(long sweep) {
+    return numbered('r', sweep);
+  }
+
+  /** How a deleted batch had ended. */
+  static byte[] deleted(long batch) {
+    return numbered('G', batch);
+  }
+
+  /** The number of the branch whose loss has been waived for a sweep. */
+  static byte[] waivedLoss(long sweep) {
+    return numbered('o', sweep);
+  }
+
+  static byte[] waiver(long batch, int number) {
+    return table('w', 12).putLong(batch).putInt(number).array();
+  }
+
+  static byte[] failureCounts(long sweep) {
+    return numbered('M', sweep);
+  }
+
+  static byte[] laneBlock(long lane, long position) {
+    return table('L', 16).putLong(lane).putLong(position).array();
+  }
+
+  /** A block of the journal, named by the position after its last job. */
+  static byte[] journal(long endPosition) {
+    return numbered('J', endPosition);
+  }
+
+  static byte[] notice(long sequence) {
+    return numbered('O', sequence);
+  }
+
+  /** What a notice changed in the partitions that have had it. */
+  static byte[] noticeChanged(long sequence) {
+    return numbered('Z', sequence);
+  }
+
+  /** The last notice heard from a partition in one of its earlier branches. */
+  static byte[] heard(int from, long branch) {
+    return table('h', 12).putInt(from).putLong(branch).array();
+  }
+
+  static byte[] action(long position) {
+    return numbered('A', position);
+  }
+
+  /** An action of partition 0's record that came out of turn, after the batches below an ID. */
+  static byte[] lateAction(long nextBatch, long position) {
+    return table('a', 16).putLong(nextBatch).putLong(position).array();
+  }
+
+  static byte[] orderKey(ByteString hash) {
+    return named('K', hash);
+  }
+
+  /** Lists the record of a deleted submission's key by the time of the delete. */
+  static byte[] freedKey(long wallMs, ByteString hash) {
+    return table('k', 8 + hash.size()).putLong(wallMs).put(hash.toByteArray()).array();
+  }
+
+  static ByteString hashInFreedKey(byte[] key) {
+    return ByteString.copyFrom(key, 9, key.length - 9);
+  }
+
+  static byte[] files(ByteString digest) {
+    return named('F', digest);
+  }
+
+  static byte[] filesUsers(ByteString digest) {
+    return named('U', digest);
+  }
+
+  /** The record of a set of rows, and the start of the keys of its pages. */
+  static byte[] rows(ByteString id) {
+    return named('R', id);
+  }
+
+  static byte[] rowsPage(ByteString id, int page) {
+    return ByteBuffer.allocate(id.size() + 5).put(rows(id)).putInt(page).array();
+  }
+
+  /** No page's number starts with this letter. */
+  static byte[] lengthBlock(ByteString id, int number) {
+    return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'l').putInt(number).array();
+  }
+
+  /** Nor with this one. The number is that of the first page whose rows it lists. */
+  static byte[] rowGroups(ByteString id, int page) {
+    return ByteBuffer.allocate(id.size() + 6).put(rows(id)).put((byte) 'g').putInt(page).array();
+  }
+
+  static byte[] combinations(ByteString id) {
+    return ByteBuffer.allocate(id.size() + 2).put(rows(id)).put((byte) 'c').array();
+  }
+
+  static byte[] unclaimedRows(ByteString id) {
+    return named('T', id);
+  }
+
+  /** The first key after all that start with a prefix. */
+  static byte[] after(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] next = Arrays.copyOf(prefix, length);
+    next[length - 1]++;
+    return next;
+  }
+
+  /** The number that a key ends with. */
+  static long lastNumber(byte[] key) {
+    return Longs.fromByteArray(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length));
+  }
+
+  private static byte[] numbered(char table, long number) {
+    return table(table, 8).putLong(number).array();
+  }
+
+  private static byte[] named(char table, ByteString name) {
+    return table(table, name.size()).put(name.toByteArray()).array();
+  }
+
+  private static ByteBuffer table(char table, int more) {
+    return ByteBuffer.allocate(1 + more).put((byte) table);
+  }
+}

@@ -1,0 +1,420 @@
+package squall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.api.Counts;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.api.Row;
+import squall.core.filter.Scopes;
+import squall.core.model.EncodedLeases;
+import squall.core.model.EntryLayout;
+import squall.core.model.IndexRanges;
+import squall.core.model.JobId;
+import squall.core.proto.Act;
+import squall.core.proto.ActOnBatch;
+import squall.core.proto.ActOnQueue;
+import squall.core.proto.AtOnce;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.Commands;
+import squall.core.proto.Delivered;
+import squall.core.proto.Filter;
+import squall.core.proto.Finish;
+import squall.core.proto.Grant;
+import squall.core.proto.Granted;
+import squall.core.proto.Hints;
+import squall.core.proto.HintsQuery;
+import squall.core.proto.JobsQuery;
+import squall.core.proto.LaneHint;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.OutboxQuery;
+import squall.core.proto.Page;
+import squall.core.proto.Parcel;
+import squall.core.proto.PartsQuery;
+import squall.core.proto.Query;
+import squall.core.proto.QueryReply;
+import squall.core.proto.Renewals;
+import squall.core.proto.Replies;
+import squall.core.proto.Ruling;
+import squall.core.proto.Save;
+import squall.core.proto.ScanQuery;
+import squall.core.proto.Scope;
+import squall.core.proto.Submit;
+import squall.core.proto.SweepDefinition;
+import squall.core.proto.Verdict;
+import squall.core.query.Read;
+import squall.core.state.StateHashes;
+
+/**
+ * One partition for tests, as three replicas. One never saves; one saves, cuts its log and restarts
+ * at random; one does the same but never answers commands. Every test thereby also checks that they
+ * give the same answers.
+ */
+public final class TestPartition {
+  public static final int LEASE_MS = 30_000;
+
+  public final Replica restless;
+  public final Replica steady;
+  private final Replica follower;
+  private final int number;
+  private final int partitions;
+  private final Random random = new Random(1);
+  private long index;
+  private long wallMs = 1_000_000;
+
+  /** One copy of the partition. */
+  public final class Replica {
+    public final MemoryStore store = new MemoryStore();
+    private Partition partition = Partition.open(number, partitions, store);
+    private StateHashes.@Nullable Comparison comparison;
+
+    private Replies apply(ByteString entry, boolean answering) {
+      Replies replies = partition.apply(index, entry, answering).build();
+      store.log.put(index, entry);
+      comparison = partition.comparison();
+      return replies;
+    }
+
+    public void restart(long releaseThrough) {
+      save(releaseThrough);
+      reopen();
+    }
+
+    boolean releaseSome(long through) {
+      boolean[] done = {false};
+      store.inSave(() -> done[0] = partition.releaseSome(through));
+      return done[0];
+    }
+
+    public boolean wantsSave() {
+      return partition.wantsSave();
+    }
+
+    public void reopen() {
+      partition = Partition.open(number, partitions, store);
+    }
+
+    private void save(long releaseThrough) {
+      store.inSave(() -> partition.save(releaseThrough));
+      store.log.headMap(releaseThrough, true).clear();
+    }
+
+    private void fidget() {
+      switch (fidgets ? random.nextInt(6) : -1) {
+        case 0 -> save(index - random.nextInt(4));
+        case 1 -> restart(index - random.nextInt(4));
+        case 2 -> becomeSnapshot();
+        default -> {}
+      }
+    }
+
+    private void becomeSnapshot() {
+      save(0);
+      store.inSave(() -> partition.supplement(store::putLater));
+      store.log.clear();
+      partition = Partition.open(number, partitions, store);
+    }
+  }
+
+  /** The format of the entries that follow. */
+  public byte format = EntryLayout.FORMAT;
+
+  /** Whether two of the replicas save and restart at random. */
+  public boolean fidgets = true;
+
+  /** Who takes the next leases. */
+  public String worker = "w";
+
+  public TestPartition() {
+    this(0, 1);
+  }
+
+  public TestPartition(int number, int partitions) {
+    this.number = number;
+    this.partitions = partitions;
+    steady = new Replica();
+    restless = new Replica();
+    follower = new Replica();
+  }
+
+  public Replies apply(Commands.Builder commands, ByteString... checkpoints) {
+    index++;
+    commands.setWallMs(++wallMs).setLeaseMs(LEASE_MS);
+    ByteString encoded = EntryLayout.encode(commands.build(), List.of(checkpoints));
+    ByteString entry = ByteString.copyFrom(new byte[] {format}).concat(encoded.substring(1));
+    Replies replies = steady.apply(entry, true);
+    assertThat(restless.apply(entry, true)).isEqualTo(replies);
+    var _ = follower.apply(entry, false);
+    restless.fidget();
+    follower.fidget();
+    return replies;
+  }
+
+  public void stepWallClock(long ms) {
+    wallMs += ms;
+  }
+
+  /** Gives a way to take every replica back to this moment. */
+  public Runnable copy() {
+    long then = index;
+    Map<Long, ByteString> log = new TreeMap<>(steady.store.log);
+    return () -> {
+      for (Replica replica : List.of(steady, restless, follower)) {
+        replica.store.keys.clear();
+        replica.store.log.clear();
+        replica.reopen();
+        log.forEach(
+            (at, entry) -> {
+              index = at;
+              var _ = replica.apply(entry, false);
+            });
+      }
+      index = then;
+    };
+  }
+
+  /** Whether each replica that could compare its hash with the steady one's found it equal. */
+  public List<Boolean> check() {
+    apply(Commands.newBuilder().setCheck(steady.partition.nextCheck().setSeed(random.nextLong())));
+    return Stream.of(restless, follower)
+        .flatMap(replica -> Stream.ofNullable(replica.comparison))
+        .map(StateHashes.Comparison::equal)
+        .toList();
+  }
+
+  public QueryReply query(Query.Builder query) {
+    QueryReply reply = steady.partition.query(query.build()).build();
+    assertThat(restless.partition.query(query.build()).build()).isEqualTo(reply);
+    assertThat(follower.partition.query(query.build()).build()).isEqualTo(reply);
+    return reply;
+  }
+
+  /** Begins a read at the replica that never restarts. */
+  public Read read(Query.Builder query) {
+    return steady.partition.read(query.build());
+  }
+
+  public OrderReply order(Order.Builder order) {
+    return apply(Commands.newBuilder().addOrders(order)).getOrders(0);
+  }
+
+  /** Carries the next parcel twice, and gives a way to do so again. Null if there is none. */
+  public @Nullable Runnable deliverParcel(TestPartition to) {
+    Query.Builder ask = Query.newBuilder().setOutbox(OutboxQuery.newBuilder().setTo(to.number));
+    Parcel parcel = query(ask).getOutbox().getParcel();
+    if (parcel.getNoticesCount() == 0) {
+      return null;
+    }
+    Delivered.Builder delivered =
+        Delivered.newBuilder()
+            .setTo(to.number)
+            .setSequence(parcel.getNoticesList().getLast().getSequence());
+    Order.Builder deliver = Order.newBuilder().setParcel(parcel);
+    long changed = to.order(deliver).getChanged();
+    assertThat(to.order(deliver).getChanged()).isEqualTo(changed);
+    Runnable again =
+        () -> {
+          delivered.setChanged(to.order(deliver).getChanged());
+          order(Order.newBuilder().setDelivered(delivered));
+        };
+    again.run();
+    return again;
+  }
+
+  public static JobSpec.Builder spec() {
+    return JobSpec.newBuilder().setQueue("default").setSlots(1);
+  }
+
+  /** A submission of jobs whose commands are "run 0", "run 1" and so on. */
+  public static Order.Builder jobs(JobSpec.Builder spec, int count) {
+    List<Row> commands =
+        IntStream.range(0, count)
+            .mapToObj(i -> Row.newBuilder().addValues("run").addValues("" + i).build())
+            .toList();
+    NewBatch.Builder batch =
+        NewBatch.newBuilder()
+            .setHeader(BatchHeader.newBuilder().setSpec(spec))
+            .setCount(count)
+            .addAllPages(pages(commands));
+    return Order.newBuilder().setSubmit(Submit.newBuilder().addBatches(batch));
+  }
+
+  public static Order.Builder sweep(JobSpec.Builder spec, SweepDefinition.Builder sweep) {
+    sweep.setTotal(IndexRanges.parse(sweep.getIndexes()).getCardinality());
+    BatchHeader.Builder header = BatchHeader.newBuilder().setSpec(spec).setSweep(sweep);
+    return Order.newBuilder()
+        .setSubmit(Submit.newBuilder().addBatches(NewBatch.newBuilder().setHeader(header)));
+  }
+
+  public static List<ByteString> pages(List<Row> rows) {
+    return Lists.partition(rows, 64).stream()
+        .map(page -> Page.newBuilder().addAllRows(Lists.transform(page, Row::toByteString)))
+        .map(page -> page.build().toByteString())
+        .toList();
+  }
+
+  public long submit(Order.Builder order) {
+    return order(order).getBatches(0);
+  }
+
+  public JobId submitOne(JobSpec.Builder spec) {
+    return new JobId(submit(jobs(spec, 1)), 0);
+  }
+
+  public Hints hints() {
+    return query(Query.newBuilder().setHints(HintsQuery.getDefaultInstance())).getHints();
+  }
+
+  /** Leases up to this many jobs, most urgent lane first. */
+  public List<Lease> lease(int count) {
+    List<Lease> leases = new ArrayList<>();
+    List<LaneHint> lanes = new ArrayList<>(hints().getLanesList());
+    lanes.sort((a, b) -> Integer.compare(b.getKey().getPriority(), a.getKey().getPriority()));
+    for (LaneHint lane : lanes) {
+      Grant.Builder grant =
+          Grant.newBuilder()
+              .setLane(lane.getId())
+              .setCount(count - leases.size())
+              .setWorker(worker);
+      Granted granted = apply(Commands.newBuilder().addGrants(grant)).getGrants(0);
+      leases.addAll(EncodedLeases.decode(granted.getLeasesList()));
+    }
+    return leases;
+  }
+
+  public Lease lease() {
+    List<Lease> leases = lease(1);
+    assertThat(leases).hasSize(1);
+    return leases.getFirst();
+  }
+
+  public JobId id(Lease lease) {
+    return Objects.requireNonNull(JobId.parse(lease.getJobId(), partitions));
+  }
+
+  /** Returns whether the lease still holds. */
+  public boolean renew(Lease lease) {
+    JobId job = id(lease);
+    Renewals.Builder renewals =
+        Renewals.newBuilder()
+            .addBatches(job.batch())
+            .addIndexes(job.index())
+            .addEpochs(lease.getEpoch());
+    return apply(Commands.newBuilder().setRenewals(renewals)).getLostCount() == 0;
+  }
+
+  public Ruling checkpoint(Lease lease, long sequence, String text) {
+    ByteString data = ByteString.copyFromUtf8(text);
+    return apply(Commands.newBuilder().addSaves(save(lease, sequence, data)), data).getSaves(0);
+  }
+
+  public Save.Builder save(Lease lease, long sequence, ByteString data) {
+    return Save.newBuilder()
+        .setBatch(id(lease).batch())
+        .setIndex(id(lease).index())
+        .setEpoch(lease.getEpoch())
+        .setSequence(sequence)
+        .setSize(data.size())
+        .setCrc32C(EntryLayout.checksum(data));
+  }
+
+  public Ruling complete(Lease lease, int exitCode, String output) {
+    Verdict.Builder verdict =
+        Verdict.newBuilder()
+            .setExitCode(exitCode)
+            .setOutput(ByteString.copyFromUtf8(output))
+            .setOutcome(exitCode == 0 ? Outcome.OUTCOME_SUCCEEDED : Outcome.OUTCOME_FAILED);
+    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+  }
+
+  public Ruling release(Lease lease) {
+    Verdict.Builder verdict = Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED);
+    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+  }
+
+  public Ruling endSlice(Lease lease) {
+    Verdict.Builder verdict =
+        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_RELEASED).setSliced(true);
+    return apply(Commands.newBuilder().addFinishes(finish(lease, verdict))).getFinishes(0);
+  }
+
+  public Finish.Builder finish(Lease lease, Verdict.Builder verdict) {
+    return Finish.newBuilder()
+        .setBatch(id(lease).batch())
+        .setIndex(id(lease).index())
+        .setEpoch(lease.getEpoch())
+        .setVerdict(verdict);
+  }
+
+  public OrderReply act(long batch, Act.Builder act) {
+    return order(
+        Order.newBuilder().setActOnBatch(ActOnBatch.newBuilder().setBatch(batch).setAct(act)));
+  }
+
+  /** Asks for all of a queue in one step, naming at most this many of its set-aside batches. */
+  public OrderReply actAtOnce(String queue, Act.Builder act, int named) {
+    List<Long> setAside = query(Query.newBuilder().setSetAside(queue)).getBatchesList();
+    AtOnce.Builder atOnce = AtOnce.newBuilder().addAllSetAside(Iterables.limit(setAside, named));
+    return order(
+        Order.newBuilder()
+            .setActOnQueue(ActOnQueue.newBuilder().setQueue(queue).setAct(act).setAtOnce(atOnce)));
+  }
+
+  /** Every job, by the order of its batch. */
+  public List<Job> jobs() {
+    List<Job> jobs = new ArrayList<>();
+    ScanQuery.Builder page = ScanQuery.newBuilder().setLimit(1_000);
+    QueryReply reply;
+    do {
+      reply = query(Query.newBuilder().setList(page));
+      jobs.addAll(reply.getJobsList());
+      page.setFrom(reply.getNext());
+    } while (reply.hasNext());
+    return jobs;
+  }
+
+  public void advance(int ms) {
+    for (int left = ms; left > 0; left -= 1_000) {
+      apply(Commands.newBuilder().setTickMs(Math.min(1_000, left)));
+    }
+  }
+
+  public void letLeasesLapse() {
+    advance(LEASE_MS + 1_000);
+  }
+
+  public Job job(JobId id) {
+    return query(Query.newBuilder().setJobs(JobsQuery.newBuilder().addJobs(id.toRef()))).getJobs(0);
+  }
+
+  public Counts count(Scope.Builder scope) {
+    return query(Query.newBuilder().setCount(ScanQuery.newBuilder().setScope(scope))).getCounts();
+  }
+
+  /** A filter, though it passes every job, makes the partition read each batch. */
+  public Counts countByScan(String queue) {
+    Filter.Builder all = Filter.newBuilder().putWhere("state", String.join(",", Scopes.STATES));
+    return count(Scope.newBuilder().setQueue(queue).setFilter(all));
+  }
+
+  public Counts counts(long batch) {
+    Query.Builder query = Query.newBuilder().setParts(PartsQuery.newBuilder().addBatches(batch));
+    return query(query).getParts(0).getCounts();
+  }
+}

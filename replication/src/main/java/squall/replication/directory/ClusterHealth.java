@@ -1,0 +1,362 @@
+package squall.replication.directory;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import squall.replication.ClusterView;
+import squall.replication.ClusterView.PartitionView;
+import squall.replication.ClusterView.ServerView;
+import squall.replication.peers.Roster;
+import squall.replication.replica.Memberships;
+import squall.replication.routing.Trust;
+import squall.replication.wire.Listing;
+import squall.replication.wire.Report;
+
+/** Judges this server and the cluster from the last pulses. It belongs to the control loop. */
+public final class ClusterHealth {
+  private final String clusterId;
+  private final Roster roster;
+  private final int partitions;
+
+  /** The groups that this server has been a current voter of, since they were placed here. */
+  private final BitSet served = new BitSet();
+
+  private boolean caughtUpOnce;
+
+  public ClusterHealth(String clusterId, Roster roster) {
+    this.clusterId = clusterId;
+    this.roster = roster;
+    this.partitions = roster.directory().getPartitions();
+  }
+
+  /** Once it has caught up, neither an election nor a replica moving in makes it unready. */
+  public boolean caughtUp() {
+    String self = roster.self();
+    boolean all = true;
+    boolean fellBehind = false;
+    for (int group = 0; group <= partitions; group++) {
+      boolean placed = roster.placement(group).getServersList().contains(self);
+      boolean led = roster.leaderReport(group) != null;
+      boolean current = current(self, group);
+      served.set(group, placed && (served.get(group) || current));
+      all &= led && (current || !placed);
+      fellBehind |= served.get(group) && led && !current;
+    }
+    caughtUpOnce |= all && roster.directory().getVersion() > 0 && roster.admitted(self);
+    return caughtUpOnce && !fellBehind && roster.admitted(self) && leaderless() < partitions;
+  }
+
+  /** Any thread may call. */
+  public int leaderless() {
+    return (int) partitions().filter(group -> roster.leaderReport(group) == null).count();
+  }
+
+  public ClusterView view() {
+    List<String> problems = problems();
+    boolean healthy =
+        roster.directory().getVersion() > 0
+            && roster.admitted(roster.self())
+            && roster.names().stream().noneMatch(roster::lost)
+            && whole()
+            && reports().noneMatch(Report::getOutvoted)
+            && roster.names().stream()
+                .map(roster::pulse)
+                .noneMatch(pulse -> pulse.getDiskFull() || !pulse.getDiskFault().isEmpty());
+    return new ClusterView(
+        clusterId,
+        roster.directory().getServersList().stream().map(this::server).toList(),
+        partitions().mapToObj(this::partition).toList(),
+        healthy,
+        healthy && balanced(),
+        problems);
+  }
+
+  private boolean current(String server, int group) {
+    Report leader = roster.leaderReport(group);
+    return leader != null
+        && leader.getMembership().getVotersList().contains(server)
+        && roster.reachable(server)
+        && roster.report(server, group).getKeepingUp();
+  }
+
+  private boolean whole() {
+    Layout layout = new Layout(roster.directory());
+    return groups()
+        .allMatch(
+            group ->
+                layout.servers(group).size() >= roster.wantedVoters(group)
+                    && layout.servers(group).stream().allMatch(server -> current(server, group)));
+  }
+
+  private boolean balanced() {
+    Layout layout = new Layout(roster);
+    return (roster.tooFewStay() || roster.staying().equals(roster.names()))
+        && groups()
+            .allMatch(
+                g -> PlacementController.settled(roster, g) && leader(g).equals(layout.leader(g)))
+        && !layout.moveLeader((_, _) -> true)
+        && layout.moveReplica(up(), _ -> true) < 0;
+  }
+
+  private List<String> up() {
+    return roster.staying().stream().filter(roster::reachable).toList();
+  }
+
+  /** The groups that lack a replica on a server which stays, and for want of room get none. */
+  private BitSet crowdedOut() {
+    Layout layout = new Layout(roster);
+    List<String> up = up();
+    BitSet groups = new BitSet();
+    for (int group : groups().toArray()) {
+      List<String> sound =
+          layout.servers(group).stream()
+              .filter(server -> up.contains(server) && !DiskRoom.ranOut(roster, group, server))
+              .toList();
+      groups.set(
+          group,
+          roster.leaderReport(group) != null
+              && sound.size() < Math.min(up.size(), roster.wantedVoters(group))
+              && layout.takers(group, up).isEmpty());
+    }
+    return groups;
+  }
+
+  private ServerView server(Listing listing) {
+    String name = listing.getName();
+    return new ServerView(
+        Directories.server(listing),
+        state(listing),
+        (int) partitions().filter(group -> members(group).contains(name)).count(),
+        (int) partitions().filter(group -> leader(group).equals(name)).count(),
+        roster.pulse(name).getFreeDiskBytes(),
+        listing.getLeaving());
+  }
+
+  private String state(Listing listing) {
+    String name = listing.getName();
+    if (roster.lost(name)) {
+      return "lost";
+    } else if (!roster.reachable(name)) {
+      return "unreachable";
+    } else if (listing.getLeaving()) {
+      return "leaving";
+    } else if (roster.pulse(name).getReportsList().stream()
+        .anyMatch(
+            report ->
+                report.getWaitsForCount() + report.getEmptiedCount() + report.getSetBackCount() > 0
+                    || report.getNoCopy())) {
+      return "waiting";
+    }
+    return roster.pulse(name).getCaughtUp() ? "up" : "catching up";
+  }
+
+  private PartitionView partition(int group) {
+    Report leader = roster.leaderReport(group);
+    List<String> voters =
+        leader == null
+            ? roster.placement(group).getServersList()
+            : leader.getMembership().getVotersList();
+    List<String> catchingUp =
+        members(group).stream()
+            .filter(server -> leader != null && roster.reachable(server) && !current(server, group))
+            .toList();
+    return new PartitionView(group, leader(group), List.copyOf(voters), catchingUp);
+  }
+
+  private List<String> problems() {
+    List<String> problems = new ArrayList<>();
+    if (roster.directory().getVersion() == 0) {
+      problems.add("This server has an empty disk, and has not heard from a server that has data.");
+    } else if (!roster.admitted(roster.self())) {
+      // Nobody sends it pulses, so it knows nothing of the others.
+      return List.of(roster.outsider());
+    }
+    blamed(Report::getWaitsForList)
+        .forEach((name, groups) -> problems.add(describeWait(name, groups)));
+    for (String name : roster.names()) {
+      if (!roster.reachable(name) && !roster.lost(name)) {
+        problems.add("Server %s cannot be reached. %s".formatted(name, ifGone(name)));
+      } else if (!roster.pulse(name).getDiskFault().isEmpty()) {
+        problems.add(
+            "Work at server %s is held up: %s. Check its disk and its load. It carries on once they work."
+                .formatted(name, roster.pulse(name).getDiskFault()));
+      } else if (roster.pulse(name).getDiskFull()) {
+        problems.add(
+            "The disk of server %s is full. It carries on once there is room.".formatted(name));
+      } else if (roster.pulse(name).getLackingBytes() > 0) {
+        problems.add(describeLack(name));
+      }
+    }
+    for (Listing server : roster.directory().getServersList()) {
+      if (server.getLeaving() && !roster.lost(server.getName()) && roster.tooFewStay()) {
+        problems.add(
+            "Server %s cannot finish leaving: %d servers would be left for %d replicas. It keeps its copies until you add a server."
+                .formatted(
+                    server.getName(), roster.staying().size(), roster.directory().getReplicas()));
+      }
+    }
+    BitSet crowdedOut = crowdedOut();
+    if (!crowdedOut.isEmpty()) {
+      problems.add(
+          "No server has room above its disk reserve for a new copy of %s. Add a server, free some space, or delete finished work."
+              .formatted(describe(crowdedOut)));
+    }
+    BitSet gone = new BitSet();
+    reports().filter(Report::getNoCopy).forEach(report -> gone.set(report.getGroup()));
+    if (!gone.isEmpty()) {
+      problems.add(
+          "All copies of %s are gone. Stop a server that held one and give it its disk back, or restore a backup."
+              .formatted(describe(gone)));
+    }
+    blamed(Report::getEmptiedList)
+        .forEach(
+            (name, groups) ->
+                problems.add(
+                    "Most copies of %s are gone, that of server %s among them. Restore its disk, or to go on from what is left: %s"
+                        .formatted(describe(groups), name, lose(name))));
+    blamed(Report::getSetBackList)
+        .forEach(
+            (name, groups) ->
+                problems.add(
+                    "Most copies of %s lack entries that they once had, that of server %s among them. Give it its latest disk back, or let it reach a server that has them. To go on without them: %s"
+                        .formatted(describe(groups), name, trust(name, " --accept-loss"))));
+    for (String name : roster.names()) {
+      BitSet groups = outvoted(name);
+      if (!groups.isEmpty()) {
+        problems.add(
+            "Most copies of %s differ from that of server %s, which no longer answers from it. %s"
+                .formatted(
+                    describe(groups),
+                    name,
+                    groups.stream().allMatch(group -> ledByAnother(group, name))
+                        ? "Stop that server, move its data folder aside, and start it again."
+                        : "Keep its data folder until another server leads. If none can, restore a"
+                            + " backup, or to go on from a copy that may be wrong: "
+                            + trust(name, " --accept-loss")));
+      }
+    }
+    BitSet leaderless = new BitSet();
+    groups().filter(group -> roster.leaderReport(group) == null).forEach(leaderless::set);
+    if (!leaderless.isEmpty()) {
+      problems.add("There is no leader for %s.".formatted(describe(leaderless)));
+    }
+    return problems;
+  }
+
+  private String describeLack(String name) {
+    BitSet groups = new BitSet();
+    roster.pulse(name).getAwaitingRoomList().forEach(groups::set);
+    return "Server %s has too little disk to catch up on %s: a new copy must fit beside the old one. Free or add about %d MiB there, or delete finished work. It then carries on."
+        .formatted(
+            name, describe(groups), Math.ceilDiv(roster.pulse(name).getLackingBytes(), 1 << 20));
+  }
+
+  private String describeWait(String absent, BitSet groups) {
+    String trust =
+        roster.names().stream()
+            .filter(name -> roster.reachable(name) && trustWouldHelp(name, absent))
+            .map(name -> trust(name, ""))
+            .collect(joining(", "));
+    return "Restarted replicas of %s wait for server %s, which may hold what they have forgotten. Start it.%s %s"
+        .formatted(
+            describe(groups),
+            absent,
+            trust.isEmpty()
+                ? ""
+                : " Or vouch for each disk that is not an old copy: " + trust + ".",
+            ifGone(absent));
+  }
+
+  private String ifGone(String name) {
+    return roster.running(name)
+        ? "Server %s is running, so check the network between the servers, and that it does not hang."
+            .formatted(name)
+        : "If %s is gone for good: %s".formatted(name, lose(name));
+  }
+
+  private boolean trustWouldHelp(String server, String absent) {
+    List<Report> reports = roster.pulse(server).getReportsList();
+    return !Trust.old(reports)
+        && reports.stream().anyMatch(r -> r.getHoldsData() && r.getWaitsForList().contains(absent));
+  }
+
+  /** For each server that polling replicas name, their groups. */
+  private Map<String, BitSet> blamed(Function<Report, List<String>> names) {
+    Map<String, BitSet> blamed = new TreeMap<>();
+    reports()
+        .forEach(
+            report ->
+                names
+                    .apply(report)
+                    .forEach(
+                        n -> blamed.computeIfAbsent(n, _ -> new BitSet()).set(report.getGroup())));
+    return blamed;
+  }
+
+  private Stream<Report> reports() {
+    return roster.names().stream()
+        .filter(roster::reachable)
+        .flatMap(server -> roster.pulse(server).getReportsList().stream());
+  }
+
+  private String describe(BitSet groups) {
+    List<String> parts = new ArrayList<>();
+    int count = groups.get(0, partitions).cardinality();
+    if (count > 0) {
+      parts.add(count == 1 ? "partition " + groups.nextSetBit(0) : count + " partitions");
+    }
+    if (groups.get(partitions)) {
+      parts.add("the directory");
+    }
+    return String.join(" and ", parts);
+  }
+
+  private boolean ledByAnother(int group, String name) {
+    return !leader(group).isEmpty() && !leader(group).equals(name);
+  }
+
+  private BitSet outvoted(String name) {
+    BitSet groups = new BitSet();
+    groups().filter(group -> roster.report(name, group).getOutvoted()).forEach(groups::set);
+    return groups;
+  }
+
+  private String trust(String name, String options) {
+    return (roster.pulse(name).getMoved()
+            ? "`squall cluster trust %s%s --moved` (its disk has moved: first destroy the copy that"
+                + " it left, or reboot that machine)"
+            : "`squall cluster trust %s%s`")
+        .formatted(name, options);
+  }
+
+  private static String lose(String name) {
+    return "`squall cluster remove " + name + " --lost`";
+  }
+
+  private String leader(int group) {
+    Report leader = roster.leaderReport(group);
+    return leader == null ? "" : leader.getLeader();
+  }
+
+  private List<String> members(int group) {
+    Report leader = roster.leaderReport(group);
+    return leader == null
+        ? roster.placement(group).getServersList()
+        : Memberships.members(leader.getMembership());
+  }
+
+  private IntStream partitions() {
+    return IntStream.range(0, partitions);
+  }
+
+  private IntStream groups() {
+    return IntStream.rangeClosed(0, partitions);
+  }
+}

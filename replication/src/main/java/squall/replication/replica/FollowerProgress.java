@@ -1,0 +1,255 @@
+package squall.replication.replica;
+
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import squall.platform.Network.Traffic;
+import squall.replication.consensus.Consensus;
+import squall.replication.log.GroupLog;
+import squall.replication.log.StoredEntry;
+import squall.replication.wire.Ack;
+import squall.replication.wire.Append;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Reject;
+import squall.replication.wire.Report;
+import squall.replication.wire.SentEntry;
+
+/**
+ * Keeps one follower's log up with the leader's. Entries go out as they come, before the leader has
+ * synced them, within a window of bytes. Nothing is sent again on a timer: an empty append behind
+ * the others finds any gap, and the follower's rejection says where to go back to.
+ */
+final class FollowerProgress {
+  /**
+   * Shared by the groups led here, since their feeds to one server share a stream and its queue.
+   */
+  private static final long WINDOWS_BYTES = 24 << 20;
+
+  private static final long BATCH_BYTES = 1 << 20;
+
+  private final ReplicaContext seat;
+  private final GroupLog log;
+  private final Applier applier;
+  private final String server;
+  private final IntSupplier transferIds;
+  private long start;
+  private int attempt;
+  private long sent;
+  private long windowFrom;
+
+  /** The log's running total where the window begins. It is kept, since that may be trimmed. */
+  private long windowFromBytes;
+
+  private long acknowledged;
+  private long round;
+  private boolean sentThisTick;
+  private boolean needsSnapshot;
+  private boolean afterSnapshot;
+  private @Nullable SnapshotSender snapshot;
+
+  FollowerProgress(ReplicaContext seat, Applier applier, String server, IntSupplier transferIds) {
+    this.seat = seat;
+    this.log = seat.log;
+    this.applier = applier;
+    this.server = server;
+    this.transferIds = transferIds;
+    this.start = seat.reportOf(server).getStart();
+    goBackTo(Math.min(limit(), log.lastIndex() - 1));
+  }
+
+  String server() {
+    return server;
+  }
+
+  /** How far the follower's log matches and is synced. */
+  long acknowledged() {
+    return acknowledged;
+  }
+
+  /** The last check before reads that it has confirmed. */
+  long round() {
+    return round;
+  }
+
+  /** It is heard from, and applies what is committed. */
+  boolean keepingUp() {
+    return seat.site.roster.prompt(server) && seat.reportOf(server).getKeepingUp();
+  }
+
+  boolean sendingSnapshot() {
+    return snapshot != null;
+  }
+
+  /** A follower that lost the log behind its snapshot would need another, and so on for ever. */
+  long pinnedSegment() {
+    if (snapshot != null) {
+      return snapshot.pinnedSegment();
+    }
+    return afterSnapshot ? log.segmentOf(Math.max(windowFrom, acknowledged) + 1) : Long.MAX_VALUE;
+  }
+
+  void receive(Envelope message) {
+    if (message.getStart() != start) {
+      // Its disk may be older than what it acknowledged before.
+      start = message.getStart();
+      acknowledged = 0;
+      endSnapshot(sent);
+    }
+    if (message.hasAck()) {
+      acknowledged(message.getAck());
+    } else if (message.hasReject() && message.getReject().getAttempt() == attempt) {
+      rejected(message.getReject());
+    } else if (message.hasChunkAck() && snapshot != null && snapshot.over(message.getChunkAck())) {
+      endSnapshot(snapshot.index());
+      afterSnapshot = true;
+      seat.crowding.forget(server);
+      send(sent);
+    }
+  }
+
+  void pump() {
+    if (needsSnapshot
+        && snapshot == null
+        && seat.site.roster.prompt(server)
+        && !lacksRoom()
+        && !awaitsRoom()
+        && !seat.dissent.outvoted()) {
+      seat.crowding.begins(server);
+      snapshot = SnapshotSender.tryStart(seat, applier, server, transferIds);
+    }
+    long window = WINDOWS_BYTES / seat.site.groupsLed.get();
+    while (!needsSnapshot
+        && sent >= log.baseIndex()
+        && sent < limit()
+        && bytesInFlight() < window) {
+      send(endOfBatch());
+    }
+  }
+
+  void tick() {
+    Report report = seat.reportOf(server);
+    boolean reachable = seat.site.roster.reachable(server);
+    afterSnapshot &= reachable && !awaitsRoom() && !report.getKeepingUp();
+    if (snapshot != null && lacksRoom()) {
+      seat.crowding.ranOut(server, snapshot.sentBytes());
+      endSnapshot(limit());
+    } else if (awaitsRoom()) {
+      close();
+    } else if (snapshot != null
+        && (!reachable || report.getPolling() || seat.dissent.outvoted() || !snapshot.tick())) {
+      endSnapshot(limit());
+    }
+    boolean behind =
+        acknowledged < limit() || report.getCommit() < log.commit() || report.getStart() != start;
+    if (behind && !sentThisTick && !needsSnapshot) {
+      if (sent < log.baseIndex()) {
+        goBackTo(limit());
+      }
+      send(sent);
+    }
+    sentThisTick = false;
+  }
+
+  /** Asks the follower to confirm that this term is not over. */
+  void confirm(long newRound) {
+    Append.Builder append = Append.newBuilder().setRound(newRound);
+    seat.send(server, Traffic.CONTROL, seat.envelope().setAppend(append));
+  }
+
+  /** Stops any snapshot. It must not look at the log, which a new leader may just have cut. */
+  void close() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+  }
+
+  /** A new replica must not fill a disk that other groups count on. Its size was an estimate. */
+  private boolean lacksRoom() {
+    return !Memberships.votes(log.membership(), server)
+        && (seat.site.roster.pulse(server).getBelowReserve() || seat.crowding.holdsBack(server));
+  }
+
+  /** A snapshot that it would drop would only keep this server's store from giving space back. */
+  private boolean awaitsRoom() {
+    return seat.site.roster.pulse(server).getAwaitingRoomList().contains(seat.group);
+  }
+
+  private void acknowledged(Ack ack) {
+    round = Math.max(round, ack.getRound());
+    acknowledged = Math.max(acknowledged, ack.getIndex());
+    sent = Math.max(sent, acknowledged);
+  }
+
+  private void rejected(Reject reject) {
+    if (snapshot == null) {
+      boolean lastMatches = log.holds(reject.getLastIndex(), reject.getLastTerm());
+      long matches = lastMatches ? reject.getLastIndex() : reject.getCommit();
+      needsSnapshot = reject.getWantsSnapshot() || matches < log.baseIndex();
+      acknowledged = Math.min(acknowledged, matches);
+      goBackTo(needsSnapshot ? limit() : matches);
+    }
+  }
+
+  private void endSnapshot(long resumeAfter) {
+    close();
+    if (needsSnapshot) {
+      needsSnapshot = false;
+      goBackTo(Math.max(resumeAfter, log.baseIndex()));
+    }
+  }
+
+  private void goBackTo(long index) {
+    attempt++;
+    sent = windowFrom = index;
+    windowFromBytes = log.bytesThrough(index);
+  }
+
+  private long bytesInFlight() {
+    long from = Math.max(windowFrom, acknowledged);
+    if (from >= log.baseIndex()) {
+      windowFromBytes = log.bytesThrough(from);
+    }
+    return log.bytesThrough(sent) - windowFromBytes;
+  }
+
+  /**
+   * A non-voter gets only committed entries, or it could hold the best log and not be electable.
+   */
+  private long limit() {
+    return Memberships.votes(log.membership(), server) ? log.lastIndex() : log.commit();
+  }
+
+  private long endOfBatch() {
+    long end = sent + 1;
+    while (end < limit()
+        && end - sent < Consensus.MAX_ENTRIES
+        && log.bytesBetween(sent, end + 1) <= BATCH_BYTES) {
+      end++;
+    }
+    boolean beforePromotion =
+        end > log.commit() && !Memberships.votes(log.membershipAt(end), server);
+    if (beforePromotion) {
+      return sent < log.commit() ? log.commit() : log.membership().getIndex();
+    }
+    return end;
+  }
+
+  private void send(long through) {
+    Append.Builder append =
+        Append.newBuilder()
+            .setPreviousIndex(sent)
+            .setPreviousTerm(log.termAt(sent))
+            .setCommit(log.commit())
+            .setAttempt(attempt);
+    while (sent < through) {
+      StoredEntry entry = log.entry(++sent);
+      append.addEntries(
+          SentEntry.newBuilder()
+              .setTerm(entry.term())
+              .setKind(entry.kind())
+              .setBody(log.body(entry)));
+    }
+    sentThisTick |= append.getEntriesCount() > 0;
+    seat.send(server, Traffic.DATA, seat.envelope().setAppend(append));
+  }
+}

@@ -1,0 +1,85 @@
+package squall.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import squall.replication.Answer;
+import squall.replication.ReplicatedStateMachine;
+
+/**
+ * A leader's queries. Those that arrive together share one check, begun after they arrived, that a
+ * majority still follows this term. The machine then holds every command ever answered, since a
+ * leader answers only what it has applied. The check waits for no disk and no entries.
+ */
+final class ReadIndexQueue {
+  private static final int MAX_WAITING = 100_000;
+
+  private record Read(Runnable confirmed, Runnable deposed) {}
+
+  private final ReplicaContext seat;
+  private final FollowerProgressTable feeds;
+  private final ReplicatedStateMachine machine;
+  private List<Read> waiting = new ArrayList<>();
+  private List<Read> checking = List.of();
+  private long round;
+
+  ReadIndexQueue(ReplicaContext seat, FollowerProgressTable feeds, ReplicatedStateMachine machine) {
+    this.seat = seat;
+    this.feeds = feeds;
+    this.machine = machine;
+  }
+
+  void add(Request query) {
+    if (waiting.size() < MAX_WAITING) {
+      waiting.add(new Read(() -> run(query), query.redirect()));
+    } else {
+      query.answer(
+          new Answer.Refused("Partition " + seat.group + " has too many queries waiting."));
+    }
+  }
+
+  /** The check alone, with no query. */
+  void confirm(Consumer<Boolean> done) {
+    waiting.add(new Read(() -> done.accept(true), () -> done.accept(false)));
+  }
+
+  void advance() {
+    runIfConfirmed();
+    if (checking.isEmpty() && !waiting.isEmpty()) {
+      checking = waiting;
+      waiting = new ArrayList<>();
+      round++;
+      askForConfirmation();
+      runIfConfirmed();
+    }
+  }
+
+  void tick() {
+    if (!checking.isEmpty()) {
+      askForConfirmation();
+    }
+  }
+
+  void close() {
+    checking.forEach(read -> read.deposed().run());
+    waiting.forEach(read -> read.deposed().run());
+  }
+
+  private void askForConfirmation() {
+    feeds.voters().stream().filter(feed -> feed.round() < round).forEach(f -> f.confirm(round));
+  }
+
+  private void runIfConfirmed() {
+    if (!checking.isEmpty() && feeds.majority(round, FollowerProgress::round) >= round) {
+      List<Read> confirmed = checking;
+      checking = List.of();
+      confirmed.forEach(read -> read.confirmed().run());
+    }
+  }
+
+  private void run(Request query) {
+    if (query.deadlineMs() > seat.loop.nowMs()) {
+      machine.query(query.body(), bytes -> query.answer(new Answer.Value(bytes)));
+    }
+  }
+}

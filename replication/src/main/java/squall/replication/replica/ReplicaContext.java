@@ -1,0 +1,127 @@
+package squall.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import squall.platform.Loop;
+import squall.platform.Network.Traffic;
+import squall.replication.log.GroupLog;
+import squall.replication.peers.PeerOutbox;
+import squall.replication.wire.Append;
+import squall.replication.wire.EntryKind;
+import squall.replication.wire.Envelope;
+import squall.replication.wire.Placement;
+import squall.replication.wire.Report;
+
+/** One server's place in one group: what the parts of a replica share. It belongs to one loop. */
+final class ReplicaContext {
+  private static final int MAX_HELD = 64;
+
+  final int group;
+  final NodeContext site;
+  final Loop loop;
+  final ApplyTurns turns;
+  final GroupLog log;
+  final SyncWatermark mark;
+  final Incarnations incarnations;
+  final Shortfall shortfall;
+  final DivergenceCheck dissent;
+  final Crowding crowding;
+  private final PeerOutbox outbox;
+  private final List<Runnable> held = new ArrayList<>();
+  private long start;
+
+  ReplicaContext(
+      int group, NodeContext site, Loop loop, ApplyTurns turns, PeerOutbox outbox, GroupLog log) {
+    this.group = group;
+    this.site = site;
+    this.loop = loop;
+    this.turns = turns;
+    this.outbox = outbox;
+    this.log = log;
+    this.mark = site.marks.of(group);
+    this.incarnations = new Incarnations(this);
+    this.shortfall = new Shortfall(this);
+    this.dissent = new DivergenceCheck(this);
+    this.crowding = new Crowding(this);
+  }
+
+  /** The random ID of this start. */
+  long start() {
+    return start;
+  }
+
+  void drawStart() {
+    start = loop.random().nextLong();
+    mark.beginContinuity(loop.random());
+  }
+
+  Placement placement() {
+    return site.roster.placement(group);
+  }
+
+  Report reportOf(String server) {
+    return site.roster.report(server, group);
+  }
+
+  Envelope.Builder envelope() {
+    return Envelope.newBuilder().setTerm(log.term());
+  }
+
+  /** Sends a Raft message, once the term that it speaks for cannot be forgotten. */
+  void send(String to, Traffic traffic, Envelope.Builder message) {
+    Envelope sealed = seal(message);
+    if (log.termSynced()) {
+      outbox.send(to, traffic, sealed);
+    } else if (held.size() < MAX_HELD) {
+      held.add(() -> outbox.send(to, traffic, sealed));
+    }
+  }
+
+  /** Sends a poll or its answer, which promise nothing and so wait for nothing. */
+  void sendNow(String to, Envelope.Builder message) {
+    outbox.send(to, Traffic.CONTROL, seal(message));
+  }
+
+  void releaseHeld() {
+    if (log.termSynced()) {
+      held.forEach(Runnable::run);
+      held.clear();
+    }
+  }
+
+  /** The group, as operators know it. */
+  @Override
+  public String toString() {
+    return group < site.roster.directory().getPartitions() ? "partition " + group : "the directory";
+  }
+
+  private static boolean carriesIncarnations(Envelope.Builder message) {
+    return switch (message.getBodyCase()) {
+      case POLL, POLL_ANSWER, VOTE -> true;
+      case CHUNK -> message.getChunk().hasSaved();
+      case APPEND -> changesMembers(message.getAppend());
+      default -> false;
+    };
+  }
+
+  private static boolean changesMembers(Append append) {
+    for (int i = 0; i < append.getEntriesCount(); i++) {
+      if (append.getEntries(i).getKind() == EntryKind.ENTRY_KIND_MEMBERSHIP) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Envelope seal(Envelope.Builder message) {
+    if (carriesIncarnations(message)) {
+      message.putAllIncarnations(incarnations.told());
+    }
+    return message
+        .setGroup(group)
+        .setEra(log.era())
+        .setStart(start)
+        .setContinuity(mark.continuity())
+        .build();
+  }
+}

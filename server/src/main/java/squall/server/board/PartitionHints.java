@@ -1,0 +1,41 @@
+package squall.server.board;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import squall.core.proto.MemoryUse;
+import squall.core.proto.Totals;
+
+/** What was last heard from one partition. */
+final class PartitionHints {
+  /** Every {@link #bit}. */
+  static final long ALL = -1;
+
+  /** The bit that all partitions from 63 up have in common. */
+  static final long SHARED_BIT = 1L << 63;
+
+  final int number;
+
+  /** It stands for this partition in a set of them. */
+  final long bit;
+
+  final Long2ObjectMap<LaneView> lanes = new Long2ObjectLinkedOpenHashMap<>();
+  long version;
+  long branch;
+  long heardMs;
+  Totals totals = Totals.getDefaultInstance();
+  boolean diskShort;
+  boolean stalled;
+  boolean paused;
+  boolean cramped;
+  MemoryUse memory = MemoryUse.getDefaultInstance();
+
+  PartitionHints(int number) {
+    this.number = number;
+    bit = 1L << Math.min(number, 63);
+  }
+
+  /** Whether it is worth asking for jobs. */
+  boolean grants() {
+    return !stalled && !paused && !cramped && !totals.getBraked();
+  }
+}

@@ -1,0 +1,142 @@
+package squall.server.jobs.act;
+
+import static squall.server.call.Refusal.Kind.INVALID;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import squall.api.ActRequest;
+import squall.api.Action;
+import squall.api.Limits;
+import squall.api.Token;
+import squall.api.Verb;
+import squall.api.Waiver;
+import squall.core.model.BatchIds;
+import squall.core.model.JobId;
+import squall.core.proto.Act;
+import squall.core.proto.Order;
+import squall.server.jobs.find.Target;
+import squall.server.jobs.input.Checks;
+import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.IdempotencyKeys;
+import squall.server.jobs.input.Rights;
+
+/**
+ * A request to act, checked.
+ *
+ * @param named it names every job of the target's batch below this index
+ * @param stamp the start of every order for it: the caller's key, if any, a digest and a name
+ */
+record ValidatedAction(Target target, int named, Act act, Action audit, Order stamp, Token token) {
+
+  static ValidatedAction of(ActRequest request, Token token, int partitions) {
+    Checks.atMost(
+        "Bytes in a selector", request.getSelector().getSerializedSize(), Limits.JOB_BYTES);
+    Verb verb = request.getVerb();
+    Target target =
+        verb == Verb.VERB_WAIVE
+            ? Target.foldable(request.getSelector(), partitions)
+            : Target.of(request.getSelector(), partitions);
+    checkReason(request);
+    String queue = target.scope().getQueue();
+    if (target.batch() == 0 && queue.isEmpty()) {
+      throw INVALID.because("An action needs a selector with an `id` or a `queue`.");
+    }
+    Act.Builder act = Act.newBuilder().setFilter(target.scope().getFilter());
+    Action.Builder audit = Action.newBuilder().setSelector(request.getSelector());
+    switch (verb) {
+      case VERB_CANCEL -> act.setReason(token.getName() + " asked for it");
+      case VERB_PRIORITIZE -> {
+        Rights.checkPriority(token, request.getPriority());
+        act.setPriority(request.getPriority());
+        audit.setDetail("priority " + request.getPriority());
+      }
+      case VERB_WAIVE -> {
+        act.setWaiver(Waiver.newBuilder().setBy(token.getName()).setReason(request.getReason()));
+        act.setWithReruns(target.withReruns());
+        audit.setDetail(request.getReason());
+      }
+      case VERB_WAIVE_LOSS -> {
+        if (!target.isWhole() || target.job() != null) {
+          throw INVALID.because("A loss is waived for a whole sweep or queue, with no filter.");
+        }
+        audit.setDetail(request.getReason());
+      }
+      case VERB_DELETE -> checkDeletable(target);
+      case VERB_HOLD, VERB_RELEASE -> {}
+      case VERB_UNSPECIFIED, UNRECOGNIZED ->
+          throw INVALID.because(
+              "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
+                  + " VERB_WAIVE_LOSS or VERB_DELETE.");
+    }
+    audit.setWhat(
+        verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT).replace('_', ' '));
+    Order stamp =
+        Order.newBuilder()
+            .setKey(IdempotencyKeys.hash("act " + target.id() + " " + queue, request.getKey()))
+            .setDigest(new Digest().add(request).finish())
+            .setBy(token.getName())
+            .build();
+    return new ValidatedAction(
+        target,
+        countNamed(request, target, partitions),
+        act.setVerb(verb).build(),
+        audit.build(),
+        stamp,
+        token);
+  }
+
+  ValidatedAction withKey(ByteString key) {
+    return new ValidatedAction(
+        target, named, act, audit, stamp.toBuilder().setKey(key).build(), token);
+  }
+
+  /** Once it is the last of this many in the record of actions. */
+  ValidatedAction recorded(long actions) {
+    return new ValidatedAction(
+        target, named, act, audit, stamp.toBuilder().setActions(actions).build(), token);
+  }
+
+  /** The start of the order for one of many steps, each of which a repeat must skip. */
+  Order.Builder step(String name, long number) {
+    ByteString key = new Digest().add(stamp.getKey().toByteArray()).add(name).add(number).finish();
+    return stamp.toBuilder().setKey(key);
+  }
+
+  private static int countNamed(ActRequest request, Target target, int partitions) {
+    Checks.atMost("IDs in `along_with`", request.getAlongWithCount(), Limits.JOBS_IN_SUBMISSION);
+    if (request.getAlongWithCount() > 0 && request.getVerb() != Verb.VERB_DELETE) {
+      throw INVALID.because("`along_with` is only for VERB_DELETE.");
+    }
+    BitSet indexes = new BitSet();
+    for (String text : Iterables.concat(List.of(target.id()), request.getAlongWithList())) {
+      JobId job = JobId.parse(text, partitions);
+      if (job != null && job.batch() == target.batch() && job.index() < Limits.JOBS_IN_SUBMISSION) {
+        indexes.set(job.index());
+      }
+    }
+    return indexes.nextClearBit(0);
+  }
+
+  private static void checkReason(ActRequest request) {
+    boolean waives =
+        request.getVerb() == Verb.VERB_WAIVE || request.getVerb() == Verb.VERB_WAIVE_LOSS;
+    if (!waives && !request.getReason().isEmpty()) {
+      throw INVALID.because("`reason` is only for VERB_WAIVE and VERB_WAIVE_LOSS.");
+    }
+    if (waives && request.getReason().isBlank()) {
+      throw INVALID.because("A waiver needs a `reason`, which reports show beside the failure.");
+    }
+    Checks.atMost("Bytes in a reason", request.getReasonBytes().size(), Limits.REASON_BYTES);
+  }
+
+  private static void checkDeletable(Target target) {
+    if (!target.isWhole() || (target.job() != null && BatchIds.isSweep(target.batch()))) {
+      throw INVALID.because(
+          "Only whole sweeps and submissions can be deleted. Give an ID or a queue, with no"
+              + " filter.");
+    }
+  }
+}

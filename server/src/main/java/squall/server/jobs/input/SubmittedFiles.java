@@ -1,0 +1,72 @@
+package squall.server.jobs.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+import static squall.server.call.Refusal.Kind.INVALID;
+import static squall.server.jobs.input.Checks.quote;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.TreeSet;
+import squall.api.File;
+import squall.api.Files;
+import squall.api.Limits;
+
+/**
+ * The files of a submission, checked and sorted by path.
+ *
+ * @param bytes a serialized {@link Files}
+ * @param digest its SHA-256 in hex; empty with no files
+ */
+public record SubmittedFiles(ByteString bytes, String digest) {
+  private static final SubmittedFiles NONE = new SubmittedFiles(ByteString.EMPTY, "");
+  private static final int MAX_FILES = 1_000;
+  private static final int MAX_PATH_BYTES = 1_024;
+  private static final int MAX_PART_BYTES = 255;
+
+  public static SubmittedFiles of(Files files) {
+    if (files.getFilesCount() == 0) {
+      return NONE;
+    }
+    Checks.atMost("Files in one submission", files.getFilesCount(), MAX_FILES);
+    List<File> sorted = files.getFilesList().stream().sorted(comparing(File::getPath)).toList();
+    long size = sorted.stream().mapToLong(file -> file.getData().size()).sum();
+    Checks.atMost("Bytes of files (fetch larger ones in a setup script)", size, Limits.FILES_BYTES);
+    checkPaths(sorted);
+    byte[] bytes = Files.newBuilder().addAllFiles(sorted).build().toByteArray();
+    return new SubmittedFiles(
+        ByteString.copyFrom(bytes), Hashing.sha256().hashBytes(bytes).toString());
+  }
+
+  private static void checkPaths(List<File> files) {
+    TreeSet<String> paths = new TreeSet<>();
+    for (File file : files) {
+      checkPath(file.getPath());
+      if (!paths.add(file.getPath())) {
+        throw INVALID.because("Two files have the path " + quote(file.getPath()) + ".");
+      }
+    }
+    for (String path : paths) {
+      String inside = paths.ceiling(path + "/");
+      if (inside != null && inside.startsWith(path + "/")) {
+        throw INVALID.because(quote(path) + " is both a file and the folder of another file.");
+      }
+    }
+  }
+
+  private static void checkPath(String path) {
+    Checks.noNul("a file's path", path);
+    Checks.atMost("Bytes in a file's path", path.getBytes(UTF_8).length, MAX_PATH_BYTES);
+    for (String part : Splitter.on('/').split(path)) {
+      if (part.isEmpty() || part.equals(".") || part.equals("..")) {
+        throw INVALID.because(
+            "A file's path must be relative, with no empty part, . or .., unlike "
+                + quote(path)
+                + ".");
+      }
+      Checks.atMost("Bytes in a file's name", part.getBytes(UTF_8).length, MAX_PART_BYTES);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package squall.server.jobs.submit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import squall.api.RerunRequest;
+import squall.api.StageRowsReply;
+import squall.api.StageRowsRequest;
+import squall.api.SubmitReply;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepReply;
+import squall.api.SubmitSweepRequest;
+import squall.api.Token;
+import squall.core.model.JobId;
+import squall.core.proto.BatchHeader;
+import squall.core.proto.NewBatch;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Submit;
+import squall.server.FrontParts;
+import squall.server.chores.OutboxRelay;
+import squall.server.jobs.find.Finder;
+import squall.server.jobs.input.Digest;
+import squall.server.jobs.input.IdempotencyKeys;
+import squall.server.jobs.input.SubmittedFiles;
+
+/**
+ * The calls that make jobs. Each checks and encodes its request on the caller's thread, and returns
+ * the little that is left for the front's loop.
+ */
+public final class SubmitCalls {
+  private final Finder finder;
+  private final Intake intake;
+  private final Staging staging;
+  private final Reruns reruns;
+
+  public SubmitCalls(FrontParts parts, Finder finder, OutboxRelay courier) {
+    this.finder = finder;
+    Admission admission = new Admission(parts);
+    intake = new Intake(parts, finder, courier, admission);
+    staging = new Staging(finder, courier, admission);
+    reruns = new Reruns(finder, intake);
+  }
+
+  public Supplier<CompletableFuture<SubmitReply>> submit(SubmitRequest request, Token token) {
+    Order order =
+        PlainJobs.order(request, token)
+            .setKey(hashKey(request.getKey()))
+            .setCall(IdempotencyKeys.call(request.getCallId()))
+            .setBy(token.getName())
+            .build();
+    Submit submit = order.getSubmit();
+    return () ->
+        intake
+            .save(intake.home(order.getKey()), order, () -> completedFuture(submit))
+            .thenApply(reply -> ids(submit, reply));
+  }
+
+  public Supplier<CompletableFuture<StageRowsReply>> stageRows(StageRowsRequest request) {
+    return staging.stage(request);
+  }
+
+  public Supplier<CompletableFuture<SubmitSweepReply>> submitSweep(
+      SubmitSweepRequest request, Token token) {
+    SubmittedFiles files = SubmittedFiles.of(request.getFiles());
+    BatchHeader.Builder header = SweepHeaders.of(request, files.digest(), token);
+    Order order =
+        Order.newBuilder()
+            .setKey(hashKey(request.getKey()))
+            .setCall(IdempotencyKeys.call(request.getCallId()))
+            .setDigest(new Digest().add(asRepeated(header)).add(request.getRows()).finish())
+            .setBy(token.getName())
+            .build();
+    Supplier<CompletableFuture<Submit>> contents =
+        request.hasRows()
+            ? withRows(request, header, files, token)
+            : () -> completedFuture(sweep(header, files).build());
+    return () -> intake.saveSweep(intake.home(order.getKey()), order, contents);
+  }
+
+  public Supplier<CompletableFuture<SubmitSweepReply>> rerun(RerunRequest request, Token token) {
+    return reruns.rerun(request, token);
+  }
+
+  /** Jobs and sweeps share their keys, so that one key never stands for both. */
+  static ByteString hashKey(String key) {
+    return IdempotencyKeys.hash("submit", key);
+  }
+
+  private Supplier<CompletableFuture<Submit>> withRows(
+      SubmitSweepRequest request, BatchHeader.Builder header, SubmittedFiles files, Token token) {
+    Table table =
+        Table.of(
+            request.getKey(), request.getRows(), request.getOptions(), finder.partitionCount());
+    header.getSweepBuilder().setRowsId(table.id());
+    return () ->
+        staging
+            .checkStaged(table, request.getJob().getTimeoutColumn())
+            .thenApply(
+                rows -> {
+                  rows.describeSettings(header.getSweepBuilder());
+                  SweepHeaders.checkRowPriorities(header.getSweep(), token);
+                  return sweep(SweepHeaders.withLargestRow(header, rows.largestRowBytes()), files)
+                      .setRowsVersion(rows.version())
+                      .build();
+                });
+  }
+
+  /**
+   * A deadline is often given as "in 8 hours", and so differs in a repeat. And the first call may
+   * have gone to a release that filled no variables.
+   */
+  private static BatchHeader asRepeated(BatchHeader.Builder header) {
+    BatchHeader.Builder copy = header.build().toBuilder();
+    copy.getSpecBuilder().clearPerJobEnv();
+    copy.getSweepBuilder().getOptionsBuilder().clearDeadlineMs();
+    return copy.build();
+  }
+
+  private static Submit.Builder sweep(BatchHeader.Builder header, SubmittedFiles files) {
+    return Submit.newBuilder()
+        .addBatches(NewBatch.newBuilder().setHeader(header))
+        .setFiles(files.bytes());
+  }
+
+  private static SubmitReply ids(Submit submit, OrderReply reply) {
+    SubmitReply.Builder ids = SubmitReply.newBuilder();
+    for (int batch = 0; batch < submit.getBatchesCount(); batch++) {
+      for (int index = 0; index < submit.getBatches(batch).getCount(); index++) {
+        ids.addIds(new JobId(reply.getBatches(batch), index).toString());
+      }
+    }
+    return ids.build();
+  }
+}

@@ -1,0 +1,45 @@
+package squall.server.lease;
+
+import squall.api.Order;
+import squall.replication.Cluster;
+import squall.server.FrontParts;
+
+/**
+ * Sends workers that have room away from a server that is cut off from a partition. A worker leaves
+ * by itself only when its own leases cannot be renewed, so an idle one would wait here for ever.
+ * The front's loop owns it.
+ */
+public final class WorkerRedirector {
+  private static final int STEP_MS = 1_000;
+
+  /** Far longer than an election. */
+  private static final int PATIENCE_STEPS = 5;
+
+  /** They go a share at a time, since every other server may be cut off as well. */
+  private static final int SHARES = 20;
+
+  private final FrontParts parts;
+  private final Sessions sessions;
+  private long stepsCutOff;
+
+  public WorkerRedirector(FrontParts parts, Sessions sessions) {
+    this.parts = parts;
+    this.sessions = sessions;
+  }
+
+  /** Takes a step, now and from now on. */
+  public void start() {
+    boolean cutOff =
+        parts.board().anyStalled()
+            && !parts.cluster().members().stream().allMatch(Cluster.Member::reachable);
+    stepsCutOff = cutOff ? stepsCutOff + 1 : 0;
+    if (stepsCutOff > PATIENCE_STEPS) {
+      sessions
+          .all()
+          .filter(session -> session.id() % SHARES == stepsCutOff % SHARES)
+          .filter(session -> session.pull().freeSlots() > 0)
+          .forEach(session -> session.order(Order.ORDER_MOVE));
+    }
+    parts.loop().schedule(STEP_MS, this::start);
+  }
+}

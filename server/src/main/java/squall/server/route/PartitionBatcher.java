@@ -1,0 +1,285 @@
+package squall.server.route;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import squall.core.model.Codecs;
+import squall.core.proto.Commands;
+import squall.core.proto.Order;
+import squall.core.proto.OrderReply;
+import squall.core.proto.Replies;
+import squall.platform.Loop;
+import squall.replication.Answer;
+import squall.replication.Cluster;
+import squall.server.FrontConfig;
+import squall.server.call.Calls;
+import squall.server.call.Refusal;
+
+/**
+ * Gathers one server's commands for one partition into log entries, on the server's {@link Linger}.
+ * The front's loop owns it.
+ */
+final class PartitionBatcher {
+  private static final int ENTRY_TIMEOUT_MS = 3_000;
+
+  /** Long enough to outlast an election. A command that has waited this long is not sent. */
+  private static final int COMMAND_TIMEOUT_MS = 4_000;
+
+  /** An entry this late means that grants are better sent elsewhere. */
+  private static final int STALLED_MS = 400;
+
+  /** Submissions that wait this long count as full pressure. */
+  private static final int CONGESTED_MS = 1_000;
+
+  /** A command that is held back is turned away before its worker would take us for silent. */
+  private static final int HELD_BACK_MS = 1_500;
+
+  /** About how long its sender is told to keep it. */
+  private static final int HELD_BACK_HINT_MS = 4_000;
+
+  private static final int RETRY_PAUSE_MS = 20;
+
+  /** With this much waiting, an entry is worth sending at once. */
+  private static final int WORTHWHILE_BYTES = 512 << 10;
+
+  private final int partition;
+  private final Cluster cluster;
+  private final Loop loop;
+  private final FrontConfig config;
+  private final Linger beat;
+  private final HintListener hints;
+  private final List<Waitlist> lines;
+  private final List<CommandBatch> inFlight = new ArrayList<>();
+
+  long slowAtMs = Long.MIN_VALUE;
+
+  /** The last entry found no leader to take it. */
+  boolean leaderless;
+
+  private long lastSentMs;
+  private long pausedUntilMs;
+  private long sendAtMs = Long.MAX_VALUE;
+  private Loop.@Nullable Timer sendTimer;
+
+  PartitionBatcher(
+      int partition,
+      Cluster cluster,
+      Loop loop,
+      FrontConfig config,
+      Linger beat,
+      HintListener hints) {
+    this.beat = beat;
+    this.partition = partition;
+    this.cluster = cluster;
+    this.loop = loop;
+    this.config = config;
+    this.hints = hints;
+    long percent = config.bufferBytes() / cluster.partitions() / 100;
+    lines =
+        Arrays.stream(Traffic.values())
+            .map(t -> new Waitlist(t, percent * t.memoryPercent))
+            .toList();
+  }
+
+  void send(PartitionCommand command) {
+    Waitlist line = line(command.traffic());
+    if (line.fullness() > 1) {
+      String cause =
+          "Partition %d has too many %s waiting.".formatted(partition, line.traffic.label);
+      command.reply().failed(Refusal.overloaded(cause, 1_000, loop.random()));
+      return;
+    }
+    Waiting waiting = new Waiting(command, loop.nowMs());
+    line.add(waiting);
+    plan(line, waiting.arrivedMs);
+  }
+
+  /** From 0 when submissions flow freely, to 1 when no more should be taken. */
+  double submitPressure() {
+    Waitlist line = line(Traffic.SUBMISSIONS);
+    Waiting first = line.first();
+    if (first == null) {
+      return 0;
+    }
+    // While the partition has no leader, waiting says nothing about the load.
+    double delay = stalled() ? 0 : (double) (loop.nowMs() - first.arrivedMs) / CONGESTED_MS;
+    return Math.min(1, Math.max(delay, line.fullness()));
+  }
+
+  /** Called a few times a second. */
+  void review() {
+    long now = loop.nowMs();
+    dropOverdue(now);
+    if (stalled()) {
+      hints.stalled(partition);
+      Waitlist grants = line(Traffic.GRANTS);
+      for (Waiting grant; (grant = grants.takeIf(_ -> true)) != null; ) {
+        grant.giveUp("it is slow");
+      }
+    }
+  }
+
+  long waitingBytes() {
+    return lines.stream().mapToLong(Waitlist::bytes).sum();
+  }
+
+  private void dropOverdue(long now) {
+    for (Waitlist line : lines) {
+      for (Waiting late; (late = line.takeIf(first -> isOverdue(first, now))) != null; ) {
+        late.giveUp("it has no leader, or is too far behind");
+      }
+      if (line.isHeldBack() && !leaderless) {
+        turnAway(line, now);
+      }
+    }
+  }
+
+  private void turnAway(Waitlist line, long now) {
+    for (Waiting late; (late = line.takeIf(w -> now - w.arrivedMs > HELD_BACK_MS)) != null; ) {
+      String cause =
+          "Partition %d is too busy for more %s.".formatted(partition, line.traffic.label);
+      late.turnAway(cause, HELD_BACK_HINT_MS, loop.random());
+    }
+  }
+
+  /** An entry that waits for a leader must not carry its commands far past their time. */
+  private long timeoutMs(CommandBatch shipment) {
+    if (!leaderless) {
+      return ENTRY_TIMEOUT_MS;
+    }
+    long oldestMs = shipment.contents.stream().mapToLong(w -> w.arrivedMs).min().orElseThrow();
+    return Math.clamp(
+        oldestMs + COMMAND_TIMEOUT_MS - shipment.sentMs, STALLED_MS, ENTRY_TIMEOUT_MS);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The lines were made from Traffic.values().
+  private Waitlist line(Traffic traffic) {
+    return lines.get(traffic.ordinal());
+  }
+
+  private boolean stalled() {
+    return hasEntryOlderThan(STALLED_MS);
+  }
+
+  boolean hasEntryOlderThan(int ms) {
+    return !inFlight.isEmpty() && loop.nowMs() - inFlight.getFirst().sentMs > ms;
+  }
+
+  private static boolean isOverdue(Waiting waiting, long now) {
+    return now - waiting.arrivedMs > COMMAND_TIMEOUT_MS;
+  }
+
+  /** Makes sure that an entry leaves no later than this line wants one to. */
+  private void plan(Waitlist line, long now) {
+    if (!line.canSend() || inFlight.size() >= beat.entriesInFlight()) {
+      return;
+    }
+    long dueMs =
+        line.bytes() >= WORTHWHILE_BYTES ? now : beat.nextFor(line.traffic, lastSentMs, now);
+    long atMs = Math.max(dueMs, pausedUntilMs);
+    if (atMs < sendAtMs) {
+      if (sendTimer != null) {
+        sendTimer.cancel();
+      }
+      sendAtMs = atMs;
+      sendTimer = loop.schedule(sendAtMs - now, this::ship);
+    }
+  }
+
+  private void planAll() {
+    long now = loop.nowMs();
+    lines.forEach(line -> plan(line, now));
+  }
+
+  private void ship() {
+    dropOverdue(loop.nowMs());
+    sendTimer = null;
+    sendAtMs = Long.MAX_VALUE;
+    CommandBatch shipment = new CommandBatch(loop.nowMs(), loop.random().nextLong());
+    lines.forEach(line -> line.load(shipment.contents));
+    if (shipment.contents.isEmpty()) {
+      return;
+    }
+    lastSentMs = shipment.sentMs;
+    inFlight.add(shipment);
+    Commands.Builder commands =
+        Commands.newBuilder()
+            .setWallMs(loop.wallMs())
+            .setLeaseMs(config.leaseMs())
+            .setHintsSince(hints.version(partition));
+    cluster.propose(
+        partition,
+        shipment.encode(commands),
+        timeoutMs(shipment),
+        loop,
+        answer -> arrived(shipment, answer));
+    planAll();
+  }
+
+  private void arrived(CommandBatch shipment, Answer answer) {
+    inFlight.remove(shipment);
+    shipment.contents.forEach(sent -> line(sent.command.traffic()).returned(sent));
+    if (loop.nowMs() - shipment.sentMs > STALLED_MS) {
+      slowAtMs = loop.nowMs();
+    }
+    leaderless = answer instanceof Answer.Refused;
+    pace(shipment, answer);
+    switch (answer) {
+      case Answer.Value(var bytes) -> {
+        Replies replies = Codecs.parse(Replies.parser(), bytes);
+        hints.heard(partition, replies.getHints());
+        shipment.deliver(replies);
+      }
+      case Answer.Refused(String reason) -> retry(shipment, false, reason);
+      case Answer.Unknown(String reason) -> retry(shipment, true, reason);
+    }
+    planAll();
+  }
+
+  /**
+   * Keeps new work to what the partition applies in time. Otherwise its log would fill with entries
+   * whose callers have gone, and renewals and the lease clock would wait behind them.
+   */
+  private void pace(CommandBatch shipment, Answer answer) {
+    long tookMs = loop.nowMs() - shipment.sentMs;
+    if (answer instanceof Answer.Unknown && tookMs >= ENTRY_TIMEOUT_MS) {
+      lines.forEach(Waitlist::narrow);
+    } else if (answer instanceof Answer.Value) {
+      Stream<Traffic> answered = shipment.contents.stream().map(sent -> sent.command.traffic());
+      (tookMs < CONGESTED_MS ? answered : answered.distinct()).forEach(it -> line(it).widen());
+    }
+  }
+
+  private void retry(CommandBatch shipment, boolean maybeApplied, String reason) {
+    long now = loop.nowMs();
+    pausedUntilMs = now + RETRY_PAUSE_MS;
+    hints.stalled(partition);
+    if (maybeApplied && shipment.hasGrants()) {
+      recall(shipment.id);
+    }
+    for (Waiting waiting : shipment.contents.reversed()) {
+      waiting.maybeApplied |= maybeApplied;
+      PartitionCommand command = waiting.command;
+      if (isOverdue(waiting, now) || (waiting.maybeApplied && !command.repeatable())) {
+        waiting.giveUp(reason);
+      } else {
+        line(command.traffic()).putBack(waiting);
+      }
+    }
+  }
+
+  /**
+   * Takes back the jobs that a shipment did lease, which would otherwise wait with no worker for
+   * their leases to run out. Leases outlast any outage, so this must too.
+   */
+  private void recall(long shipment) {
+    CompletableFuture<OrderReply> done = new CompletableFuture<>();
+    send(
+        new PartitionCommand.Ask(
+            Order.newBuilder().setRecall(shipment).build(), true, Reply.completing(done)));
+    Calls.whenDone(done, _ -> {}, _ -> loop.schedule(RETRY_PAUSE_MS, () -> recall(shipment)));
+  }
+}

@@ -1,0 +1,66 @@
+package squall.worker;
+
+import com.google.protobuf.Struct;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import squall.api.Outcome;
+
+/**
+ * How an attempt ended. Of one that was told to stop, only the usage counts.
+ *
+ * @param outcome unspecified if the exit code decides; else a timeout, a failed setup and so on
+ * @param exitCode 128 plus the signal's number if a signal killed it
+ * @param outputOffset how many bytes came before {@code output}
+ * @param data what it wrote to SQUALL_RESULT
+ * @param finallyFailed its finally script failed, or has not run to its end
+ * @param trouble set if the machine may be to blame for how it ended
+ */
+public record AttemptResult(
+    Outcome outcome,
+    int exitCode,
+    String output,
+    long outputOffset,
+    Struct data,
+    long cpuMs,
+    int peakMemoryMib,
+    boolean finallyFailed,
+    @Nullable Trouble trouble) {
+
+  /** A job that exited, or was stopped, with no more to say. */
+  public static AttemptResult exited(int exitCode, String output) {
+    return of(Outcome.OUTCOME_UNSPECIFIED, exitCode, output);
+  }
+
+  /** An attempt with no result data and no measured usage. */
+  public static AttemptResult of(Outcome outcome, int exitCode, String output) {
+    return new AttemptResult(
+        outcome, exitCode, output, 0, Struct.getDefaultInstance(), 0, 0, false, null);
+  }
+
+  public AttemptResult with(Trouble met) {
+    return new AttemptResult(
+        outcome, exitCode, output, outputOffset, data, cpuMs, peakMemoryMib, finallyFailed, met);
+  }
+
+  AttemptResult withOutput(OutputEnd end) {
+    return new AttemptResult(
+        outcome,
+        exitCode,
+        end.text(),
+        end.offset(),
+        data,
+        cpuMs,
+        peakMemoryMib,
+        finallyFailed,
+        trouble);
+  }
+
+  /** Whether it succeeded, or counts as skipped. */
+  boolean passed(List<Integer> skipOn) {
+    return succeeded() || (outcome == Outcome.OUTCOME_UNSPECIFIED && skipOn.contains(exitCode));
+  }
+
+  public boolean succeeded() {
+    return outcome == Outcome.OUTCOME_UNSPECIFIED && exitCode == 0;
+  }
+}

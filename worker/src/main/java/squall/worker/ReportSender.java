@@ -1,0 +1,255 @@
+package squall.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import squall.api.CheckpointRequest;
+import squall.api.Credit;
+import squall.api.Outcome;
+import squall.api.Rejection;
+import squall.api.Report;
+import squall.api.WorkerMessage;
+import squall.worker.ReportQueue.Window;
+
+/**
+ * Delivers reports until they are answered. A lease has one in flight at a time, which puts its
+ * checkpoint before its release, and lets a newer save replace one that is still waiting.
+ *
+ * <p>A checkpoint needs credit from the server, unless its job is stopping. Heavy ones have credit
+ * for each queue, and all others share one.
+ */
+final class ReportSender {
+  private static final long LEAST_RETRY_MS = 50;
+
+  private record Sent(HeldLease claim, Report report, Window window, long atMs) {}
+
+  private final Scheduler scheduler;
+  private final Observer observer;
+  private final Runnable onReady;
+  private final BiConsumer<HeldLease, Outcome> onClosed;
+  private final Window lightWindow = new Window();
+  private final Window heavyWindow = new Window();
+  private final ReportQueue urgent = new ReportQueue(null, lightWindow);
+  private final ReportQueue light = new ReportQueue("", lightWindow);
+
+  /** By their jobs' queue, in the order in which they got credit. */
+  private final Map<String, ReportQueue> heavy = new LinkedHashMap<>(2);
+
+  private final Map<Long, Sent> inFlight = new LinkedHashMap<>(4);
+  private final Alarm gathered;
+  private long gatherMs;
+
+  /** What is queued has waited long enough for a message to ride on. */
+  private boolean due;
+
+  private long nextId = 1;
+
+  /**
+   * Makes an empty outbox.
+   *
+   * @param onReady told when there may be something to send
+   * @param onClosed told when a lease is over, and what to tell its job if that still runs
+   */
+  ReportSender(
+      Scheduler scheduler,
+      Observer observer,
+      Runnable onReady,
+      BiConsumer<HeldLease, Outcome> onClosed) {
+    this.scheduler = scheduler;
+    this.observer = observer;
+    this.onReady = onReady;
+    this.onClosed = onClosed;
+    gathered = new Alarm(scheduler, this::hurry);
+  }
+
+  /** Sets how long a checkpoint may wait for a message that goes anyway. */
+  void setGather(long ms) {
+    gatherMs = ms;
+  }
+
+  /** Whether it has something to say now that is worth a message of its own. */
+  boolean isDue() {
+    return urgent.isDue(true)
+        || light.isDue(due)
+        || (!heavy.isEmpty() && heavy.values().stream().anyMatch(queue -> queue.isDue(due)));
+  }
+
+  void hurry() {
+    due = true;
+    onReady.run();
+  }
+
+  /** Sends whatever the claim has to report, now or after its present report is answered. */
+  void post(HeldLease claim) {
+    if (!claim.hasReport()) {
+      return;
+    }
+    if (!claim.reporting) {
+      queueFor(claim).add(claim);
+    }
+    claim.unsentSinceMs = Math.min(claim.unsentSinceMs, scheduler.nowMs());
+    if (claim.isUrgent() || claim.unsentSinceMs + gatherMs <= scheduler.nowMs()) {
+      hurry();
+    } else {
+      gathered.setBy(claim.unsentSinceMs + gatherMs);
+    }
+  }
+
+  /** Leaves a verdict with the servers, for the job's next holder if this machine is lost. */
+  void postProvisional(HeldLease claim, AttemptResult ifLost, Runnable onAnswer) {
+    if (claim.verdict == null || claim.closed || claim.last != null) {
+      onAnswer.run();
+      return;
+    }
+    Report report =
+        Report.newBuilder().setProvisional(claim.completion(ifLost).getComplete()).build();
+    claim.provisional = new HeldLease.Provisional(report, onAnswer);
+    post(claim);
+  }
+
+  /** Queues again all that the last stream left unanswered. The new one starts with no credit. */
+  void onOpen() {
+    light.forgetCredit();
+    heavy.values().forEach(ReportQueue::forgetCredit);
+    inFlight.values().forEach(sent -> repost(sent.claim()));
+    inFlight.clear();
+    lightWindow.bytes = 0;
+    heavyWindow.bytes = 0;
+  }
+
+  /** Adds what may go, results first, and returns the bytes that are now unanswered. */
+  long fill(WorkerMessage.Builder message) {
+    fill(message, urgent);
+    fill(message, light);
+    heavy.values().forEach(queue -> fill(message, queue));
+    heavy.values().removeIf(ReportQueue::isIdle);
+    due = false;
+    gathered.clear();
+    return lightWindow.bytes + heavyWindow.bytes;
+  }
+
+  boolean awaitsAnswer() {
+    return !inFlight.isEmpty();
+  }
+
+  /** How long the oldest unanswered report has waited. */
+  long longestWaitMs() {
+    return inFlight.isEmpty() ? 0 : scheduler.nowMs() - inFlight.values().iterator().next().atMs();
+  }
+
+  void onCredit(Credit credit) {
+    ReportQueue queue = credit.getQueue().isEmpty() ? light : heavy.remove(credit.getQueue());
+    if (queue != null) {
+      queue.grant(credit.getBytes());
+      if (credit.getQueue().isEmpty() && gatherMs > 0 && queue.gatherAgain()) {
+        gathered.setBy(scheduler.nowMs() + gatherMs);
+      }
+      if (!credit.getQueue().isEmpty()) {
+        heavy.put(credit.getQueue(), queue);
+      }
+    }
+  }
+
+  void onAccepted(long id) {
+    Sent sent = answered(id);
+    if (sent != null) {
+      moveOn(sent);
+    }
+  }
+
+  void onRejected(Rejection rejection) {
+    Sent sent = answered(rejection.getId());
+    if (sent == null) {
+      return;
+    }
+    HeldLease claim = sent.claim();
+    switch (rejection.getKind()) {
+      case KIND_STALE -> onClosed.accept(claim, Outcome.OUTCOME_LOST);
+      case KIND_CANCELLED -> onClosed.accept(claim, Outcome.OUTCOME_CANCELLED);
+      case KIND_OLD_SEQUENCE -> moveOn(sent);
+      case KIND_INVALID -> onInvalid(sent, rejection.getMessage());
+      case KIND_TRY_AGAIN, KIND_UNSPECIFIED, UNRECOGNIZED ->
+          scheduler.schedule(
+              Math.max(LEAST_RETRY_MS, rejection.getRetryAfterMs()), () -> repost(claim));
+    }
+  }
+
+  private ReportQueue queueFor(HeldLease claim) {
+    if (claim.isUrgent()) {
+      return urgent;
+    }
+    return claim.hasHeavySave(scheduler.nowMs())
+        ? heavy.computeIfAbsent(claim.queue, name -> new ReportQueue(name, heavyWindow))
+        : light;
+  }
+
+  private void fill(WorkerMessage.Builder message, ReportQueue queue) {
+    for (HeldLease claim; (claim = queue.poll()) != null; ) {
+      Report report = nextReport(claim);
+      claim.reporting = true;
+      claim.unsentSinceMs = Long.MAX_VALUE;
+      inFlight.put(report.getId(), new Sent(claim, report, queue.window, scheduler.nowMs()));
+      queue.window.bytes += report.getSerializedSize();
+      message.addReports(report);
+    }
+    queue.endMessage(message);
+  }
+
+  private Report nextReport(HeldLease claim) {
+    if (claim.checkpoint == null) {
+      Report next = claim.last != null ? claim.last : requireNonNull(claim.provisional).report();
+      return next.toBuilder().setId(nextId++).build();
+    }
+    return Report.newBuilder().setId(nextId++).setCheckpoint(claim.checkpoint).build();
+  }
+
+  private @Nullable Sent answered(long id) {
+    Sent sent = inFlight.remove(id);
+    if (sent != null) {
+      sent.window().bytes -= sent.report().getSerializedSize();
+    }
+    return sent;
+  }
+
+  private void moveOn(Sent sent) {
+    HeldLease claim = sent.claim();
+    if (sent.report().hasProvisional()) {
+      requireNonNull(claim.provisional).onAnswer().run();
+      claim.provisional = null;
+      repost(claim);
+      return;
+    }
+    if (!sent.report().hasCheckpoint()) {
+      onClosed.accept(claim, Outcome.OUTCOME_RELEASED);
+      return;
+    }
+    claim.savedMs = sent.atMs();
+    CheckpointRequest newest = claim.checkpoint;
+    if (newest != null && newest.getSequence() == sent.report().getCheckpoint().getSequence()) {
+      claim.checkpoint = null;
+    }
+    repost(claim);
+  }
+
+  /** A verdict matters more than its trimmings, so a refused result is sent once more, bare. */
+  private void onInvalid(Sent sent, String why) {
+    observer.onNote("A report on job " + sent.claim().jobId() + " was refused: " + why);
+    String note = "squall: this job's output and data were refused: " + why;
+    if (sent.report().hasComplete() && !sent.report().getComplete().getOutput().equals(note)) {
+      Report.Builder bare = sent.report().toBuilder();
+      bare.getCompleteBuilder().clearData().clearDeflatedOutput().setOutput(note);
+      sent.claim().last = bare.build();
+      repost(sent.claim());
+    } else {
+      moveOn(sent);
+    }
+  }
+
+  private void repost(HeldLease claim) {
+    claim.reporting = false;
+    post(claim);
+  }
+}

@@ -1,0 +1,77 @@
+package squall.worker;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import squall.api.Offer;
+
+/** The slots, memory and resources in use, and the running totals from which offers are made. */
+final class WorkerCapacity {
+  private static final Offer CLOSED = Offer.newBuilder().setClosed(true).build();
+
+  private final WorkerConfig settings;
+  private final ResourceSum used = new ResourceSum();
+  private ResourceSum granted = new ResourceSum();
+
+  WorkerCapacity(WorkerConfig settings) {
+    this.settings = settings;
+  }
+
+  /** Totals belong to a stream. */
+  void onOpen() {
+    granted = new ResourceSum();
+  }
+
+  void take(HeldLease claim) {
+    granted.add(claim, 1);
+    used.add(claim, 1);
+  }
+
+  void free(HeldLease claim) {
+    used.add(claim, -1);
+  }
+
+  /** Takes the place for a suspect alone, or with -1 frees it. */
+  void keepSuspectsPlace(int change) {
+    used.suspects += change;
+  }
+
+  int busySlots() {
+    return (int) Math.min(used.slots, settings.slots());
+  }
+
+  Map<String, Integer> busyResources() {
+    return Maps.transformValues(used.resources, Long::intValue);
+  }
+
+  /** What no job has taken. It is negative while a job waits for others to make way. */
+  ResourceSum spare() {
+    ResourceSum spare = new ResourceSum();
+    spare.slots = settings.slots() - used.slots;
+    spare.memoryMib =
+        settings.memoryMib() == 0 ? Long.MAX_VALUE / 2 : settings.memoryMib() - used.memoryMib;
+    settings
+        .resources()
+        .forEach((name, devices) -> spare.resources.put(name, devices.size() - used.of(name)));
+    return spare;
+  }
+
+  /** Offers what is free of so many slots. */
+  Offer offer(int slots) {
+    if (slots == 0) {
+      return CLOSED;
+    }
+    long memoryMib = settings.memoryMib() - used.memoryMib + granted.memoryMib;
+    Offer.Builder offer = Offer.newBuilder();
+    settings
+        .resources()
+        .forEach(
+            (name, devices) ->
+                offer.putResources(
+                    name, Math.max(0, devices.size() - used.of(name) + granted.of(name))));
+    return offer
+        .setSlots(Math.max(0, slots - used.slots + granted.slots))
+        .setMemoryMib(settings.memoryMib() == 0 ? 0 : Math.max(0, memoryMib))
+        .setSuspects(Math.max(0, 1 - used.suspects + granted.suspects))
+        .build();
+  }
+}

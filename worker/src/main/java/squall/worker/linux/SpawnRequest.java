@@ -1,0 +1,63 @@
+package squall.worker.linux;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A program to start, with all that it inherits. */
+public record SpawnRequest(
+    List<String> arguments,
+    Map<String, String> environment,
+    Path folder,
+    List<Restriction> restrictions) {
+  public static final String DEFAULT_PATH =
+      "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+  public SpawnRequest(List<String> arguments, Map<String, String> environment, Path folder) {
+    this(arguments, environment, folder, List.of());
+  }
+
+  /** The same, with one more restriction, which is applied last. */
+  public SpawnRequest with(Restriction restriction) {
+    List<Restriction> all = new ArrayList<>(restrictions);
+    all.add(restriction);
+    return new SpawnRequest(arguments, environment, folder, all);
+  }
+
+  /** A script of the worker's own, with the system's tools on its path. */
+  public static SpawnRequest chore(String script, String... parameters) {
+    var arguments = new ArrayList<>(List.of("/bin/sh", "-c", script, "squall"));
+    arguments.addAll(List.of(parameters));
+    String path = DEFAULT_PATH + ":" + System.getenv().getOrDefault("PATH", "/bin");
+    return new SpawnRequest(arguments, Map.of("PATH", path), Path.of("/"));
+  }
+
+  /**
+   * Finds the program as a shell would: from this command's own folder and PATH.
+   *
+   * @param refused those that the worker can run, and the command has turned out not to
+   */
+  Path program(List<Path> refused) throws IOException {
+    String name = arguments.getFirst();
+    if (name.contains("/")) {
+      return folder.resolve(name);
+    }
+    String path = environment.getOrDefault("PATH", DEFAULT_PATH);
+    for (String entry : path.split(":", -1)) {
+      Path candidate = folder.resolve(entry).resolve(name);
+      if (!refused.contains(candidate)
+          && Files.isRegularFile(candidate)
+          && Files.isExecutable(candidate)) {
+        return candidate;
+      }
+    }
+    if (!refused.isEmpty()) {
+      return refused.getFirst();
+    }
+    String hint = Files.isRegularFile(folder.resolve(name)) ? ". Write ./" + name : "";
+    throw new Spawner.CannotRun("no such program in the PATH " + path + hint);
+  }
+}

@@ -1,0 +1,432 @@
+package squall.worker;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import squall.api.Checkpoint;
+import squall.api.CheckpointRequest;
+import squall.api.CompleteRequest;
+import squall.api.Credit;
+import squall.api.FitReply;
+import squall.api.Job;
+import squall.api.JobSpec;
+import squall.api.JobSpecOrBuilder;
+import squall.api.JobState;
+import squall.api.LeaseRef;
+import squall.api.Offer;
+import squall.api.Outcome;
+import squall.api.Rejection;
+import squall.api.ReleaseRequest;
+import squall.api.Renewal;
+import squall.api.RenewalAnswer;
+import squall.api.Report;
+import squall.api.Result;
+import squall.api.ServerMessage;
+import squall.api.WorkerMessage;
+import squall.api.WorkerStatus;
+
+/** Three servers that keep the Work stream's rules, on simulated time, and can misbehave. */
+final class FakeServers implements Witness {
+  static final int SERVERS = 3;
+  static final long LATENCY_MS = 2;
+
+  enum Health {
+    WELL,
+    FROZEN,
+    DOWN,
+    CUT_FROM_PEERS,
+    BUSY,
+    REFUSING
+  }
+
+  final FakeTime time;
+  final Health[] health = {Health.WELL, Health.WELL, Health.WELL};
+  final List<Session> sessions = new ArrayList<>();
+  int leaseMs = 30_000;
+  int gatherMs;
+  long reportDelayMs;
+  int reportsToBounce;
+  int renewalsInLease = 6;
+  boolean countsLosses;
+  int maxRunning = Integer.MAX_VALUE;
+
+  /**
+   * A machine gets another's jobs last, as when each server favours other partitions. DispatchTest
+   * holds the real servers to the exception: one that was just in doubt gets the oldest.
+   */
+  boolean sticky;
+
+  /** Until then questions about the fleet get no answer. */
+  long censusFromMs;
+
+  /** The count of the fleet shows so many more busy slots, as when statuses lag. */
+  int staleBusySlots;
+
+  /** The queues that get no credit, with "" for light saves. */
+  final Set<String> paced = new HashSet<>();
+
+  private final Map<String, FakeJob> jobs = new LinkedHashMap<>();
+
+  FakeServers(long seed) {
+    time = new FakeTime(seed);
+    tick();
+  }
+
+  FakeJob submit(long runMs) {
+    return add(new FakeJob("job" + jobs.size(), runMs));
+  }
+
+  List<FakeJob> sweep(int count, long runMs) {
+    String sweep = "sweep" + jobs.size();
+    return IntStream.range(0, count)
+        .mapToObj(i -> add(new FakeJob(sweep + ":" + i, runMs)))
+        .toList();
+  }
+
+  FakeJob job(String id) {
+    return Objects.requireNonNull(jobs.get(id));
+  }
+
+  void kill(int server) {
+    health[server] = Health.DOWN;
+    sessions.stream().filter(it -> it.server == server).forEach(it -> it.sever(Status.UNAVAILABLE));
+  }
+
+  ServerTransport linkFor(Scheduler scheduler, Consumer<Session> onOpen) {
+    return new ServerTransport() {
+      @Override
+      public int serverCount() {
+        return SERVERS;
+      }
+
+      @Override
+      public String serverUrl(int server) {
+        return "http://s" + server;
+      }
+
+      @Override
+      public Stream open(int server, Listener listener) {
+        Session session = new Session(server, scheduler, listener);
+        sessions.add(session);
+        onOpen.accept(session);
+        if (health[server] == Health.DOWN) {
+          session.sever(Status.UNAVAILABLE);
+        } else if (health[server] == Health.REFUSING) {
+          session.sever(Status.UNAUTHENTICATED.withDescription("bad token"));
+        }
+        return session;
+      }
+    };
+  }
+
+  @Override
+  public void fleet(Consumer<Census> answer) {
+    List<Session> open = sessions.stream().filter(Session::isCounted).toList();
+    boolean whole = sessions.stream().noneMatch(it -> it.open && it.late);
+    long busy = staleBusySlots + open.stream().mapToLong(it -> it.status.getBusySlots()).sum();
+    if (time.nowMs() < censusFromMs) {
+      time.after(3_000, () -> answer.accept(Census.UNKNOWN));
+    } else {
+      time.after(2 * LATENCY_MS, () -> answer.accept(new Census(open.size(), busy, whole)));
+    }
+  }
+
+  @Override
+  public void fitting(JobSpec needs, Consumer<Optional<FitReply>> answer) {
+    List<Session> fit = sessions.stream().filter(it -> it.isCounted() && it.suits(needs)).toList();
+    int inDoubt = (int) fit.stream().filter(it -> it.status.getInDoubt()).count();
+    FitReply reply = FitReply.newBuilder().setFitting(fit.size()).setInDoubt(inDoubt).build();
+    time.after(2 * LATENCY_MS, () -> answer.accept(Optional.of(reply)));
+  }
+
+  @Override
+  public void jobs(List<String> ids, Consumer<List<Job>> answer) {
+    List<Job> found =
+        ids.stream()
+            .filter(jobs::containsKey)
+            .map(
+                id ->
+                    Job.newBuilder()
+                        .setId(id)
+                        .setState(job(id).state)
+                        .setEpoch(job(id).epoch)
+                        .setResult(Result.newBuilder().setExitCode(job(id).lastExitCode))
+                        .build())
+            .toList();
+    time.after(2 * LATENCY_MS, () -> answer.accept(found));
+  }
+
+  private FakeJob add(FakeJob job) {
+    jobs.put(job.id, job);
+    time.after(0, this::dispatch);
+    return job;
+  }
+
+  private void tick() {
+    for (FakeJob job : jobs.values()) {
+      if (job.state == JobState.JOB_STATE_RUNNING && job.expiresAtMs <= time.nowMs()) {
+        job.losses += countsLosses ? 1 : 0;
+        job.endAttempt(Outcome.OUTCOME_LOST, JobState.JOB_STATE_QUEUED);
+      }
+    }
+    dispatch();
+    time.after(100, this::tick);
+  }
+
+  /** Deals the oldest jobs out, one to each machine in turn. */
+  private void dispatch() {
+    List<Session> takers = new ArrayList<>(sessions.stream().filter(Session::wantsWork).toList());
+    long permits =
+        maxRunning - (takers.isEmpty() || maxRunning == Integer.MAX_VALUE ? 0 : running());
+    for (FakeJob job : jobs.values()) {
+      takers.removeIf(session -> !session.wantsWork());
+      if (takers.isEmpty() || permits == 0) {
+        return;
+      }
+      if (job.state == JobState.JOB_STATE_QUEUED && takers.getFirst().accepts(job)) {
+        takers.getFirst().grant(job);
+        takers.add(takers.removeFirst());
+        permits--;
+      }
+    }
+  }
+
+  private long running() {
+    return jobs.values().stream().filter(job -> job.state == JobState.JOB_STATE_RUNNING).count();
+  }
+
+  /** One stream, as its server sees it. */
+  final class Session implements ServerTransport.Stream {
+    final int server;
+    final long openedAtMs = time.nowMs();
+    final List<WorkerMessage> received = new ArrayList<>();
+    final List<Long> renewedAtMs = new ArrayList<>();
+    WorkerStatus status = WorkerStatus.getDefaultInstance();
+    long replyDelayMs = LATENCY_MS;
+    boolean open = true;
+
+    /** It is overdue with a renewal, so it gets no work and is left out of counts. */
+    boolean late;
+
+    private final Scheduler worker;
+    private final ServerTransport.Listener listener;
+    private Offer offer = Offer.getDefaultInstance();
+    private long slotsGranted;
+    private long suspectsGranted;
+    private long byAgeUntilMs;
+
+    private Session(int server, Scheduler worker, ServerTransport.Listener listener) {
+      this.server = server;
+      this.worker = worker;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(WorkerMessage message) {
+      time.after(LATENCY_MS, () -> receive(message));
+    }
+
+    @Override
+    public void close() {
+      time.after(LATENCY_MS, () -> open = false);
+    }
+
+    void reply(ServerMessage.Builder message) {
+      if (open && health[server] != Health.FROZEN) {
+        time.after(replyDelayMs, () -> worker.execute(() -> listener.onMessage(message.build())));
+      }
+    }
+
+    void credit(String queue, int bytes) {
+      reply(
+          ServerMessage.newBuilder()
+              .addCredits(Credit.newBuilder().setQueue(queue).setBytes(bytes)));
+    }
+
+    void grant(FakeJob job) {
+      slotsGranted += Math.max(1, job.spec.getSlots());
+      suspectsGranted += job.losses >= 3 ? 1 : 0;
+      job.expiresAtMs = time.nowMs() + leaseMs;
+      String name = received.getFirst().getHello().getWorker();
+      reply(ServerMessage.newBuilder().addLeases(job.grant(name, leaseMs)));
+    }
+
+    private void sever(Status why) {
+      open = false;
+      time.after(LATENCY_MS, () -> worker.execute(() -> listener.onBreak(why)));
+    }
+
+    private boolean isCounted() {
+      return open && !late;
+    }
+
+    private boolean wantsWork() {
+      return isCounted()
+          && health[server] == Health.WELL
+          && offer.getSlots() > slotsGranted
+          && time.nowMs() - renewedAtMs.getLast() < leaseMs / 3;
+    }
+
+    private boolean suits(JobSpecOrBuilder spec) {
+      Map<String, String> labels =
+          received.isEmpty() ? Map.of() : received.getFirst().getHello().getLabelsMap();
+      return labels.entrySet().containsAll(spec.getRequireMap().entrySet());
+    }
+
+    private boolean isFavoured(FakeJob job) {
+      String name = received.getFirst().getHello().getWorker();
+      return job.state == JobState.JOB_STATE_QUEUED
+          && (job.attempts.isEmpty() || job.holder.equals(name));
+    }
+
+    private boolean accepts(FakeJob job) {
+      String setup = job.spec.getSetupScript();
+      return suits(job.spec)
+          && (!sticky
+              || time.nowMs() < byAgeUntilMs
+              || isFavoured(job)
+              || jobs.values().stream().noneMatch(this::isFavoured))
+          && offer.getSlots() - slotsGranted >= job.spec.getSlots()
+          && (job.losses < 3 || offer.getSuspects() > suspectsGranted)
+          && status.getFailedSetupsList().stream()
+              .noneMatch(
+                  it ->
+                      it.getSetupKey().equals(setup)
+                          || (it.getSetupKey().equals("*") && !setup.isEmpty()));
+    }
+
+    private void receive(WorkerMessage message) {
+      if (!open || health[server] == Health.FROZEN) {
+        return;
+      }
+      received.add(message);
+      ServerMessage.Builder answer = ServerMessage.newBuilder();
+      if (message.hasHello()) {
+        answer.setRenewEveryMs(leaseMs / renewalsInLease).setGatherMs(gatherMs);
+      }
+      byAgeUntilMs = status.getInDoubt() ? time.nowMs() + 10_000 : byAgeUntilMs;
+      status = message.hasStatus() ? message.getStatus() : status;
+      offer = message.hasOffer() ? message.getOffer() : offer;
+      answer.setQuiet(message.getOffer().getClosed());
+      if (message.hasRenewal()) {
+        answer.addRenewals(renew(message.getRenewal()));
+      }
+      for (Credit wanted : message.getWantedList()) {
+        if (!paced.contains(wanted.getQueue())) {
+          answer.addCredits(
+              wanted.getQueue().isEmpty() ? wanted.toBuilder().setBytes(1 << 20).build() : wanted);
+        }
+      }
+      if (answer.build().getSerializedSize() > 0) {
+        reply(answer);
+      }
+      for (Report report : message.getReportsList()) {
+        time.after(reportDelayMs, () -> reply(record(report)));
+      }
+      time.after(0, FakeServers.this::dispatch);
+    }
+
+    private RenewalAnswer renew(Renewal renewal) {
+      renewedAtMs.add(time.nowMs());
+      RenewalAnswer.Builder answer = RenewalAnswer.newBuilder().setId(renewal.getId());
+      if (health[server] == Health.CUT_FROM_PEERS || health[server] == Health.BUSY) {
+        return answer.setUnconfirmed(true).setBusy(health[server] == Health.BUSY).build();
+      }
+      for (LeaseRef lease : renewal.getLeasesList()) {
+        FakeJob job = job(lease.getJobId());
+        if (job.isHeldWith(lease.getEpoch())) {
+          job.expiresAtMs = time.nowMs() + leaseMs;
+        } else {
+          answer.addLost(lease.toBuilder().setCancelled(job.state == JobState.JOB_STATE_CANCELLED));
+        }
+      }
+      return answer.build();
+    }
+
+    private ServerMessage.Builder record(Report report) {
+      Rejection.Builder rejection = Rejection.newBuilder().setId(report.getId());
+      if (health[server] != Health.WELL || reportsToBounce-- > 0) {
+        rejection.setKind(Rejection.Kind.KIND_TRY_AGAIN).setRetryAfterMs(1_000);
+      } else if (apply(report)) {
+        return ServerMessage.newBuilder().addAccepted(report.getId());
+      } else {
+        rejection.setKind(Rejection.Kind.KIND_STALE);
+      }
+      return ServerMessage.newBuilder().addRejected(rejection);
+    }
+
+    private boolean apply(Report report) {
+      return switch (report.getKindCase()) {
+        case CHECKPOINT -> save(report.getCheckpoint());
+        case COMPLETE -> complete(report.getComplete());
+        case PROVISIONAL -> {
+          FakeJob job = job(report.getProvisional().getId());
+          boolean held = job.isHeldWith(report.getProvisional().getEpoch());
+          job.provisional = held ? report.getProvisional() : job.provisional;
+          yield held;
+        }
+        default -> {
+          FakeJob job = job(report.getRelease().getId());
+          boolean held = job.isHeldWith(report.getRelease().getEpoch());
+          if (held) {
+            if (report.getRelease().getOutcome() == Outcome.OUTCOME_MACHINE_IN_DOUBT) {
+              job.provisional = null;
+              job.failedInDoubt |= !isHarmless(report.getRelease(), job.spec);
+            }
+            job.endedAtMs = time.nowMs();
+            job.endAttempt(
+                report.getRelease().getOutcome(),
+                report.getRelease().getDetail(),
+                JobState.JOB_STATE_QUEUED);
+          }
+          yield held;
+        }
+      };
+    }
+
+    /** LeasesTest holds the real servers to this rule. */
+    private static boolean isHarmless(ReleaseRequest release, JobSpecOrBuilder spec) {
+      int code = release.getExitCode();
+      return release.hasExitCode()
+          && (code == 0
+              || spec.getSkipOnList().contains(code)
+              || spec.getRetryOnList().contains(code));
+    }
+
+    private boolean save(CheckpointRequest save) {
+      FakeJob job = job(save.getId());
+      if (job.isHeldWith(save.getEpoch()) && save.getSequence() > job.checkpoint.getSequence()) {
+        job.checkpoint =
+            Checkpoint.newBuilder().setSequence(save.getSequence()).setData(save.getData()).build();
+      }
+      return job.isHeldWith(save.getEpoch());
+    }
+
+    private boolean complete(CompleteRequest result) {
+      FakeJob job = job(result.getId());
+      if (!job.isHeldWith(result.getEpoch())) {
+        return false;
+      }
+      job.endedAtMs = time.nowMs();
+      job.lastExitCode = result.getExitCode();
+      boolean skips = job.spec.getSkipOnList().contains(job.lastExitCode) && !job.failedInDoubt;
+      if (result.getOutcome() != Outcome.OUTCOME_UNSPECIFIED) {
+        job.endAttempt(result.getOutcome(), JobState.JOB_STATE_FAILED);
+      } else if (result.getExitCode() != 0 && !skips) {
+        job.endAttempt(Outcome.OUTCOME_FAILED, JobState.JOB_STATE_FAILED);
+      } else {
+        job.flaky = job.failedInDoubt;
+        job.endAttempt(Outcome.OUTCOME_SUCCEEDED, JobState.JOB_STATE_SUCCEEDED);
+      }
+      return true;
+    }
+  }
+}
