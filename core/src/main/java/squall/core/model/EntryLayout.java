@@ -14,7 +14,7 @@ public record EntryLayout(int format, Commands commands, int dataOffset) {
   /**
    * Every new entry has this format. Earlier ones are still replayed, by the rules of their time.
    */
-  public static final byte FORMAT = 7;
+  public static final byte FORMAT = 8;
 
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
