@@ -31,6 +31,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- check or apply -->
     <format>check</format>
+    <lint>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=squall -XepOpt:NullAway:JSpecifyMode=true</lint>
   </properties>
 
   <dependencyManagement>
@@ -121,7 +122,7 @@
             <arg>-Werror</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
-            <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=squall -XepOpt:NullAway:JSpecifyMode=true</arg>
+            <arg>${lint}</arg>
             <arg>-J-XX:TieredStopAtLevel=1</arg>
             <arg>-J-XX:+UseSerialGC</arg>
             <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
@@ -175,4 +176,13 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- SKIP_LINT=1 leaves out Error Prone and NullAway, which take most of a build's time. -->
+      <id>skip-lint</id>
+      <activation><property><name>env.SKIP_LINT</name></property></activation>
+      <properties><lint>-proc:none</lint></properties>
+    </profile>
+  </profiles>
 </project>

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Every check, in parts that run side by side where there are cores for it. `./squall selftest`
 # runs this. Name parts to run only those: tools/selftest.sh lint examples
+# The part `merge` runs only when named: it is the share of the others that a merge must pass.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 # shellcheck source=tools/skip.sh
@@ -70,6 +71,7 @@ with_cpython_tests() {
 run_part() {
   case $1 in
     java) ./squall selftest --threads "$at_once" ;;
+    merge) tools/lint.sh && ./squall selftest --threads "$at_once" '-Dsurefire.excludes=squall/cli/**' ;;
     examples) tool_tests examples curl ;;
     cpython) with_cpython_tests tool_tests cpython ;;
     selftest) tool_tests selftest ;;
@@ -82,7 +84,7 @@ run_part() {
     dashboard) tools/web/test.sh ;;
     release) on_linux tools/test-release.sh ;;
     lint) tools/lint.sh ;;
-    *) echo "There is no such part. Choose from: ${PARTS[*]} ${LAST_PARTS[*]}." >&2 && return 2 ;;
+    *) echo "There is no such part. Choose from: ${PARTS[*]} ${LAST_PARTS[*]} merge." >&2 && return 2 ;;
   esac
 }
 
