@@ -50,7 +50,7 @@ final class Departure {
     this.scheduler = scheduler;
     this.claims = claims;
     nextHandBack = new Alarm(scheduler, this::handBackDueJobs);
-    release = new Alarm(scheduler, claims::releaseAll);
+    release = new Alarm(scheduler, claims.shutdown::releaseAll);
     exit = new Alarm(scheduler, onTimeUp);
   }
 
@@ -84,7 +84,7 @@ final class Departure {
   private void endBy(long endMs) {
     release.setBy(endMs - RELEASE_BEFORE_END_MS);
     exit.setBy(endMs - EXIT_BEFORE_END_MS);
-    claims.onLeaving();
+    claims.shutdown.onLeaving();
     handBackDueJobs();
   }
 

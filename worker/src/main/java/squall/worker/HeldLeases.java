@@ -1,58 +1,46 @@
 package squall.worker;
 
-import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import squall.api.Lease;
 import squall.api.LeaseRef;
 import squall.api.Outcome;
 import squall.api.Renewal;
 import squall.api.RenewalAnswer;
-import squall.api.Report;
 import squall.api.Tail;
 
-/** The leases that a worker holds: starts and stops their jobs, and says what each reports. */
+/** The leases that a worker holds: admits them, starts their jobs, and forgets them. */
 final class HeldLeases {
-  private static final AttemptResult UNUSED = AttemptResult.exited(0, "");
-
-  private static final int KILLED_BY_TERM = 128 + 15;
-
-  private static final long REVIEW_SAVE_MS = 250;
-
   final WorkerCapacity room;
   final ReportSender outbox;
+  final LastReports reports;
+  final Shutdown shutdown;
   final HandBacks handBacks;
   final Slices slices;
   final Evictions evictions;
   final Judge judge;
   final SlotThrottle throttle;
   final FailedSetups failedSetups;
+  final Troubles troubles;
+  final FinallyScripts finallyScripts;
+  final String worker;
+  final Runnable onChange;
   final SetupProgress setups = new SetupProgress();
 
-  private final Troubles troubles;
   private final CrashLimit losses;
   private final Renewals renewals;
-  private final FinallyScripts finallyScripts;
   private final Devices devices;
-  private final String worker;
   private final Scheduler scheduler;
   private final Runner runner;
   private final Observer observer;
-  private final Runnable onChange;
 
   /** Each job's newest lease, until that is closed and its job is gone. */
   private final Map<String, HeldLease> byJob = new LinkedHashMap<>();
 
   private int running;
 
-  /** The verdicts that only wait until no shutdown can void them. */
-  private int held;
-
   private boolean hasHadPreemptor;
-  private boolean leaving;
-  private boolean shuttingDown;
 
   HeldLeases(
       WorkerConfig settings,
@@ -71,10 +59,12 @@ final class HeldLeases {
     room = new WorkerCapacity(settings);
     devices = new Devices(settings);
     outbox = new ReportSender(scheduler, observer, onChange, this::close);
+    reports = new LastReports(scheduler, room, outbox);
+    shutdown = new Shutdown(worker, scheduler, byJob.values(), reports);
     finallyScripts = new FinallyScripts(scheduler, outbox);
     handBacks = new HandBacks(scheduler);
     slices = new Slices(scheduler, handBacks, renewals::renewNow);
-    evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, this::refuse);
+    evictions = new Evictions(room, handBacks, byJob.values(), this::startIfReady, reports::refuse);
     losses = new CrashLimit(worker);
     judge =
         new Judge(
@@ -83,11 +73,11 @@ final class HeldLeases {
             observer,
             room::busySlots,
             test -> byJob.values().stream().anyMatch(it -> it.run != null && test.test(it)),
-            this::report,
+            reports::report,
             (claim, ending) -> outbox.postProvisional(claim, ending, () -> {}),
             onChange);
     throttle = new SlotThrottle(settings.slots(), scheduler, observer, onChange);
-    troubles = new Troubles(throttle, witness, room::busySlots, this::report);
+    troubles = new Troubles(throttle, witness, room::busySlots, reports::report);
     failedSetups = new FailedSetups(scheduler, onChange);
   }
 
@@ -101,7 +91,7 @@ final class HeldLeases {
 
   /** The leases that run or wait for the servers. */
   int backlog() {
-    return byJob.size() - held;
+    return byJob.size() - reports.held();
   }
 
   /** Why this machine has taken itself out, or "". */
@@ -151,7 +141,7 @@ final class HeldLeases {
     room.take(claim);
     HeldLease old = byJob.get(claim.jobId());
     if (old != null && old.ref.getEpoch() >= lease.getEpoch()) {
-      neverStart(claim);
+      room.freeUnstarted(claim);
       return;
     }
     byJob.put(claim.jobId(), claim);
@@ -161,20 +151,21 @@ final class HeldLeases {
     String accusation = losses.accusation(lease) + claim.signals.accusation();
     AttemptResult unrecorded = lease.hasProvisional() ? null : judge.doubts.takeUnrecorded(lease);
     if (unrecorded != null) {
-      finish(
+      reports.finish(
           claim, claim.release(Outcome.OUTCOME_MACHINE_IN_DOUBT, unrecorded.output(), unrecorded));
     } else if (lease.hasProvisional()) {
-      finish(claim, claim.completion(lease.getProvisional()));
-    } else if (leaving) {
-      release(claim, UNUSED);
+      reports.finish(claim, claim.completion(lease.getProvisional()));
+    } else if (shutdown.isLeaving()) {
+      reports.release(claim);
     } else if (!accusation.isEmpty()) {
       String why = "squall: not run again. " + accusation + "\n";
-      finish(claim, claim.completion(AttemptResult.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
+      reports.finish(
+          claim, claim.completion(AttemptResult.of(Outcome.OUTCOME_KILLS_MACHINES, -1, why)));
     } else if (fits || preempts || !hasHadPreemptor) {
       startIfReady(claim);
     } else {
       // A job that preempts was granted later than this one, but arrived first.
-      refuse(claim);
+      reports.refuse(claim);
     }
   }
 
@@ -225,84 +216,6 @@ final class HeldLeases {
     return answer.setOutput(end.text()).setOffset(end.offset()).build();
   }
 
-  /**
-   * Voids the verdicts that the same shutdown may have caused.
-   *
-   * @param mayBeAskedFor a job could have caused it, as by calling for a reboot
-   */
-  void onShutdown(boolean mayBeAskedFor) {
-    boolean unexplained = mayBeAskedFor && !leaving;
-    shuttingDown = true;
-    for (HeldLease claim : byJob.values()) {
-      if (claim.run != null && claim.run.hasToldWorkerToStop()) {
-        claim.signals.onStoppedWorker();
-        unexplained = false;
-      }
-    }
-    for (HeldLease claim : byJob.values()) {
-      claim.metShutdown |= unexplained && claim.unstarted == null;
-    }
-    voidFreshVerdicts();
-  }
-
-  /** The same for a shutdown that has reached only the jobs so far. */
-  void onJobsSignalled() {
-    for (HeldLease claim : byJob.values()) {
-      if (claim.commandAtMs <= scheduler.nowMs()) {
-        claim.signals.onSweep(worker);
-      }
-    }
-    voidFreshVerdicts();
-  }
-
-  private boolean mayComeOfLeaving(HeldLease claim, AttemptResult exit) {
-    return exit.outcome() == Outcome.OUTCOME_UNSPECIFIED
-        && (shuttingDown
-            || claim.signals.voidsExit()
-            || (leaving && exit.exitCode() == KILLED_BY_TERM));
-  }
-
-  private void voidFreshVerdicts() {
-    for (HeldLease claim : all()) {
-      AttemptResult exit = claim.verdict;
-      if (exit != null
-          && scheduler.nowMs() < claim.verdictStandsAtMs()
-          && mayComeOfLeaving(claim, exit)) {
-        claim.voidExit(exit);
-        if (claim.run == null) {
-          release(claim, exit);
-        } else {
-          claim.stop(Outcome.OUTCOME_RELEASED);
-        }
-      }
-    }
-  }
-
-  /** Starts no more jobs. */
-  void onLeaving() {
-    leaving = true;
-    voidFreshVerdicts();
-    for (HeldLease claim : all()) {
-      if (claim.unstarted != null) {
-        release(claim, UNUSED);
-      }
-    }
-  }
-
-  /** Ends the leases even of jobs that are still stopping or being tidied up. */
-  void releaseAll() {
-    for (HeldLease claim : byJob.values()) {
-      AttemptResult verdict = claim.verdict;
-      if (verdict == null || verdict.trouble() != null) {
-        release(claim, UNUSED);
-      } else {
-        AttemptResult ending =
-            claim.run == null ? verdict : verdict.withOutput(claim.run.abandon());
-        finish(claim, claim.completion(ending));
-      }
-    }
-  }
-
   private void replace(HeldLease old, HeldLease claim) {
     HeldLease copy = old.run != null ? old : old.predecessor;
     close(old, Outcome.OUTCOME_LOST);
@@ -323,69 +236,34 @@ final class HeldLeases {
       claim.unstarted = null;
       running++;
       slices.onStart(claim, lease);
-      claim.run = runner.start(lease, new Attempt(claim, lease));
+      claim.run = runner.start(lease, new RunningAttempt(this, scheduler, claim, lease));
     }
   }
 
-  private void release(HeldLease claim, AttemptResult usage) {
-    Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
-    claim.releaseMark.accept(report.getReleaseBuilder());
-    report.getReleaseBuilder().setDetail(claim.signals.detail(report.getRelease().getDetail()));
-    finish(claim, report.build());
-  }
-
-  private void refuse(HeldLease claim) {
-    finish(
-        claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine had no room for it", UNUSED));
-  }
-
-  /** Ends the lease of a job that has ended, but with a verdict only once that stands. */
-  private void report(HeldLease claim, Report last) {
-    if (!last.hasComplete() || scheduler.nowMs() >= claim.verdictStandsAtMs()) {
-      finish(claim, last);
-      return;
+  /** Frees what a job used, has its lease concluded unless that is over, and starts what waited. */
+  void onEnded(HeldLease claim, Runnable conclude) {
+    claim.run = null;
+    claim.endedAtMs = scheduler.nowMs();
+    running--;
+    room.free(claim);
+    keepSuspectsApart(claim);
+    if (!claim.use.isEmpty()) {
+      devices.giveBack(claim);
+      byJob.values().forEach(this::startIfReady);
     }
-    held++;
-    scheduler.schedule(
-        claim.verdictStandsAtMs() - scheduler.nowMs(),
-        () -> {
-          held--;
-          finish(claim, last);
-        });
-  }
-
-  private void finish(HeldLease claim, Report last) {
-    if (claim.last == null) {
-      passOnSave(claim);
-      if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
-        claim.checkpoint = null;
-      }
-      claim.last = withTimes(last, claim);
-      neverStart(claim);
-      outbox.post(claim);
+    slices.onEnd(claim);
+    evictions.review();
+    setups.stopAwaiting(claim);
+    if (!claim.closed) {
+      conclude.run();
     }
-  }
-
-  private static void passOnSave(HeldLease claim) {
-    if (claim.withheldSave != null && !claim.closed) {
-      claim.save(claim.withheldSave);
+    forgetIfDone(claim);
+    HeldLease successor = byJob.get(claim.jobId());
+    if (successor != null && claim.equals(successor.predecessor)) {
+      successor.predecessor = null;
+      startIfReady(successor);
+      forgetIfDone(successor);
     }
-    claim.withheldSave = null;
-  }
-
-  private Report withTimes(Report last, HeldLease claim) {
-    long nowMs = scheduler.nowMs();
-    long endedAtMs = Math.min(nowMs, claim.endedAtMs);
-    Report.Builder timed = last.toBuilder();
-    if (last.hasComplete()) {
-      timed
-          .getCompleteBuilder()
-          .setWithheldMs((int) (nowMs - endedAtMs))
-          .setRanMs(endedAtMs - claim.admittedAtMs);
-    } else if (last.hasRelease()) {
-      timed.getReleaseBuilder().setRanMs(nowMs - claim.admittedAtMs);
-    }
-    return timed.build();
   }
 
   private void close(HeldLease claim, Outcome reason) {
@@ -399,7 +277,7 @@ final class HeldLeases {
     claim.closed = true;
     claim.cancelled |= reason == Outcome.OUTCOME_CANCELLED;
     claim.checkpoint = null;
-    neverStart(claim);
+    room.freeUnstarted(claim);
     claim.stop(reason);
     forgetIfDone(claim);
   }
@@ -417,18 +295,11 @@ final class HeldLeases {
     }
   }
 
-  private void clearSuspect(HeldLease claim) {
+  void clearSuspect(HeldLease claim) {
     if (claim.suspect && claim.isInterruptible()) {
       claim.suspect = false;
       room.keepSuspectsPlace(-1);
       onChange.run();
-    }
-  }
-
-  private void neverStart(HeldLease claim) {
-    if (claim.unstarted != null) {
-      claim.unstarted = null;
-      room.free(claim);
     }
   }
 
@@ -443,165 +314,5 @@ final class HeldLeases {
       outbox.post(epilogue);
     }
     onChange.run();
-  }
-
-  /** Hears from one running job. */
-  private final class Attempt implements Runner.Events {
-    private final HeldLease claim;
-    private final Failure.Background background;
-    private final String setupKey;
-    private final OptionalLong clearedAfterMs;
-
-    Attempt(HeldLease claim, Lease lease) {
-      this.claim = claim;
-      background = Failure.Background.of(lease, worker);
-      setupKey = lease.getSetupKey();
-      clearedAfterMs = claim.suspect ? CrashLimit.clearedAfterMs(lease) : OptionalLong.empty();
-      if (setupKey.isEmpty()) {
-        onCommand();
-      } else {
-        setups.await(claim);
-      }
-    }
-
-    private void onCommand() {
-      claim.commandAtMs = scheduler.nowMs();
-      claim.runsFromMs = claim.commandAtMs;
-      judge.onCommand(claim, background);
-      clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> clearSuspect(claim)));
-    }
-
-    @Override
-    public AttemptResult asRecorded(AttemptResult ending) {
-      return claim.asRecorded(ending);
-    }
-
-    @Override
-    public void setUp() {
-      onCommand();
-      setups.pass(claim, setupKey);
-      slices.onSetUp(claim);
-      onChange.run();
-    }
-
-    @Override
-    public void starting() {
-      claim.runsFromMs = Long.MAX_VALUE;
-    }
-
-    @Override
-    public void started() {
-      claim.runsFromMs = scheduler.nowMs();
-    }
-
-    @Override
-    public void saved(ByteString checkpoint) {
-      savedUnasked(checkpoint);
-      if (claim.askedToSave) {
-        claim.stopForRelease();
-      }
-    }
-
-    @Override
-    public void savedUnasked(ByteString checkpoint) {
-      if (!claim.closed && claim.last == null) {
-        boolean awaited = claim.withheldSave != null;
-        claim.withheldSave = checkpoint;
-        slices.onSave(claim);
-        if (!awaited || !judge.withholdsSaves(claim)) {
-          reviewSave();
-        }
-      }
-    }
-
-    private void reviewSave() {
-      if (claim.withheldSave == null || claim.closed) {
-        return;
-      }
-      if (judge.withholdsSaves(claim)) {
-        scheduler.schedule(REVIEW_SAVE_MS, this::reviewSave);
-      } else {
-        passOnSave(claim);
-        outbox.post(claim);
-      }
-    }
-
-    @Override
-    public void decided(AttemptResult soFar) {
-      if (claim.verdict == null) {
-        if (mayComeOfLeaving(claim, soFar)) {
-          claim.voidExit(soFar);
-          return;
-        }
-        claim.decidedAtMs = scheduler.nowMs();
-      }
-      claim.verdict = soFar;
-    }
-
-    @Override
-    public void beforeFinally(AttemptResult ifLost, Runnable begin) {
-      finallyScripts.onDue(claim, ifLost, begin);
-    }
-
-    @Override
-    public void ended(AttemptResult ending) {
-      claim.run = null;
-      claim.endedAtMs = scheduler.nowMs();
-      claim.lastWords = Texts.detail(ending.output());
-      running--;
-      room.free(claim);
-      keepSuspectsApart(claim);
-      if (!claim.use.isEmpty()) {
-        devices.giveBack(claim);
-        byJob.values().forEach(HeldLeases.this::startIfReady);
-      }
-      slices.onEnd(claim);
-      evictions.review();
-      setups.stopAwaiting(claim);
-      if (!claim.closed) {
-        conclude(ending);
-      }
-      forgetIfDone(claim);
-      HeldLease successor = byJob.get(claim.jobId());
-      if (successor != null && claim.equals(successor.predecessor)) {
-        successor.predecessor = null;
-        startIfReady(successor);
-        forgetIfDone(successor);
-      }
-    }
-
-    private void conclude(AttemptResult ending) {
-      // Lost files count even so, or a job that is always interrupted would never get its own.
-      boolean lostFiles = ending.trouble() != null && ending.trouble().voidsPass();
-      if (claim.verdict == null
-          && !lostFiles
-          && (claim.stopping || claim.askedToSave || claim.voided || shuttingDown)) {
-        // Even exit code 0 may mean only "I have saved", so the next holder must find out.
-        release(claim, ending);
-      } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
-        failedSetups.add(setupKey, ending.output());
-        setups.fail(setupKey);
-        finish(claim, claim.release(ending.outcome(), ending.output(), ending));
-      } else {
-        claim.verdict = ending;
-        weigh(ending);
-      }
-    }
-
-    private void weigh(AttemptResult ending) {
-      if (ending.trouble() != null) {
-        troubles.onTrouble(failure(ending), ending.trouble());
-      } else if (ending.succeeded()) {
-        report(claim, claim.completion(ending));
-        troubles.onSuccess();
-        judge.onSuccess(claim, background);
-      } else {
-        judge.onFailure(failure(ending));
-      }
-    }
-
-    private Failure failure(AttemptResult ending) {
-      return new Failure(claim, background, ending, claim.ranMs(scheduler.nowMs()));
-    }
   }
 }

@@ -94,19 +94,19 @@ public final class Worker {
 
   /** Leaves at once, on a signal that may have reached the jobs too. */
   public void shutDown() {
-    claims.onShutdown(true);
+    claims.shutdown.onShutdown(true);
     leave(Duration.ZERO);
   }
 
   /** The same on Ctrl-C, which no init system sends. */
   public void interrupt() {
-    claims.onShutdown(false);
+    claims.shutdown.onShutdown(false);
     leave(Duration.ZERO);
   }
 
   /** Something has sent TERM to all the jobs, as a shutdown may long before it tells the worker. */
   public void onJobsSignalled() {
-    claims.onJobsSignalled();
+    claims.shutdown.onJobsSignalled();
   }
 
   /** Falls silent for good, as if the machine had vanished. It closes and stops nothing. */

@@ -30,6 +30,14 @@ final class WorkerCapacity {
     used.add(claim, -1);
   }
 
+  /** Sees to it that a job which has not started never does. */
+  void freeUnstarted(HeldLease claim) {
+    if (claim.unstarted != null) {
+      claim.unstarted = null;
+      free(claim);
+    }
+  }
+
   /** Takes the place for a suspect alone, or with -1 frees it. */
   void keepSuspectsPlace(int change) {
     used.suspects += change;

@@ -1,0 +1,90 @@
+package squall.worker;
+
+import squall.api.Outcome;
+import squall.api.Report;
+
+/** Ends leases, each with one report: a verdict or a release. */
+final class LastReports {
+  private static final AttemptResult UNUSED = AttemptResult.exited(0, "");
+
+  private final Scheduler scheduler;
+  private final WorkerCapacity room;
+  private final ReportSender outbox;
+  private int held;
+
+  LastReports(Scheduler scheduler, WorkerCapacity room, ReportSender outbox) {
+    this.scheduler = scheduler;
+    this.room = room;
+    this.outbox = outbox;
+  }
+
+  /** How many verdicts only wait until no shutdown can void them. */
+  int held() {
+    return held;
+  }
+
+  void release(HeldLease claim) {
+    release(claim, UNUSED);
+  }
+
+  void release(HeldLease claim, AttemptResult usage) {
+    Report.Builder report = claim.release(Outcome.OUTCOME_RELEASED, "", usage).toBuilder();
+    claim.releaseMark.accept(report.getReleaseBuilder());
+    report.getReleaseBuilder().setDetail(claim.signals.detail(report.getRelease().getDetail()));
+    finish(claim, report.build());
+  }
+
+  void refuse(HeldLease claim) {
+    finish(
+        claim, claim.release(Outcome.OUTCOME_RELEASED, "its machine had no room for it", UNUSED));
+  }
+
+  /** Ends the lease of a job that has ended, but with a verdict only once that stands. */
+  void report(HeldLease claim, Report last) {
+    if (!last.hasComplete() || scheduler.nowMs() >= claim.verdictStandsAtMs()) {
+      finish(claim, last);
+      return;
+    }
+    held++;
+    scheduler.schedule(
+        claim.verdictStandsAtMs() - scheduler.nowMs(),
+        () -> {
+          held--;
+          finish(claim, last);
+        });
+  }
+
+  void finish(HeldLease claim, Report last) {
+    if (claim.last == null) {
+      passOnSave(claim);
+      if (last.hasComplete() && claim.verdict != null && claim.verdict.succeeded()) {
+        claim.checkpoint = null;
+      }
+      claim.last = withTimes(last, claim);
+      room.freeUnstarted(claim);
+      outbox.post(claim);
+    }
+  }
+
+  static void passOnSave(HeldLease claim) {
+    if (claim.withheldSave != null && !claim.closed) {
+      claim.save(claim.withheldSave);
+    }
+    claim.withheldSave = null;
+  }
+
+  private Report withTimes(Report last, HeldLease claim) {
+    long nowMs = scheduler.nowMs();
+    long endedAtMs = Math.min(nowMs, claim.endedAtMs);
+    Report.Builder timed = last.toBuilder();
+    if (last.hasComplete()) {
+      timed
+          .getCompleteBuilder()
+          .setWithheldMs((int) (nowMs - endedAtMs))
+          .setRanMs(endedAtMs - claim.admittedAtMs);
+    } else if (last.hasRelease()) {
+      timed.getReleaseBuilder().setRanMs(nowMs - claim.admittedAtMs);
+    }
+    return timed.build();
+  }
+}

@@ -1,0 +1,154 @@
+package squall.worker;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+import squall.api.Lease;
+import squall.api.Outcome;
+
+/** Follows one attempt from its setup to its end, and says what its lease reports. */
+final class RunningAttempt implements Runner.Events {
+  private static final long REVIEW_SAVE_MS = 250;
+
+  private final HeldLeases leases;
+  private final Scheduler scheduler;
+  private final HeldLease claim;
+  private final Failure.Background background;
+  private final String setupKey;
+  private final OptionalLong clearedAfterMs;
+
+  RunningAttempt(HeldLeases leases, Scheduler scheduler, HeldLease claim, Lease lease) {
+    this.leases = leases;
+    this.scheduler = scheduler;
+    this.claim = claim;
+    background = Failure.Background.of(lease, leases.worker);
+    setupKey = lease.getSetupKey();
+    clearedAfterMs = claim.suspect ? CrashLimit.clearedAfterMs(lease) : OptionalLong.empty();
+    if (setupKey.isEmpty()) {
+      onCommand();
+    } else {
+      leases.setups.await(claim);
+    }
+  }
+
+  private void onCommand() {
+    claim.commandAtMs = scheduler.nowMs();
+    claim.runsFromMs = claim.commandAtMs;
+    leases.judge.onCommand(claim, background);
+    clearedAfterMs.ifPresent(ms -> scheduler.schedule(ms, () -> leases.clearSuspect(claim)));
+  }
+
+  @Override
+  public AttemptResult asRecorded(AttemptResult ending) {
+    return claim.asRecorded(ending);
+  }
+
+  @Override
+  public void setUp() {
+    onCommand();
+    leases.setups.pass(claim, setupKey);
+    leases.slices.onSetUp(claim);
+    leases.onChange.run();
+  }
+
+  @Override
+  public void starting() {
+    claim.runsFromMs = Long.MAX_VALUE;
+  }
+
+  @Override
+  public void started() {
+    claim.runsFromMs = scheduler.nowMs();
+  }
+
+  @Override
+  public void saved(ByteString checkpoint) {
+    savedUnasked(checkpoint);
+    if (claim.askedToSave) {
+      claim.stopForRelease();
+    }
+  }
+
+  @Override
+  public void savedUnasked(ByteString checkpoint) {
+    if (!claim.closed && claim.last == null) {
+      boolean awaited = claim.withheldSave != null;
+      claim.withheldSave = checkpoint;
+      leases.slices.onSave(claim);
+      if (!awaited || !leases.judge.withholdsSaves(claim)) {
+        reviewSave();
+      }
+    }
+  }
+
+  private void reviewSave() {
+    if (claim.withheldSave == null || claim.closed) {
+      return;
+    }
+    if (leases.judge.withholdsSaves(claim)) {
+      scheduler.schedule(REVIEW_SAVE_MS, this::reviewSave);
+    } else {
+      LastReports.passOnSave(claim);
+      leases.outbox.post(claim);
+    }
+  }
+
+  @Override
+  public void decided(AttemptResult soFar) {
+    if (claim.verdict == null) {
+      if (leases.shutdown.mayComeOfLeaving(claim, soFar)) {
+        claim.voidExit(soFar);
+        return;
+      }
+      claim.decidedAtMs = scheduler.nowMs();
+    }
+    claim.verdict = soFar;
+  }
+
+  @Override
+  public void beforeFinally(AttemptResult ifLost, Runnable begin) {
+    leases.finallyScripts.onDue(claim, ifLost, begin);
+  }
+
+  @Override
+  public void ended(AttemptResult ending) {
+    claim.lastWords = Texts.detail(ending.output());
+    leases.onEnded(claim, () -> conclude(ending));
+  }
+
+  private void conclude(AttemptResult ending) {
+    // Lost files count even so, or a job that is always interrupted would never get its own.
+    boolean lostFiles = ending.trouble() != null && ending.trouble().voidsPass();
+    if (claim.verdict == null
+        && !lostFiles
+        && (claim.stopping
+            || claim.askedToSave
+            || claim.voided
+            || leases.shutdown.isShuttingDown())) {
+      // Even exit code 0 may mean only "I have saved", so the next holder must find out.
+      leases.reports.release(claim, ending);
+    } else if (ending.outcome() == Outcome.OUTCOME_SETUP_FAILED) {
+      leases.failedSetups.add(setupKey, ending.output());
+      leases.setups.fail(setupKey);
+      leases.reports.finish(claim, claim.release(ending.outcome(), ending.output(), ending));
+    } else {
+      claim.verdict = ending;
+      weigh(ending);
+    }
+  }
+
+  private void weigh(AttemptResult ending) {
+    if (ending.trouble() != null) {
+      leases.troubles.onTrouble(failure(ending), ending.trouble());
+    } else if (ending.succeeded()) {
+      leases.reports.report(claim, claim.completion(ending));
+      leases.troubles.onSuccess();
+      leases.judge.onSuccess(claim, background);
+    } else {
+      leases.judge.onFailure(failure(ending));
+    }
+  }
+
+  private Failure failure(AttemptResult ending) {
+    return new Failure(claim, background, ending, claim.ranMs(scheduler.nowMs()));
+  }
+}
