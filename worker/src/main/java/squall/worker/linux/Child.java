@@ -62,6 +62,16 @@ public record Child(int pid, Descriptor exit) {
     }
   }
 
+  /** Kills its whole group in one stroke, which no forking can outrun. Not once it is collected. */
+  public void killGroup() {
+    killGroupOf(pid);
+  }
+
+  static void killGroupOf(int pid) {
+    int group = Libc.GETPGID.call(pid);
+    Signal.KILL.sendTo(group > 1 ? -group : pid);
+  }
+
   static int openPidFd(int pid) throws IOException {
     int number = Libc.SYSCALL.call(SYS_PIDFD_OPEN, pid, 0);
     if (number < 0) {

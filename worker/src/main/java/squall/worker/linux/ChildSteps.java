@@ -15,7 +15,7 @@ import java.util.Locale;
  * A list of system calls for a new process to make, which ends at an exec or at the first failure.
  *
  * <p>This is posix_spawn with a free choice of steps. The child shares our memory, and our thread
- * waits, until it execs or exits. Java cannot run in it, so a dozen instructions walk the list. See
+ * waits, until it execs or exits. Java cannot run in it, so a few instructions walk the list. See
  * journal/confinement.md.
  */
 final class ChildSteps implements AutoCloseable {
@@ -42,11 +42,14 @@ final class ChildSteps implements AutoCloseable {
       0f05      ;       syscall
       48894338  ;       mov  [rbx+56], rax
       4883c340  ;       add  rbx, 64
-      4885c0    ;       test rax, rax
-      79da      ;       jns  next
       483b43f0  ;       cmp  rax, [rbx-16]
+      74d9      ;       je   next
+      4885c0    ;       test rax, rax
       74d4      ;       je   next
-      b83c000000;       mov  eax, 60 (exit)
+      7807      ;       js   end
+      48837bc038;       cmp  qword [rbx-64], 56 (clone)
+      75cb      ;       jne  next
+      b83c000000; end:  mov  eax, 60 (exit)
       0f05      ;       syscall
       """;
 
@@ -60,16 +63,21 @@ final class ChildSteps implements AutoCloseable {
       2a1940f9  ;       ldr  x10, [x9, 48]
       201d00f9  ;       str  x0, [x9, 56]
       29010191  ;       add  x9, x9, 64
-      20ffffb6  ;       tbz  x0, 63, next
       1f000aeb  ;       cmp  x0, x10
-      e0feff54  ;       b.eq next
-      a80b80d2  ;       mov  x8, 93 (exit)
+      00ffff54  ;       b.eq next
+      e0feffb4  ;       cbz  x0, next
+      6000f8b7  ;       tbnz x0, 63, end
+      1f7103f1  ;       cmp  x8, 220 (clone)
+      81feff54  ;       b.ne next
+      a80b80d2  ; end:  mov  x8, 93 (exit)
       010000d4  ;       svc  0
       """;
 
   /** CLONE_VM, CLONE_VFORK, and SIGCHLD at its end. */
   private static final int LIKE_VFORK = 0x100 | 0x4000 | 17;
 
+  private static final int CLONE_FILES = 0x400;
+  private static final int CLONE_PARENT = 0x8000;
   private static final int SIG_SETMASK = 2;
   private static final int SIGSET_BYTES = 128;
 
@@ -120,6 +128,14 @@ final class ChildSteps implements AutoCloseable {
     add(SystemCall.CLOSE, FIRST_FREE);
   }
 
+  /**
+   * Leaves the remaining steps to a copy of the process, which is our child too. The original ends,
+   * so the copy leads no session or group that the original made.
+   */
+  void addHandOver() {
+    add(SystemCall.CLONE, LIKE_VFORK | CLONE_PARENT);
+  }
+
   /** Keeps something that a step needs until the steps have run. */
   void releaseLater(Runnable release) {
     onClose.add(release);
@@ -151,9 +167,13 @@ final class ChildSteps implements AutoCloseable {
 
   /** Returns the child's ID. It starts with signals blocked, as our handlers must not run in it. */
   int run() throws IOException {
+    return run(LIKE_VFORK);
+  }
+
+  private int run(int flags) throws IOException {
     add(SystemCall.EXIT, 0);
     MemorySegment table = arena.allocateFrom(JAVA_LONG, steps);
-    int pid = startChild(table);
+    int pid = startChild(table, flags);
     steps = table.toArray(JAVA_LONG);
     for (int i = 0; i < calls.size(); i++) {
       long result = steps[i * WORDS + RESULT];
@@ -161,8 +181,33 @@ final class ChildSteps implements AutoCloseable {
         Libc.WAIT4.call(pid);
         throw new Failure(calls.get(i), (int) -result);
       }
+      if (calls.get(i) == SystemCall.CLONE) {
+        pid = successor(pid, (int) result);
+      }
     }
     return pid;
+  }
+
+  /** The same for a child whose descriptors are ours, so that we keep what it opens. */
+  int runSharingDescriptors() throws IOException {
+    return run(LIKE_VFORK | CLONE_FILES);
+  }
+
+  /** What the last step of this kind returned. */
+  int resultOf(SystemCall call) {
+    return (int) steps[calls.lastIndexOf(call) * WORDS + RESULT];
+  }
+
+  /** An original that was killed names no copy, which must then end before its steps are freed. */
+  private static int successor(int original, int copy) throws Failure {
+    if (copy > 0) {
+      Libc.WAIT4.call(original);
+      return copy;
+    }
+    Signal.KILL.sendTo(-original);
+    Libc.WAIT4.call(original);
+    Libc.WAIT4.call(-original);
+    throw new Failure(SystemCall.CLONE, Libc.EINTR);
   }
 
   @Override
@@ -171,7 +216,7 @@ final class ChildSteps implements AutoCloseable {
     arena.close();
   }
 
-  private int startChild(MemorySegment table) throws IOException {
+  private int startChild(MemorySegment table, int flags) throws IOException {
     MemorySegment stack = arena.allocate(512, 16);
     MemorySegment blocked = arena.allocate(SIGSET_BYTES, 8);
     blocked.set(JAVA_LONG, 0, FROM_OUTSIDE);
@@ -180,7 +225,7 @@ final class ChildSteps implements AutoCloseable {
     Runnable ended = Starts.begin();
     try {
       int pid =
-          Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), LIKE_VFORK, table.address());
+          Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), flags, table.address());
       if (pid < 0) {
         throw new Failure(SystemCall.CLONE, Libc.errno());
       }

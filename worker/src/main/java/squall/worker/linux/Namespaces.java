@@ -32,6 +32,19 @@ public final class Namespaces extends Restriction {
   private static final int EEXIST = 17;
   private static final int ENOSPC = 28;
 
+  /**
+   * What a container has mounted over parts of /proc, to mask them or to give its own figures. The
+   * one that hosts have there is mounted on demand, which no start should wait for.
+   */
+  private static final List<String> MOUNTS_IN_PROC =
+      Processes.read("/proc/self/mounts")
+          .lines()
+          .map(line -> line.split(" ", -1)[1])
+          .filter(point -> point.startsWith("/proc/") && !point.endsWith("/binfmt_misc"))
+          .map(point -> point.substring("/proc".length()))
+          .distinct()
+          .toList();
+
   /** What can be had beside the mount namespace. */
   public enum Extra {
     /** Only root can do without. */
@@ -69,6 +82,13 @@ public final class Namespaces extends Restriction {
   }
 
   @Override
+  void lendTo(ChildSteps steps) throws IOException {
+    if (Self.userId() == 0 && extras.contains(Extra.USER_NAMESPACE)) {
+      steps.add(SystemCall.DUP3, userNamespaceWithAllIds(steps).number(), LENT);
+    }
+  }
+
+  @Override
   void addTo(ChildSteps steps) throws IOException {
     if (Self.userId() != 0) {
       // The right to mount comes with the user namespace, and is lost again at exec.
@@ -82,7 +102,7 @@ public final class Namespaces extends Restriction {
     steps.add(SystemCall.UNSHARE, CLONE_NEWNS);
     mountAll(steps);
     if (extras.contains(Extra.USER_NAMESPACE)) {
-      join(steps, userNamespaceWithAllIds(steps), CLONE_NEWUSER);
+      steps.add(SystemCall.SETNS, LENT, CLONE_NEWUSER);
       if (staysRoot) {
         // Freeing a namespace is slow. Held open, this one is freed at exec, when we no longer
         // wait.
@@ -112,15 +132,22 @@ public final class Namespaces extends Restriction {
       steps.add(SystemCall.CLOSE, FIRST_FREE + i);
     }
     if (extras.contains(Extra.OWN_PROCESS_LIST)) {
-      long proc = steps.text("proc");
-      steps.add(
-          SystemCall.MOUNT,
-          proc,
-          steps.text("/proc"),
-          proc,
-          MS_NOSUID_NODEV_NOEXEC,
-          steps.text("hidepid=ptraceable"));
+      mountOwnProcessList(steps);
     }
+  }
+
+  private static void mountOwnProcessList(ChildSteps steps) throws IOException {
+    long point = steps.text("/proc");
+    long proc = steps.text("proc");
+    steps.add(SystemCall.OPENAT, AT_FDCWD, point, O_PATH);
+    steps.add(
+        SystemCall.MOUNT, proc, point, proc, MS_NOSUID_NODEV_NOEXEC, steps.text("hidepid=ptraceable"));
+    for (String part : MOUNTS_IN_PROC) {
+      long covered = steps.text("/proc/self/fd/" + FIRST_FREE + part);
+      steps.addTolerating(
+          GONE, SystemCall.MOUNT, covered, steps.text("/proc" + part), 0, MS_BIND | MS_REC);
+    }
+    steps.add(SystemCall.CLOSE, FIRST_FREE);
   }
 
   /** Hides one more file from a confined process, and from all that share its view. */
@@ -183,16 +210,20 @@ public final class Namespaces extends Restriction {
 
   /**
    * Only a process outside a user namespace can give it more than one ID. So another child makes it
-   * and ends, and is not reaped until the job has joined.
+   * and ends. That child also opens it for us, since once any child has changed its user in our
+   * memory, we would need SYS_PTRACE to.
    */
-  private static String userNamespaceWithAllIds(ChildSteps job) throws IOException {
+  private static Descriptor userNamespaceWithAllIds(ChildSteps job) throws IOException {
     try (ChildSteps maker = new ChildSteps()) {
       maker.add(SystemCall.UNSHARE, CLONE_NEWUSER);
-      int pid = maker.run();
-      job.releaseLater(() -> Libc.WAIT4.call(pid));
+      maker.add(SystemCall.OPENAT, AT_FDCWD, maker.text("/proc/self/ns/user"), Libc.O_CLOEXEC);
+      int pid = maker.runSharingDescriptors();
+      maker.releaseLater(() -> Libc.WAIT4.call(pid));
+      Descriptor namespace = new Descriptor(maker.resultOf(SystemCall.OPENAT));
+      job.releaseLater(namespace::close);
       Files.writeString(Path.of("/proc/" + pid + "/uid_map"), AllIds.USERS);
       Files.writeString(Path.of("/proc/" + pid + "/gid_map"), AllIds.GROUPS);
-      return "/proc/" + pid + "/ns/user";
+      return namespace;
     }
   }
 

@@ -4,5 +4,11 @@ import java.io.IOException;
 
 /** Something that a process gives up before its command starts. */
 public abstract sealed class Restriction permits Account, Namespaces {
+  /** Standard error is set last, so until then its number can carry a descriptor of ours. */
+  static final int LENT = 2;
+
+  /** Adds the steps that need a descriptor of ours, before the process closes those. */
+  void lendTo(ChildSteps steps) throws IOException {}
+
   abstract void addTo(ChildSteps steps) throws IOException;
 }

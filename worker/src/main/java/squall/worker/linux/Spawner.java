@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * Starts processes, each in a session of its own, with default signal handling, three descriptors
- * and a <em>mark</em>.
+ * and a <em>mark</em>. None leads its group, since {@code setsid} would then fork and exit with 0.
  *
  * <p>The mark is a number stored as the process's limit on file locks, which Linux has not enforced
  * since 2.4. Every descendant inherits it and anyone can read it, whatever becomes of that
@@ -41,7 +41,7 @@ public final class Spawner {
       Libc.SYSCALL.call(SystemCall.CLOSE_RANGE.number(), Integer.MAX_VALUE, Integer.MAX_VALUE) == 0;
 
   /** When memory runs out, the kernel kills a process with this score before the worker. */
-  private static final String OOM_SCORE = String.valueOf(Math.max(500, Processes.ownOomScore()));
+  private static final String OOM_SCORE = String.valueOf(Math.clamp(Processes.ownOomScore() + 500L, 500, 1_000));
 
   private static final String OOM_FILE = "/proc/self/oom_score_adj";
   private static final boolean SETS_OOM_SCORE = new File(OOM_FILE).canWrite();
@@ -82,13 +82,20 @@ public final class Spawner {
         steps.add(SystemCall.PRLIMIT64, 0, RLIMIT_LOCKS, steps.words(mark, UNLIMITED));
       }
       steps.add(SystemCall.SETSID);
-      keepOnly(steps, input, output);
+      steps.add(SystemCall.DUP3, input.number(), 0);
+      steps.add(SystemCall.DUP3, output.number(), 1);
+      for (Restriction restriction : command.restrictions()) {
+        restriction.lendTo(steps);
+      }
+      closeOthers(steps);
+      steps.addHandOver();
       if (mark != UNMARKED && SETS_OOM_SCORE) {
         steps.addWrite(OOM_FILE, OOM_SCORE);
       }
       for (Restriction restriction : command.restrictions()) {
         restriction.addTo(steps);
       }
+      steps.add(SystemCall.DUP3, 1, 2);
       steps.add(SystemCall.CHDIR, steps.text(command.folder().toString()));
       resetSignals(steps);
       if (!refused.contains(program)) {
@@ -110,6 +117,9 @@ public final class Spawner {
       }
       if (Libc.isMachineError(e.errno)) {
         throw e;
+      }
+      if (e.call == SystemCall.EXECVE && e.errno == ENOENT && !refused.contains(program)) {
+        throw new CannotRun(Interpreters.explainMissing(program));
       }
       throw switch (e.call) {
         case FACCESSAT, EXECVE -> new CannotRun(Libc.describe(e.errno));
@@ -142,11 +152,7 @@ public final class Spawner {
     }
   }
 
-  private static void keepOnly(ChildSteps steps, Descriptor input, Descriptor output)
-      throws IOException {
-    steps.add(SystemCall.DUP3, input.number(), 0);
-    steps.add(SystemCall.DUP3, output.number(), 1);
-    steps.add(SystemCall.DUP3, output.number(), 2);
+  private static void closeOthers(ChildSteps steps) throws IOException {
     if (CLOSES_RANGES) {
       steps.add(SystemCall.CLOSE_RANGE, ChildSteps.FIRST_FREE, Integer.MAX_VALUE);
       return;
@@ -184,7 +190,7 @@ public final class Spawner {
     try {
       return new Child(pid, new Descriptor(Child.openPidFd(pid)));
     } catch (IOException e) {
-      Signal.KILL.sendTo(-pid);
+      Child.killGroupOf(pid);
       Libc.WAIT4.call(pid);
       throw e;
     }
