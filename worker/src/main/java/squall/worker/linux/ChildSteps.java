@@ -224,8 +224,7 @@ final class ChildSteps implements AutoCloseable {
     Libc.PTHREAD_SIGMASK.call(SIG_SETMASK, blocked.address(), usual);
     Runnable ended = Starts.begin();
     try {
-      int pid =
-          Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), flags, table.address());
+      int pid = Libc.CLONE.call(CODE, stack.address() + stack.byteSize(), flags, table.address());
       if (pid < 0) {
         throw new Failure(SystemCall.CLONE, Libc.errno());
       }

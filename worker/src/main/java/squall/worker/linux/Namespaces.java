@@ -141,7 +141,12 @@ public final class Namespaces extends Restriction {
     long proc = steps.text("proc");
     steps.add(SystemCall.OPENAT, AT_FDCWD, point, O_PATH);
     steps.add(
-        SystemCall.MOUNT, proc, point, proc, MS_NOSUID_NODEV_NOEXEC, steps.text("hidepid=ptraceable"));
+        SystemCall.MOUNT,
+        proc,
+        point,
+        proc,
+        MS_NOSUID_NODEV_NOEXEC,
+        steps.text("hidepid=ptraceable"));
     for (String part : MOUNTS_IN_PROC) {
       long covered = steps.text("/proc/self/fd/" + FIRST_FREE + part);
       steps.addTolerating(

@@ -41,7 +41,8 @@ public final class Spawner {
       Libc.SYSCALL.call(SystemCall.CLOSE_RANGE.number(), Integer.MAX_VALUE, Integer.MAX_VALUE) == 0;
 
   /** When memory runs out, the kernel kills a process with this score before the worker. */
-  private static final String OOM_SCORE = String.valueOf(Math.clamp(Processes.ownOomScore() + 500L, 500, 1_000));
+  private static final String OOM_SCORE =
+      String.valueOf(Math.clamp(Processes.ownOomScore() + 500L, 500, 1_000));
 
   private static final String OOM_FILE = "/proc/self/oom_score_adj";
   private static final boolean SETS_OOM_SCORE = new File(OOM_FILE).canWrite();

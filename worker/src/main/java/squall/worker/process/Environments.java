@@ -1,5 +1,6 @@
 package squall.worker.process;
 
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import squall.worker.linux.SpawnRequest;
 /** The variables that jobs and their scripts see. docs/jobs.md lists them. */
 public final class Environments {
   private static final List<String> INHERITED =
-      List.of("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ", "TMPDIR");
+      List.of("PATH", "HOME", "USER", "LOGNAME", "LANG", "TZ");
 
   private Environments() {}
 
@@ -38,9 +39,10 @@ public final class Environments {
     return secrets;
   }
 
-  /** What all the jobs of a submission have in common, which is what its setup script sees. */
-  static Map<String, String> shared(RunnerSettings settings, JobSpec spec) {
+  /** What a setup script sees: a temporary folder, and what a submission's jobs have in common. */
+  static Map<String, String> shared(RunnerSettings settings, JobSpec spec, Path tmp) {
     Map<String, String> variables = new TreeMap<>(settings.environment());
+    variables.putIfAbsent("TMPDIR", tmp.toString());
     variables.putAll(settings.user().variables());
     variables.putAll(spec.getEnvMap());
     spec.getPerJobEnvList().forEach(variables::remove);
@@ -50,7 +52,7 @@ public final class Environments {
   }
 
   static Map<String, String> forJob(RunnerSettings settings, Lease lease, JobFolder folder) {
-    Map<String, String> variables = shared(settings, lease.getSpec());
+    Map<String, String> variables = shared(settings, lease.getSpec(), folder.tmp());
     variables.putAll(lease.getSpec().getEnvMap());
     variables.put("SQUALL_JOB_ID", lease.getJobId());
     variables.put("SQUALL_EPOCH", String.valueOf(lease.getEpoch()));
@@ -58,6 +60,7 @@ public final class Environments {
     variables.put("SQUALL_SLOTS", String.valueOf(Math.max(1, lease.getSpec().getSlots())));
     variables.put("SQUALL_JOB_DIR", folder.work().toString());
     variables.put("SQUALL_CHECKPOINT", folder.checkpoint().toString());
+    variables.put("SQUALL_SAVER", folder.saver().toString());
     variables.put("SQUALL_RESULT", folder.result().toString());
     if (lease.hasIndex()) {
       variables.put("SQUALL_INDEX", Integer.toUnsignedString(lease.getIndex()));

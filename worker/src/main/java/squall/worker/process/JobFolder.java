@@ -7,27 +7,46 @@ import java.nio.file.StandardOpenOption;
 import squall.api.Lease;
 import squall.worker.linux.Spawner;
 
-/** An attempt's folder: the one that it runs in, and beside that the files it shares with us. */
+/** An attempt's folders. They share a mount, so that a job can rename from one to another. */
 record JobFolder(Path root) {
+  /** Where it runs. Nothing of ours lies here, so a job may empty it, pack it or clone into it. */
   Path work() {
     return root.resolve("work");
   }
 
+  Path tmp() {
+    return root.resolve("tmp");
+  }
+
+  /**
+   * Holds the files that it shares with us. A container makes up the folders above those that it
+   * mounts, so files that lay directly beside {@link #work} could be written there, and be lost.
+   */
+  Path exchange() {
+    return root.resolve("squall");
+  }
+
   Path checkpoint() {
-    return root.resolve("checkpoint");
+    return exchange().resolve("checkpoint");
+  }
+
+  Path saver() {
+    return exchange().resolve("saver");
   }
 
   Path result() {
-    return root.resolve("result");
+    return exchange().resolve("result");
   }
 
   Path output() {
-    return root.resolve("output");
+    return exchange().resolve("output");
   }
 
   /** Fills it first, and only then gives it away, so that no job can steer the worker's writes. */
   void create(Lease lease, squall.api.Files files, Output output, JobUser user) throws IOException {
     Files.createDirectory(root);
+    Files.createDirectory(exchange());
+    user.give(Files.createDirectory(tmp()));
     ShippedFileCache.layOut(files, work(), user);
     if (lease.getCheckpoint().getSequence() > 0) {
       Spawner.writeNew(checkpoint(), lease.getCheckpoint().getData());
@@ -38,6 +57,7 @@ record JobFolder(Path root) {
       output.copyTo(Files.newOutputStream(output(), StandardOpenOption.CREATE_NEW));
       user.give(output());
     }
+    user.give(exchange());
     user.giveAlone(root);
   }
 }

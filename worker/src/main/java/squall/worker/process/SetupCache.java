@@ -114,6 +114,7 @@ final class SetupCache {
     private final boolean alone;
     private final boolean metACleaner;
     private final Path folder = workspace.newPath("setup");
+    private final Path tmp = workspace.newPath("tmp");
 
     /** A file that shows by its absence that a cleaner has been at the folder. */
     private final Path seal = folder.resolveSibling(folder.getFileName() + ".ready");
@@ -255,7 +256,7 @@ final class SetupCache {
 
     private void start() {
       scriptEndedMs = Long.MAX_VALUE;
-      Map<String, String> variables = Environments.shared(settings, spec);
+      Map<String, String> variables = Environments.shared(settings, spec, tmp);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
       SpawnRequest command =
           new SpawnRequest(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
@@ -264,10 +265,11 @@ final class SetupCache {
         seal.toFile().createNewFile();
         ShippedFileCache.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
+        settings.user().giveAlone(java.nio.file.Files.createDirectories(tmp));
         baits = new Baits(folder, folder, metACleaner, supervisor);
         start =
             supervisor.start(
-                () -> confinement.apply(command, List.of(folder)),
+                () -> confinement.apply(command, List.of(folder, tmp)),
                 BOUNDS,
                 output,
                 this::onEnd,
@@ -304,6 +306,7 @@ final class SetupCache {
     }
 
     private void measure() {
+      supervisor.remove(tmp, () -> {});
       Output size = Output.withoutSecrets();
       supervisor.runChore(
           SpawnRequest.chore("du -skx -- \"$1\" 2>/dev/null | cut -f1", folder.toString()),
@@ -370,7 +373,7 @@ final class SetupCache {
         return;
       }
       output.note("trying again, with the unused setup folders removed.");
-      supervisor.remove(folder, () -> dropUnused(this::start));
+      removeFolders(() -> dropUnused(this::start));
     }
 
     private void giveUp() {
@@ -381,7 +384,11 @@ final class SetupCache {
     private void discard(Runnable then) {
       byKey.remove(key, this);
       seal.toFile().delete();
-      supervisor.remove(folder, then);
+      removeFolders(then);
+    }
+
+    private void removeFolders(Runnable then) {
+      supervisor.remove(tmp, () -> supervisor.remove(folder, then));
     }
   }
 }

@@ -40,10 +40,10 @@ import squall.worker.linux.Spawner;
  * the worker's descendants would send it. Its name keeps it from those who end all shells.
  *
  * <p>The folders of one user's workers lie in one shared folder, so that hiding it from a job also
- * hides those of workers that start later.
+ * hides those of workers that start later. All names are short, since a socket's path in a job's
+ * TMPDIR may have only 107 bytes.
  */
 final class Workspace {
-  private static final String NAME = "squall-worker-";
   private static final String SEAL = "seal";
   private static final long CLEAR_UP_MS = 10_000;
   private static final int MOST_TRIES = 10;
@@ -101,18 +101,18 @@ final class Workspace {
    * says whose the folder is, and other machines leave it alone.
    */
   private static String namePrefixIn(Path workDir) throws IOException {
-    return Disk.isShared(workDir) ? NAME + Hardware.bootId().substring(0, 8) + "-" : NAME;
+    return Disk.isShared(workDir) ? Hardware.bootId().substring(0, 8) + "-" : "";
   }
 
   static Path sharedFolderIn(Path workDir) {
-    return workDir.resolve("squall-jobs-" + Integer.toUnsignedString(Self.userId()));
+    return workDir.resolve("sq-" + Integer.toUnsignedString(Self.userId()));
   }
 
   Path sharedFolder() {
     return folder.resolveSibling("");
   }
 
-  /** Makes the folder again if it has gone, as when a cleaner has emptied /tmp. */
+  /** Makes the folder again if it has gone. */
   void restore() throws IOException {
     if (!Files.isDirectory(folder, NOFOLLOW_LINKS) || !identity.equals(identity())) {
       Descriptor fresh = make();

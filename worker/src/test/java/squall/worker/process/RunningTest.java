@@ -92,7 +92,9 @@ class RunningTest extends Bench {
             "SQUALL_WORKER",
             "SQUALL_JOB_DIR",
             "SQUALL_CHECKPOINT",
-            "SQUALL_RESULT");
+            "SQUALL_SAVER",
+            "SQUALL_RESULT",
+            "TMPDIR");
     assertThat(lines)
         .contains("SQUALL_JOB_ID=s1:7", "SQUALL_EPOCH=3", "SQUALL_PARAM_TEST_NAME=boot");
   }

@@ -1,0 +1,92 @@
+package squall.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Lease;
+import squall.api.Outcome;
+import squall.worker.AttemptResult;
+
+/** Where and how a job's command starts. */
+class StartTest extends Bench {
+  @ParameterizedTest
+  @ValueSource(strings = {"exec setsid", "/bin/true; exec setsid", "exec setsid -w", "setsid"})
+  void aProgramBehindSetsidGivesTheExitCode(String start) throws Exception {
+    Path file = Files.writeString(dir.resolve("s"), start + " sh -c 'sleep 0.3; exit 3'");
+    assertThat(run(command("sh", file.toString())))
+        .returns(3, AttemptResult::exitCode)
+        .returns("", AttemptResult::output);
+  }
+
+  @Test
+  void aSetupBehindSetsidIsWaitedFor() throws Exception {
+    AttemptResult ending = run(withSetup("exec setsid sh -c 'sleep 0.3; exit 3'", "true"));
+    assertThat(ending.outcome()).isEqualTo(Outcome.OUTCOME_SETUP_FAILED);
+  }
+
+  @Test
+  void aSignalToItsOwnGroupReachesNoOtherJob() throws Exception {
+    Job other = start(script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done"));
+    other.saying("ready");
+    assertThat(run(script("kill -KILL 0")).exitCode()).isEqualTo(137);
+    outside("touch go");
+    assertThat(other.end().exitCode()).isZero();
+  }
+
+  @Test
+  void eachJobAndSetupHasATemporaryFolderThatGoesWithIt() throws Exception {
+    String use = "ls -A $TMPDIR; mktemp >> $DIR/made";
+    assertThat(run(withSetup(use, use)).output()).isEmpty();
+    assertThat(run(script(use)).output()).isEmpty();
+
+    List<Path> folders = read("made").lines().map(it -> Path.of(it).resolveSibling("")).toList();
+    assertThat(folders).hasSize(3).doesNotHaveDuplicates();
+    eventually(() -> folders.stream().noneMatch(Files::exists));
+  }
+
+  /** Like a rename, and unlike mv, a link cannot cross from one mount to another. */
+  @Test
+  void itsTemporaryFolderSharesAMountWithItsCheckpoint() throws Exception {
+    assertThat(run(script("ln $(mktemp) $SQUALL_CHECKPOINT.new")).exitCode()).isZero();
+  }
+
+  @Test
+  void itsTemporaryFolderLeavesRoomForASocketsName() throws Exception {
+    Path tmp = Path.of(run(script("printf $TMPDIR")).output());
+    assertThat(dir.resolve("work").relativize(tmp).toString()).hasSizeLessThan(34);
+  }
+
+  @Test
+  void aJobMayChooseAnotherTemporaryFolder() throws Exception {
+    Lease.Builder lease = script("printf $TMPDIR");
+    lease.getSpecBuilder().putEnv("TMPDIR", "/scratch");
+    assertThat(run(lease).output()).isEqualTo("/scratch");
+  }
+
+  @Test
+  void aMissingInterpreterIsNamed() throws Exception {
+    assertThat(runFile("#! /no/python -u\n").output()).contains("interpreter, /no/python.");
+  }
+
+  @Test
+  void soIsAWindowsLineEndAfterIt() throws Exception {
+    assertThat(runFile("#!/bin/sh\r\ntrue\r\n").output()).contains("Windows line end");
+  }
+
+  private AttemptResult runFile(String text) throws Exception {
+    Path file = Files.writeString(dir.resolve("program"), text);
+    assertThat(file.toFile().setExecutable(true)).isTrue();
+    return run(command(file.toString()));
+  }
+
+  private static Lease.Builder withSetup(String setup, String job) {
+    Lease.Builder lease = script(job).setSetupKey(setup);
+    lease.getSpecBuilder().setSetupScript(setup);
+    return lease;
+  }
+}
