@@ -92,3 +92,22 @@ for 80,000. It now adds the queues' own counts of running jobs, in 0.2 ms.
 To keep `Acquire` under 4 MiB, the first attempt handed back the leases that did not fit. A test saw 35 jobs running for 17 leases, and each of the
 rest would have gained an attempt. A grant for a single call now carries its share of the reply's bytes. Handing back remains for a
 call whose many grants each bring one very large lease.
+
+## The marginal cost at 0.2.0
+
+The script is in 79278d3.
+
+    SERVER_CPUS=0-3/4-7/8-11 SPELL_S=3 bench/campaign/reads.sh 23000
+
+Three servers of 4 cores, with TLS and 1,500 machines, held 600,000 jobs: a third ended, a sixth running and the rest waiting. 30 clients read random ones.
+The figure is all three servers' extra CPU for each extra read, between 2,000 and 22,000 reads a second. JSON did not always reach that rate.
+
+| µs for a read | Aim | An idle VM, three rounds | A busy VM, four rounds |
+|---|---|---|---|
+| The Java client | 60 | **119, 109, 125** | **85, 68**, 60, **69** |
+| Plain gRPC | 150 | **159**, 135, 140 | 89, 92, 89, 97 |
+| JSON over HTTP/1.1 | 150 | **251, 235, 222** | 123, **166**, 130, **250** |
+
+Bold figures miss the aim. Reads that come in the same [beat](../docs/architecture.md#fewer-fuller-messages) share their messages, so a small fleet's quick beat makes
+each dearer: 250 to 330 µs from the Java client, in a trial with 500 machines and [less sharing](#a-read-from-end-to-end).
+On the idle VM, 4,649 gRPC reads failed while the servers warmed up, and none afterwards. When that was repeated, the failures seen were refusals for overload.
