@@ -89,7 +89,9 @@ interface Protocol {
               "require", job.getRequireMap(),
               "env", job.getEnvMap());
       String body = JSON.valueToTree(Map.of("key", key, "jobs", List.of(fields))).toString();
-      return web.post("/v1/jobs", body).aggregate().thenApply(it -> parse(it).at("/ids/0").asText());
+      return web.post("/v1/jobs", body)
+          .aggregate()
+          .thenApply(it -> parse(it).at("/ids/0").asText());
     }
 
     @Override

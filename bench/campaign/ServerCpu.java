@@ -12,7 +12,8 @@ record ServerCpu(long atNs, Map<Path, Long> threadNs) {
   static ServerCpu read(List<String> pids) throws IOException {
     Map<Path, Long> threadNs = new HashMap<>();
     for (String pid : pids) {
-      try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
+      try (DirectoryStream<Path> threads =
+          Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
         for (Path thread : threads) {
           add(thread, threadNs);
         }
