@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * Named values from a file, the environment and flags, each later one winning. Every complaint says
@@ -25,6 +26,10 @@ import java.util.function.Function;
  */
 public final class NamedValues {
   private static final String VARIABLE_PREFIX = "SQUALL_SERVER_";
+
+  /** What Kubernetes gives every pod for a Service called squall-server, or squall-server-a. */
+  private static final Pattern SERVICE_LINK =
+      Pattern.compile("_(SERVICE_HOST|SERVICE_PORT(_\\w+)?|PORT_\\d+_(TCP|UDP|SCTP)(_\\w+)?)=|_PORT=\\w+://");
 
   /** {@code base} is the folder that a relative path starts from. */
   private record Value(JsonNode node, String origin, Path base) {}
@@ -58,7 +63,7 @@ public final class NamedValues {
   public NamedValues withEnvironment(Map<String, String> environment) {
     environment.forEach(
         (name, text) -> {
-          if (isVariable(name) && !text.isEmpty()) {
+          if (isVariable(name) && !text.isEmpty() && !SERVICE_LINK.matcher(name + "=" + text).find()) {
             put(name.substring(VARIABLE_PREFIX.length()).toLowerCase(Locale.ROOT), text, name);
           }
         });

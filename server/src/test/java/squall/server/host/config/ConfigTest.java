@@ -87,6 +87,23 @@ class ConfigTest {
   }
 
   @Test
+  void theVariablesOfAKubernetesServiceAreNoSettings() throws IOException {
+    Map<String, String> links =
+        Map.of(
+            "SQUALL_SERVER_SERVICE_HOST", "10.0.0.1",
+            "SQUALL_SERVER_A_SERVICE_PORT", "7400",
+            "SQUALL_SERVER_SERVICE_PORT_API", "7400",
+            "SQUALL_SERVER_PORT", "tcp://10.0.0.1:7400",
+            "SQUALL_SERVER_PORT_7400_TCP", "tcp://10.0.0.1:7400",
+            "SQUALL_SERVER_PORT_7400_TCP_ADDR", "10.0.0.1",
+            "SQUALL_SERVER_BACKLOG_LIMIT", "5");
+
+    ServerConfig config = read(found("one", false, "a=127.0.0.1:7400"), links, Map.of());
+
+    assertThat(config.cluster().backlogLimit()).isEqualTo(5);
+  }
+
+  @Test
   void flagsBeatVariablesWhichBeatTheFile() throws IOException {
     ServerConfig config =
         read(
@@ -124,6 +141,7 @@ class ConfigTest {
         "LEASE | 30 | Check SQUALL_SERVER_LEASE: '30' is not a duration",
         "LEASE | 1s | from 5s to 1h",
         "LAESE | 30s | no such setting as SQUALL_SERVER_LAESE",
+        "PORT | 7400 | no such setting as SQUALL_SERVER_PORT",
         "NAME | z | is not among the servers",
         "FORMAT | 2 | has format 2",
         "LISTEN | 7400 | is not HOST:PORT",
