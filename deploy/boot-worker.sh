@@ -5,6 +5,9 @@
 #
 # The worker gets every SQUALL_ variable, and those that --secret and --pass-env name. With DESTDIR
 # set, files are written below that folder.
+#
+# Jobs are kept from the cloud's metadata service, which needs nftables. JOBS_SEE_METADATA=yes lets
+# them use the machine's role in the cloud, and also read all that is in its user data.
 set -euo pipefail
 : "${SQUALL_SERVERS:?Set it to the URLs of the servers.}" "${SQUALL_TOKEN:?Set it to a worker token.}"
 root=$(readlink -f "$(dirname "$0")/..")
@@ -32,6 +35,11 @@ if [[ -n ${SQUALL_CA_FILE:-} ]]; then
   SQUALL_CA_FILE=$(readlink -f "$SQUALL_CA_FILE")
 fi
 
+command -v nft >/dev/null ||
+  refuse "install nftables first. Without it, jobs could read the worker's token in the user data."
+firewall=$root/deploy/hide-metadata.nft
+[[ ${JOBS_SEE_METADATA:-} != yes ]] || firewall=/dev/null
+
 lines=""
 for name in "${variables[@]}"; do
   [[ $name =~ ^[A-Za-z_][A-Za-z0-9_]*$ ]] || refuse "'$name' is not the name of a variable."
@@ -46,6 +54,8 @@ done
 mkdir -p "${DESTDIR:-}"/{opt,etc/squall,etc/systemd/system}
 [[ $root == /opt/squall-worker ]] || ln -sfnT "$root" "${DESTDIR:-}/opt/squall-worker"
 id squall-job &>/dev/null || useradd --system --create-home --home-dir /var/lib/squall-job squall-job
+install -m 644 "$firewall" "${DESTDIR:-}/etc/squall/jobs.nft"
+nft --check -f "${DESTDIR:-}/etc/squall/jobs.nft" || refuse "this machine cannot load $firewall."
 install -m 600 /dev/null "$settings"
 echo "${lines}WORKER_OPTIONS='$options'" >"$settings"
 install -m 644 "$root/deploy/systemd/squall-worker.service" "${DESTDIR:-}/etc/systemd/system/"

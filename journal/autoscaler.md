@@ -71,3 +71,25 @@ the cluster is down. It keeps three looks' worth in hand for giving the machines
 
 At first the count was kept across restarts only with `--hours-file`, so a service that restarted the autoscaler renewed its budget each time. Now a limit always has a file,
 named by the group and the cluster's ID. The servers' addresses would not do, since replacing a server would start the count again.
+
+## EC2's limit on removals
+
+EC2 stops 1,000 machines at once and then 20 a second. The script lowered the size for all, was refused, and lowered it again at each repeat: on a stand-in, size 0 for 3,000 machines.
+It now goes by steps of 200, waits when refused, and puts the size back if a step fails. A kill in mid-step can still leave the size 200 too low, which stops no machine.
+Taking the size from the list would be safe to repeat, but stopped machines stay listed for a while, and AWS would replace them.
+
+Removing n machines costs n²/40 machine-seconds: 11,100 hours for 40,000. The budget now sets that aside, and a look removes at most 30 s' worth. Simulated, from an empty group:
+
+| Limit, in hours | Used | Most machines |
+|---|---|---|
+| 100 | 60 | 2,092 |
+| 3,000 | 2,658 | 18,339 |
+| 30,000 | 29,202 | 40,000 |
+
+At first, workers were no longer told to hand back once the budget was short, so those that booted during the long removal took jobs. At 3,000 hours, 118,016 jobs were on machines as they
+were removed. Telling them in every round left 1,664, which their machines must hand back as they shut down.
+
+## The token in user data
+
+A job could ask the metadata service for the boot script. A rule of nftables now rejects the jobs' user there. It spares DNS, which Google Cloud serves at the same address,
+and other users, since agents for SSH need the service. A routing rule would need no package, but by reading, Linux passes over it for a socket that is bound to a device.

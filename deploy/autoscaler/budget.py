@@ -30,6 +30,7 @@ class Budget:
         self.limit_hours = limit_hours
         self.file = file
         self.hours = 0.0
+        self.removals_per_s = math.inf
         self._machines = 0
         self._ordered = 0
         self._counted_s: float | None = None
@@ -65,8 +66,12 @@ class Budget:
         self._try_to_save()
 
     def machines_for(self, seconds: float) -> float:
-        """How many the rest of it pays for, for so long."""
-        return (self.limit_hours - self.hours) * 3600 / seconds
+        """How many the rest of it pays for, for so long and then until each is removed."""
+        left_s, rate = (self.limit_hours - self.hours) * 3600, self.removals_per_s
+        if rate == math.inf or left_s <= 0:
+            return left_s / seconds
+        # The n for which n * seconds + n * n / (2 * rate) is what is left.
+        return rate * (math.sqrt(seconds**2 + 2 * left_s / rate) - seconds)
 
     def ends_within(self, seconds: float) -> bool:
         return self.machines_for(seconds) <= max(1, self._machines)

@@ -1,5 +1,6 @@
 """A cloud's group of machines, reached through a script."""
 
+import math
 import subprocess
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -40,16 +41,25 @@ class Cloud:
         for first in range(0, len(ordered), at_once):
             self.run("remove", *ordered[first : first + at_once])
 
+    def removal_rate(self) -> float:
+        """The machines that it can remove in a second. A script need not know this call."""
+        try:
+            answer = self.run("removal-rate", quiet=True).strip()
+        except CloudError:
+            return math.inf
+        return int(answer) if answer.isdecimal() and int(answer) else math.inf
+
     def destroy(self) -> None:
         self.run("destroy")
 
-    def run(self, verb: str, *arguments: str) -> str:
-        """What the script says on standard error goes to our own."""
+    def run(self, verb: str, *arguments: str, quiet: bool = False) -> str:
+        """What the script says on standard error goes to our own, unless `quiet`."""
         called = f"`{self.script} {self.group} {verb}`"
         try:
             return subprocess.check_output(
                 [self.script, self.group, verb, *arguments],
                 stdin=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL if quiet else None,
                 text=True,
                 errors="replace",
                 timeout=SCRIPT_LIMIT_S,

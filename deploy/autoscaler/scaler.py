@@ -22,6 +22,8 @@ POLL_S = 1
 HAND_BACK_S = 120
 # A machine that the cloud was already launching may show so long after its order was withdrawn.
 LAUNCH_S = 120
+# A cloud that limits removals is given only so many seconds' worth between two looks.
+REMOVAL_ROUND_S = 30
 
 
 class Clock(Protocol):
@@ -46,6 +48,7 @@ class Scaler:
         self._cluster = cluster
         self._settings = settings
         self._budget = budget
+        budget.removals_per_s = cloud.removal_rate()
         self._clock = clock
         self._demand = Demand(settings.slots)
         self._machines = Machines(settings.boot_time_s)
@@ -95,9 +98,8 @@ class Scaler:
                     return
                 # To wait on, the budget must cover this round, the next, and the removal.
                 is_ending = self._budget.ends_within(3 * max(round_s, now_s - began_s))
-                may_wait = now_s < hurry_s or not is_ending
-                busy = self._hand_back(names) if may_wait and now_s < give_up_s else set()
-                self._remove(names - busy, "to empty the group")
+                may_wait = (now_s < hurry_s or not is_ending) and now_s < give_up_s
+                self._remove(self._next_to_go(names, may_wait), "to empty the group")
                 if size and not names:
                     self._cloud.resize(0)
                 round_s = self._clock.monotonic() - began_s + POLL_S
@@ -106,12 +108,21 @@ class Scaler:
                 logging.warning("Trying again in %g s: %s", self._settings.every_s, error)
                 self._clock.sleep(self._settings.every_s)
 
+    def _next_to_go(self, names: set[str], may_wait: bool) -> set[str]:
+        """Machines that must wait for the cloud anyway hand their jobs back meanwhile."""
+        if not may_wait and self._one_round(names) == names:
+            return names
+        busy = self._hand_back(names)
+        free = self._one_round(names - busy)
+        return free if may_wait else free | self._one_round(busy, len(free))
+
     def _is_budget_ending(self) -> bool:
         return self._budget.ends_within(self._reserve_s())
 
     def _reserve_s(self) -> float:
         """The budget must last until the next look, and then while the machines are given back."""
-        return 3 * self._settings.every_s
+        round_s = min(REMOVAL_ROUND_S, self._settings.max_machines / self._budget.removals_per_s)
+        return 3 * self._settings.every_s + round_s
 
     def _size(self, names: set[str]) -> int:
         size = self._cloud.size()
@@ -157,10 +168,10 @@ class Scaler:
         idle = self._machines.idle(view, IDLE_LOOKS_BESIDE_JOBS if need.machines else IDLE_LOOKS)
         wasted = 0
         try:
-            lost = self._machines.without_worker(view)
+            lost = self._one_round(self._machines.without_worker(view))
             self._remove(lost, "that have no worker")
             wasted += self._machines.count_new(lost)
-            retired = self._retire(names - lost, view, idle)
+            retired = self._one_round(self._retire(names - lost, view, idle), len(lost))
             self._remove(retired, "that are idle")
             wasted += self._machines.count_new(retired) if need.machines else 0
         except CloudError as error:
@@ -234,6 +245,11 @@ class Scaler:
         # After an outage the cluster answers before all its workers are back.
         may_hide = view.may_hide_a_worker or view.has_unseen_jobs
         return told | (names - view.loads.keys() if may_hide else set())
+
+    def _one_round(self, names: set[str], removed: int = 0) -> set[str]:
+        """As many as can go before the budget and the jobs need another look."""
+        room = self._budget.removals_per_s * REMOVAL_ROUND_S - removed
+        return names if len(names) <= room else set(sorted(names)[: int(room)])
 
     def _remove(self, names: set[str], why: str) -> None:
         if names:

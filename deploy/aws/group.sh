@@ -2,9 +2,14 @@
 # An EC2 Auto Scaling group of Spot workers, for autoscale.py. UNTRIED: it has not been run on AWS.
 #
 #   group.sh GROUP create BOOT_SCRIPT     with IMAGE, SUBNETS and SECURITY_GROUP set
-#   group.sh GROUP size | list | grow TO | remove INSTANCE_ID... | destroy
+#   group.sh GROUP size | list | grow TO | remove INSTANCE_ID... | removal-rate | destroy
 set -euo pipefail
 group=${1:?Name the group.}
+
+# EC2 stops 1,000 machines at once and then 20 a second, for all of an account's groups in a region.
+rate=${REMOVALS_PER_S:-20}
+step_s=10
+tries=12
 
 autoscaling() {
   aws autoscaling "$1" --auto-scaling-group-name "$group" "${@:2}"
@@ -49,14 +54,40 @@ resize() {
   autoscaling update-auto-scaling-group --max-size "$1" --desired-capacity "$1"
 }
 
+terminate() {
+  local error try
+  for ((try = 1; try <= tries; try++)); do
+    error=$(aws ec2 terminate-instances --instance-ids "$@" 2>&1 >/dev/null) && return
+    [[ $error == *RequestLimitExceeded* ]] || break
+    sleep $step_s
+  done
+  echo "$error" >&2
+  return 1
+}
+
+# The size falls first, or AWS would replace the machines. It stops no protected machine for that.
+# If they stay, so does the size, since the caller will name them again.
+remove_protected() {
+  local size lower step=$((rate * step_s > 1000 ? 1000 : rate * step_s)) count
+  size=$(describe DesiredCapacity)
+  while (($#)); do
+    count=$(($# < step ? $# : step))
+    lower=$((size > count ? size - count : 0))
+    resize $lower
+    if ! terminate "${@:1:count}"; then
+      resize "$size"
+      return 1
+    fi
+    size=$lower
+    shift $count
+  done
+}
+
 remove() {
-  local protected size
+  local protected
   protected=$(describe NewInstancesProtectedFromScaleIn)
   if [[ $protected == True ]]; then
-    # AWS stops no protected machine when the size falls, and EC2 takes many names in one call.
-    size=$(describe DesiredCapacity)
-    resize $((size > $# ? size - $# : 0))
-    printf '%s\n' "$@" | xargs -n 500 -P 8 aws ec2 terminate-instances --instance-ids
+    remove_protected "$@"
   else
     printf '%s\n' "$@" | xargs -n 1 -P 8 aws autoscaling terminate-instance-in-auto-scaling-group \
       --should-decrement-desired-capacity --instance-id
@@ -71,6 +102,7 @@ case ${2:-} in
     ;;
   grow) resize "${3:?Give the size.}" ;;
   remove) remove "${3:?Name a machine.}" "${@:4}" ;;
+  removal-rate) echo "$rate" ;;
   destroy)
     autoscaling delete-auto-scaling-group --force-delete
     aws ec2 delete-launch-template --launch-template-name "$group"

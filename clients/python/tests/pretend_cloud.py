@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from autoscaler.budget import Budget
-from autoscaler.cloud import Cloud, CloudError
+from autoscaler.cloud import SCRIPT_LIMIT_S, Cloud, CloudError
 from autoscaler.cluster import Cluster, Json
 from autoscaler.scaler import Scaler, Settings
 from squall import DeniedError, UnavailableError
@@ -72,6 +72,7 @@ class World:
     quota: float = math.inf
     stock: float = math.inf
     call_s: float = 2
+    removals_per_s: float = math.inf
     # How long a job takes to be handed back.
     save_s: float = 0
     name_prefix: str = ""
@@ -219,9 +220,12 @@ class PretendCloud(Cloud):
     def __init__(self, world: World) -> None:
         super().__init__("group.sh", "spot")
         self.world = world
+        self.removed_s = -math.inf
 
-    def run(self, verb: str, *arguments: str) -> str:
+    def run(self, verb: str, *arguments: str, **_: bool) -> str:
         world = self.world
+        if verb == "removal-rate":
+            return str(world.removals_per_s)
         world.sleep(world.call_s)
         if verb == "grow":
             if int(arguments[0]) > world.quota:
@@ -230,6 +234,11 @@ class PretendCloud(Cloud):
             world.size = int(arguments[0])
             world.deliver(world.boot_s)
         elif verb == "remove":
+            assert len(arguments) / world.removals_per_s < SCRIPT_LIMIT_S, "It would be ended."
+            ready_s = self.removed_s + len(arguments) / world.removals_per_s
+            if ready_s > world.now_s:
+                world.sleep(ready_s - world.now_s)
+            self.removed_s = world.now_s
             for name in arguments:
                 machine = world.machines.pop(name)
                 world.jobs_killed += machine.jobs

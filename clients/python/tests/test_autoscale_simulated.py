@@ -205,6 +205,25 @@ class SimulatedTest(unittest.TestCase):
         self.assertEqual((world.peak, world.size, world.jobs_killed), (40_000, 0, 0))
         self.assertTrue(2_400 < world.hours <= 3_000, world.hours)
 
+    def test_the_machine_hours_pay_for_a_slow_removal(self) -> None:
+        for hours in (5, 100, 1_000):
+            world = World(sweeps=[Sweep(3_000_000)], removals_per_s=20)
+            world.scaler(max_hours=hours).run()
+            self.assertEqual(world.size, 0)
+            self.assertTrue(hours / 2 < world.hours <= hours, world.hours)
+
+    def test_jobs_are_handed_back_during_a_slow_removal(self) -> None:
+        world = self.busy_world(3_000)
+        world.removals_per_s, world.save_s = 20, 10
+        world.scaler(max_hours=300).run()
+        self.assertEqual((world.size, world.jobs_killed), (0, 0))
+
+    def test_idle_machines_go_as_fast_as_the_cloud_allows(self) -> None:
+        world = World(removals_per_s=20)
+        world.add(6_000)
+        world.run(world.scaler(), 60 + 6_000 / 20)
+        self.assertEqual(world.size, 0)
+
     def test_the_machine_hours_hold_while_the_cluster_is_down(self) -> None:
         world = self.busy_world(100)
         world.is_down = True

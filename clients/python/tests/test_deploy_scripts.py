@@ -10,14 +10,17 @@ from pathlib import Path
 from clusters import LAUNCHER
 
 DEPLOY = LAUNCHER.parent / "deploy"
-PROGRAMS = ("aws", "az", "gcloud", "systemctl", "journalctl", "useradd", "sleep")
+PROGRAMS = ("aws", "az", "gcloud", "systemctl", "journalctl", "useradd", "sleep", "nft")
 
 # It records its call, and prints the file that is named as one of its arguments ends.
+# The Nth call to stop machines fails if there is a refusal called N.
 STAND_IN = """#!/usr/bin/env bash
 mkdir -p "$WORK/calls" && echo "${0##*/} $*" >"$WORK/calls/$(date +%s%N)-$$"
 for answer in "$WORK"/answers/*; do
   [[ "$* " != *"${answer##*/} "* ]] || cat "$answer"
 done
+refusal=$WORK/refusals/$(cat "$WORK"/calls/* | grep -c terminate-instances)
+[[ $2 != terminate-instances || ! -e $refusal ]] || { cat "$refusal" >&2 && exit 254; }
 """
 
 
@@ -27,7 +30,7 @@ class DeployScriptsTest(unittest.TestCase):
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
         self.work = Path(folder.name)
-        for name in ("bin", "answers"):
+        for name in ("bin", "answers", "refusals"):
             (self.work / name).mkdir()
         for program in PROGRAMS:
             (self.work / "bin" / program).write_text(STAND_IN)
@@ -49,9 +52,9 @@ class DeployScriptsTest(unittest.TestCase):
             command, env=self.variables, cwd=self.work, capture_output=True, text=True, check=False
         )
 
-    def calls(self, path: str, *arguments: str) -> list[str]:
+    def calls(self, path: str, *arguments: str, exit_code: int = 0) -> list[str]:
         done = self.script(path, *arguments)
-        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual(done.returncode, exit_code, done.stderr)
         calls = []
         for file in sorted((self.work / "calls").iterdir()):
             calls.append(file.read_text().strip())
@@ -69,14 +72,32 @@ class DeployScriptsTest(unittest.TestCase):
             self.assertEqual((done.returncode, done.stdout), (2, ""))
             self.assertIn("no group named sopt", done.stderr)
 
-    def test_aws_lowers_the_size_and_then_stops_many_machines_in_a_call(self) -> None:
+    def removal_of_500(self, refusals: dict[int, str], exit_code: int) -> list[str]:
+        """What a removal from an AWS group of 2,500 does, in short."""
         self.answer("NewInstancesProtectedFromScaleIn", "True")
         self.answer("DesiredCapacity", "2500")
-        names = [f"i-{number}" for number in range(2_000)]
-        calls = self.calls("aws/group.sh", "spot", "remove", *names)
-        self.assertIn("--desired-capacity 500", calls[2])
-        self.assertEqual(len(calls), 3 + 4)
-        self.assertCountEqual([name for call in calls[3:] for name in call.split()[4:]], names)
+        for call, error in refusals.items():
+            (self.work / "refusals" / str(call)).write_text(error)
+        names = [f"i-{number}" for number in range(500)]
+        steps = []
+        for call in self.calls("aws/group.sh", "spot", "remove", *names, exit_code=exit_code)[2:]:
+            words = call.split()
+            stops = "terminate-instances" in words
+            steps.append(f"{len(words) - 4} from {words[4]}" if stops else " ".join(words[-2:]))
+        return [step.replace("--desired-capacity", "size") for step in steps]
+
+    def test_aws_lowers_the_size_before_each_step_and_waits_out_the_rate_limit(self) -> None:
+        self.assertEqual(
+            "; ".join(self.removal_of_500({2: "(RequestLimitExceeded)"}, 0)),
+            "size 2300; 200 from i-0; size 2100; 200 from i-200; sleep 10; 200 from i-200;"
+            " size 2000; 100 from i-400",
+        )
+
+    def test_aws_keeps_the_size_for_machines_that_it_could_not_stop(self) -> None:
+        self.assertEqual(
+            "; ".join(self.removal_of_500({2: "(Unavailable)"}, 1)),
+            "size 2300; 200 from i-0; size 2100; 200 from i-200; size 2300",
+        )
 
     def test_aws_never_lowers_the_size_of_a_group_whose_machines_are_unprotected(self) -> None:
         self.answer("NewInstancesProtectedFromScaleIn", "False")
@@ -121,6 +142,17 @@ class DeployScriptsTest(unittest.TestCase):
         shown = subprocess.check_output(["/bin/sh", "-c", show], env={}, text=True)
         self.assertEqual(shown, f"{awkward}|p|{self.work.resolve()}/ca.pem|token||")
         self.assertEqual(settings.stat().st_mode & 0o777, 0o600)
+
+    def test_boot_worker_hides_the_metadata_service_unless_told_not_to(self) -> None:
+        rules = self.work / "etc/squall/jobs.nft"
+        self.calls("boot-worker.sh")
+        unit = (self.work / "etc/systemd/system/squall-worker.service").read_text()
+        self.assertIn("ExecStartPre=nft -f /etc/squall/jobs.nft", unit)
+        self.assertEqual(rules.read_text(), (DEPLOY / "hide-metadata.nft").read_text())
+
+        self.variables["JOBS_SEE_METADATA"] = "yes"
+        self.calls("boot-worker.sh")
+        self.assertEqual(rules.read_text(), "")
 
     def test_boot_worker_fails_if_the_worker_would_or_does(self) -> None:
         done = self.script("boot-worker.sh", "--secret", "KEY")

@@ -75,6 +75,7 @@ enum Edition {
               "LICENSE",
               "NOTICE",
               "deploy/boot-worker.sh",
+              "deploy/hide-metadata.nft",
               "deploy/systemd/squall-worker.service");
     };
   }
