@@ -22,7 +22,7 @@ final class DownCommand implements Callable<Integer> {
   private static final Duration WORKERS_GRACE =
       Duration.ofMillis(Limits.SAVE_TIME_MS).plusSeconds(30);
 
-  private static final Duration SERVERS_GRACE = Duration.ofSeconds(15);
+  static final Duration SERVERS_GRACE = Duration.ofSeconds(15);
 
   private final Terminal terminal;
 

@@ -26,6 +26,7 @@ import squall.replication.Server;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.config.PrivateFiles;
+import java.util.stream.IntStream;
 
 /** One start of a local cluster. It launches the parts that are not running, and waits for them. */
 final class LocalStart {
@@ -51,7 +52,11 @@ final class LocalStart {
     checkPortsFree(
         servers.stream().filter(it -> Processes.running(plan(it, 0)).isEmpty()).toList());
     String urls = servers.stream().map(Server::url).collect(Collectors.joining(","));
-    Processes.stop(unwanted(earlier, workers, slots, urls), GRACE);
+    List<LocalCluster.Worker> wanted =
+        IntStream.rangeClosed(1, workers)
+            .mapToObj(number -> keptOrNew(plan(number, slots, urls), urls, earlier))
+            .toList();
+    Processes.stop(earlier.stream().filter(worker -> !wanted.contains(worker)).toList(), GRACE);
     PrivateFiles.createFolder(files.root().resolve("logs"));
 
     List<LocalCluster.Server> serverParts = new ArrayList<>();
@@ -66,8 +71,9 @@ final class LocalStart {
     String token = awaitServers(readiness, cluster, own);
 
     List<LocalCluster.Worker> workerParts = new ArrayList<>();
-    for (int number = 1; number <= workers; number++) {
-      workerParts.add(plan(number, slots, urls, launch(plan(number, slots, urls, 0))));
+    for (LocalCluster.Worker it : wanted) {
+      workerParts.add(
+          new LocalCluster.Worker(it.name(), launch(it), it.slots(), it.log(), it.command()));
     }
     cluster = save(token, serverParts, workerParts);
     readiness.awaitWorkers(cluster, this::hasLeft);
@@ -117,14 +123,14 @@ final class LocalStart {
     }
   }
 
-  private List<LocalCluster.Worker> unwanted(
-      List<LocalCluster.Worker> earlier, int workers, int slots, String urls) {
-    List<LocalCluster.Worker> unwanted = new ArrayList<>(earlier);
-    for (int number = 1; number <= workers; number++) {
-      List<String> wanted = plan(number, slots, urls, 0).command();
-      unwanted.removeIf(worker -> worker.command().equals(wanted));
-    }
-    return unwanted;
+  /** A running worker keeps its jobs, whichever release started it, and by whatever command. */
+  private static LocalCluster.Worker keptOrNew(
+      LocalCluster.Worker fresh, String urls, List<LocalCluster.Worker> earlier) {
+    return earlier.stream()
+        .filter(worker -> worker.name().equals(fresh.name()) && worker.slots() == fresh.slots())
+        .filter(worker -> worker.command().contains(urls) && !Processes.running(worker).isEmpty())
+        .findFirst()
+        .orElse(fresh);
   }
 
   private LocalCluster.Server plan(Server server, long pid) {
@@ -135,7 +141,7 @@ final class LocalStart {
         name, server.url(), pid, files.data(name).toString(), log(name), command);
   }
 
-  private LocalCluster.Worker plan(int number, int slots, String urls, long pid) {
+  private LocalCluster.Worker plan(int number, int slots, String urls) {
     String name = "worker-" + number;
     List<String> command =
         List.of(
@@ -151,7 +157,7 @@ final class LocalStart {
             files.workerToken().toString(),
             "--work-dir",
             files.root().resolve(name).toString());
-    return new LocalCluster.Worker(name, pid, slots, log(name), command);
+    return new LocalCluster.Worker(name, 0, slots, log(name), command);
   }
 
   private String log(String name) {

@@ -70,6 +70,12 @@ final class UpCommand implements Callable<Integer> {
       description = "Refuse submissions beyond this many unfinished jobs. Default: no limit.")
   private @Nullable Long backlogLimit;
 
+  @Option(
+      names = "--restart-servers",
+      description =
+          "Restart the servers of a running cluster with this release. Workers keep their jobs.")
+  private boolean restartServers;
+
   @Mixin private final RestoreOption restore;
 
   UpCommand(Terminal terminal) {
@@ -127,14 +133,15 @@ final class UpCommand implements Callable<Integer> {
     return new LocalStart(terminal, files).run(count, each, earlier.orElse(List.of()));
   }
 
-  private void reopen(ClusterFolder files, Optional<LocalCluster> before) throws IOException {
+  private void reopen(ClusterFolder files, Optional<LocalCluster> before) throws IOException, InterruptedException {
     ClusterConfig config = files.config();
     if (config.tls() || !config.servers().stream().allMatch(Addresses::isLocal)) {
       throw CliException.usage("%s holds a cluster that 'up' did not make.", files.root());
     }
-    if (before.isPresent() && isWhollyUp(before.get())) {
+    if (!restartServers && before.isPresent() && isWhollyUp(before.get())) {
       throw CliException.usage(
-          "The cluster in %s is already up, at %s. Stop it with 'squall down%s'.",
+          "The cluster in %s is already up, at %s. Stop it with 'squall down%s', or add"
+              + " --restart-servers to upgrade it under its running jobs.",
           files.root(), before.get().urls(), dirFlag("--dir", files.root()));
     }
     checkUnchanged("--server-count", serverCount, config.servers().size());
@@ -144,6 +151,9 @@ final class UpCommand implements Callable<Integer> {
         throw CliException.usage("A new lease or backlog limit needs 'squall down' first.");
       }
       files.saveLimits(withLimits(config));
+    }
+    if (restartServers && before.isPresent()) {
+      Processes.stop(before.get().servers(), DownCommand.SERVERS_GRACE);
     }
   }
 

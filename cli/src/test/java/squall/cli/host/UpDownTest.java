@@ -76,6 +76,20 @@ class UpDownTest {
   }
 
   @Test
+  void anUpgradeFromAnotherFolderRestartsTheServersAndKeepsTheWorkers() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, "--server-count", "1", "--workers", "1")) {
+      LocalCluster before = cluster.file();
+      String upgrade = "ln -s \"$0\" \"$0-new\" && \"$0-new\" up --dir \"$DIR\" --restart-servers";
+
+      Launcher.inShell(Map.of("DIR", dir.toString()), upgrade).ok();
+
+      assertThat(cluster.server(0).pid()).isNotEqualTo(before.servers().getFirst().pid());
+      assertThat(cluster.server(0).command().getFirst()).endsWith("-new");
+      assertThat(cluster.file().workers()).isEqualTo(before.workers());
+    }
+  }
+
+  @Test
   void downLeavesAloneAStrangerThatHasARecordedPidOrQuotesTheCommand() throws IOException {
     List<String> command = List.of("/opt/squall", "server", "--config", dir + "/server.toml");
     Process stranger =
