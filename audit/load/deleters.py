@@ -37,13 +37,17 @@ class Deleter(User):
     def clear(self) -> None:
         """Leaves no job for the census."""
         self._act("CANCEL", self._queue)
-        self._act("DELETE", self._queue)
+        self.insist("/v1/actions", self._delete_all())
         self.api.close()
         self._second.close()
 
+    def _delete_all(self) -> Json:
+        delete = {"verb": "VERB_DELETE", "selector": self._queue, "olderThanMs": 0}
+        return delete | {"key": self.mark()}
+
     def _repeat_a_delete(self) -> None:
         old, _ = self._ended_sweep()
-        delete = {"verb": "VERB_DELETE", "selector": self._queue, "key": self.mark()}
+        delete = self._delete_all()
         first = self.insist("/v1/actions", delete)
         gone = self.api.persist(f"/v1/sweeps/{old}")
         self._expect("a deleted sweep is gone", gone.status == 404, gone)

@@ -96,7 +96,7 @@ batches() {
   done
   timed 'status --queue' status --queue qRUN
   steer 'a queue of batches' --queue qRUN
-  timed 'delete a queue of batches' delete --queue qRUN
+  timed 'delete a queue of batches' delete --queue qRUN --older-than 0s
 }
 
 # Counts of a sweep on 100,000 slots. With SPREAD_MS=0 all its jobs end together, every 20 s.

@@ -48,7 +48,9 @@ def main() -> int:
             # A new build must pass every test, not only those that the last one failed.
             every_test = {"firmware": candidate, "state": "succeeded,failed,cancelled"}
             candidate = "4.3"
-            client.rerun(Selection(sweep, where=every_test), params={"firmware": candidate})
+            # The setup can be reused: it fetches only the simulator, and no firmware.
+            tests = Selection(sweep, where=every_test)
+            client.rerun(tests, params={"firmware": candidate}, reuse=True)
         counts = client.wait(Selection(sweep, where={"firmware": candidate}, with_reruns=True))
     print(f"Ship {candidate}." if counts.all_succeeded else "Do not ship it.")
     return 0 if counts.all_succeeded else 1

@@ -16,8 +16,9 @@ candidate=4.2
 if ! squall wait "$sweep" --where firmware=$candidate; then
   # A new build must pass every test, not only those that the last one failed.
   candidate=4.3
+  # --reuse: the setup fetches only the simulator, and each job gets its firmware from its row.
   squall rerun "$sweep" --where firmware=4.2 --state succeeded,failed,cancelled \
-    --set firmware=$candidate
+    --set firmware=$candidate --reuse
 fi
 
 verdict=0

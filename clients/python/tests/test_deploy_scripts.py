@@ -76,8 +76,8 @@ class DeployScriptsTest(unittest.TestCase):
         """What a removal from an AWS group of 2,500 does, in short."""
         self.answer("NewInstancesProtectedFromScaleIn", "True")
         self.answer("DesiredCapacity", "2500")
-        for call, error in refusals.items():
-            (self.work / "refusals" / str(call)).write_text(error)
+        for number, error in refusals.items():
+            (self.work / "refusals" / str(number)).write_text(error)
         names = [f"i-{number}" for number in range(500)]
         steps = []
         for call in self.calls("aws/group.sh", "spot", "remove", *names, exit_code=exit_code)[2:]:

@@ -125,6 +125,9 @@ class Client:
         sweep: Target,
         *,
         params: Mapping[str, str] | None = None,
+        setup_script: str | None = None,
+        files: Iterable[File] = (),
+        reuse: bool = False,
         timeout_s: float | None = None,
         memory_mib: int | None = None,
         key: str | None = None,
@@ -132,9 +135,13 @@ class Client:
         """Makes a new sweep of a sweep's failed jobs.
 
         A job that `params` changes is another test, and clears no failure of the original.
+        It must not test the old value, so `setup_script` and `files` replace the original's, or
+        `reuse` says that those serve for the new value too.
         `timeout_s` and `memory_mib` replace the original's, and 0 means none.
         """
-        request = _submission(key, ()) | {"selector": _selector(sweep)}
+        request = _submission(key, files) | present(selector=_selector(sweep), reuse=reuse)
+        if setup_script is not None:
+            request["setupScript"] = setup_script
         request["set"] = values_text(params or {})
         if timeout_s is not None:
             request["timeoutMs"] = math.ceil(timeout_s * 1000)

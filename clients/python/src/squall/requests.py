@@ -133,11 +133,18 @@ class JobSpec:
 
 @dataclass(frozen=True, slots=True)
 class File:
-    """A small file that is laid into each job's folder, at a relative `path`."""
+    """A small file that is laid into each job's folder, at a relative `path`.
+
+    Attributes:
+        folder: It is an empty folder.
+        as_is: It may be a script with Windows line ends, or one for another scheduler.
+    """
 
     path: str
-    data: bytes
+    data: bytes = b""
     executable: bool = False
+    folder: bool = False
+    as_is: bool = False
 
     @staticmethod
     def read(source: str | os.PathLike[str]) -> "File":
@@ -147,7 +154,13 @@ class File:
 
     def to_json(self) -> Json:
         data = base64.b64encode(self.data).decode()
-        return present(path=self.path, data=data, executable=self.executable)
+        return present(
+            path=self.path,
+            data=data,
+            executable=self.executable,
+            folder=self.folder,
+            asIs=self.as_is,
+        )
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -185,6 +185,40 @@ class CampaignTest {
   }
 
   @Test
+  void deletingByAnExportTakesJustWhatItHolds(@TempDir Path desk) throws IOException {
+    String sweep = cluster.squall("submit --queue old --array 1-2 -- true".split(" ")).ok();
+    String job = cluster.squall("submit --queue old -- true".split(" ")).ok();
+    cluster.squall("wait", "--queue", "old").ok();
+    cluster.squall("rerun", sweep, "--state", "succeeded", "--wait").ok();
+    Path whole = desk.resolve("whole.jsonl");
+    Path part = desk.resolve("part.jsonl");
+    cluster.squall("export", "--queue", "old", "--out=" + whole).ok();
+    cluster.squall("export", sweep, "--indexes", "1", "--out=" + part).ok();
+    String foreign = Files.readString(whole).replace("\"cluster\":\"", "\"cluster\":\"x");
+    Path other = Files.writeString(desk.resolve("other.jsonl"), foreign);
+    cluster.squall("submit --queue old --array 1-3 --wait -- true".split(" ")).ok();
+
+    assertThat(cluster.squall("delete", "--queue", "old").err()).contains("--from FILE");
+    assertThat(cluster.squall("delete", "--from=" + part).err()).contains("lacks results");
+    assertThat(cluster.squall("delete", "--from=" + other).err()).contains("another cluster");
+    assertThat(cluster.squall("delete", job, "--from=" + whole).err()).contains("takes no ID");
+    assertThat(cluster.squall("delete", "--from=" + whole).ok()).endsWith("deleted 5 jobs");
+    assertThat(cluster.squall("delete", "--from=" + whole).ok()).endsWith("deleted 0 jobs");
+    assertThat(cluster.squall("delete", "--queue=old", "--older-than=1h").ok()).endsWith(" 0 jobs");
+    assertThat(cluster.squall("delete", "--queue=old", "--older-than=0s").ok()).endsWith(" 3 jobs");
+  }
+
+  @Test
+  void anEmptyFolderReachesTheJobAndItsReproduction(@TempDir Path desk) throws IOException {
+    Files.createDirectories(desk.resolve("kit/out/logs"));
+    String kit = "--file=" + desk.resolve("kit");
+    String job = cluster.squall("submit", kit, "--", "touch", "kit/out/logs/a").ok();
+
+    assertThat(cluster.squall("wait", job).exitCode()).isZero();
+    assertThat(cluster.squall("reproduce", job, "--dir=" + desk.resolve("r")).exitCode()).isZero();
+  }
+
+  @Test
   void followingAndWaitingOutliveAServerAndMissNothing() throws Exception {
     String sweep = cluster.squall("submit", "--array", "1-200", "--", "sleep", "0.05").ok();
     cluster.squall("cancel", sweep + ":101-150").ok();

@@ -65,6 +65,15 @@ class EachFileTest {
             "[{\"test\":\"réveil\",\"seed\":\"007\"},\n{\"test\":\"a,b\",\"seed\":1.50}]"));
   }
 
+  @Test
+  void aHeaderThatMakesNoSenseIsRefusedWithBothRemedies() {
+    byte[] titled = "Plan\ntest,limit\nboot,5s\n".getBytes(UTF_8);
+    byte[] commands = "run --seed=1\nrun --seed=2\n".getBytes(UTF_8);
+
+    assertThat(submit(titled, List.of("--timeout", "{limit}")).err()).contains("--skip-lines");
+    assertThat(submit(commands, List.of()).err()).contains("--columns");
+  }
+
   private Desk.Run submit(byte[] file, List<String> options) {
     List<String> args = new ArrayList<>(List.of("submit", "--each", "-"));
     args.addAll(options);

@@ -1,5 +1,6 @@
 package squall.cli.act;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -22,8 +23,8 @@ import squall.client.SquallClient;
 abstract class ActCommand extends ClientCommand {
   private final String done;
 
-  @Mixin private Selection selection = new Selection();
-  @Mixin private JsonOption json = new JsonOption();
+  @Mixin Selection selection = new Selection();
+  @Mixin JsonOption json = new JsonOption();
 
   /** {@code done} is the verb in the past tense. */
   ActCommand(Terminal terminal, String done) {
@@ -44,7 +45,7 @@ abstract class ActCommand extends ClientCommand {
   }
 
   @Override
-  protected int run(SquallClient client) {
+  protected int run(SquallClient client) throws IOException {
     for (ActRequest request : requests(selection.each())) {
       Selector selector = request.getSelector();
       ActReply reply = client.call(JobsGrpc.getActMethod(), request);

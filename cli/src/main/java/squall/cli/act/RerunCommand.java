@@ -23,6 +23,7 @@ import squall.cli.output.Text;
 import squall.cli.select.Filter;
 import squall.cli.select.Pairs;
 import squall.cli.select.Selectors;
+import squall.cli.submit.ShippedFiles;
 import squall.cli.submit.Submission;
 import squall.client.SquallClient;
 
@@ -48,6 +49,20 @@ final class RerunCommand extends ClientCommand {
           "Change a parameter in every job. That makes other tests, which clear no failure of the"
               + " original.")
   private List<String> set = new ArrayList<>();
+
+  @Option(
+      names = "--setup",
+      paramLabel = "SCRIPT",
+      description = "With --set: replaces the original's, as --file replaces all of its files.")
+  private @Nullable String setup;
+
+  @Mixin private ShippedFiles files = new ShippedFiles();
+
+  @Option(
+      names = "--reuse",
+      description =
+          "With --set: the original's setup, files and folder serve for the new value too.")
+  private boolean reuse;
 
   @Option(names = "--priority", paramLabel = "N", description = "Default: the original's.")
   private @Nullable Integer priority;
@@ -79,6 +94,11 @@ final class RerunCommand extends ClientCommand {
     }
     var request = RerunRequest.newBuilder().setSelector(selector);
     request.putAllSet(Pairs.parse("--set", set));
+    request.setReuse(reuse);
+    if (setup != null) {
+      request.setSetupScript(setup);
+    }
+    files.read().forEach(file -> request.getFilesBuilder().addFiles(file));
     if (priority != null) {
       request.setPriority(priority);
     }

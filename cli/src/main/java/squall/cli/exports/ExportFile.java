@@ -31,6 +31,9 @@ public final class ExportFile {
   public interface Visitor {
     default void header(Selector exported, long madeMs) {}
 
+    /** The ID of the cluster that it came from. */
+    default void cluster(String id) {}
+
     default void sweep(Sweep sweep) {}
 
     void job(Job job) throws IOException;
@@ -98,6 +101,7 @@ public final class ExportFile {
     for (String name = nextField(); !name.isEmpty(); name = nextField()) {
       switch (name) {
         case "format" -> checkFormat(json.getIntValue());
+        case "cluster" -> visitor.cluster(json.getText());
         case "atMs" -> madeMs = json.getLongValue();
         default -> messages.readField(selector, name);
       }

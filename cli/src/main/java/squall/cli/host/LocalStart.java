@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import squall.cli.CliException;
 import squall.cli.ExitCode;
 import squall.cli.Terminal;
@@ -26,7 +27,6 @@ import squall.replication.Server;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.config.PrivateFiles;
-import java.util.stream.IntStream;
 
 /** One start of a local cluster. It launches the parts that are not running, and waits for them. */
 final class LocalStart {

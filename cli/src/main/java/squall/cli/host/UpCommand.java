@@ -133,7 +133,8 @@ final class UpCommand implements Callable<Integer> {
     return new LocalStart(terminal, files).run(count, each, earlier.orElse(List.of()));
   }
 
-  private void reopen(ClusterFolder files, Optional<LocalCluster> before) throws IOException, InterruptedException {
+  private void reopen(ClusterFolder files, Optional<LocalCluster> before)
+      throws IOException, InterruptedException {
     ClusterConfig config = files.config();
     if (config.tls() || !config.servers().stream().allMatch(Addresses::isLocal)) {
       throw CliException.usage("%s holds a cluster that 'up' did not make.", files.root());

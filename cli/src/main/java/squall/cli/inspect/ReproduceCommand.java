@@ -117,6 +117,10 @@ final class ReproduceCommand extends ClientCommand {
       if (!path.startsWith(folder)) {
         throw CliException.usage("The job's file '%s' lies outside its folder.", file.getPath());
       }
+      if (file.getFolder()) {
+        Files.createDirectories(path);
+        continue;
+      }
       Files.createDirectories(path.resolveSibling(""));
       Files.write(path, file.getData().toByteArray());
       if (file.getExecutable()) {

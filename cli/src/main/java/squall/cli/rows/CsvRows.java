@@ -17,7 +17,7 @@ import squall.cli.output.Text;
 
 /** CSV or TSV with a header. Empty rows, and empty columns without a name, are passed over. */
 final class CsvRows implements RowSource {
-  private static final String ABOVE_HEADER =
+  static final String ABOVE_HEADER =
       "The first line must name every column; --skip-lines passes over a title, and --columns names"
           + " those of a file with no header.";
 

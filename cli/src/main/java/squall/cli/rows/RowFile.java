@@ -102,7 +102,7 @@ public final class RowFile {
     try {
       Line header = new Line(source.line(), source.columns());
       checkText(header);
-      Consumer<List<String>> check = checks.apply(source.columns());
+      Consumer<List<String>> check = checkColumns(source, checks);
       boolean doubts = source.isFreehand() && !options.asIs();
       OddRows odd = new OddRows();
       for (List<String> row = source.next(); row != null; row = source.next()) {
@@ -132,6 +132,19 @@ public final class RowFile {
       rows.close();
       if (e instanceof IllegalArgumentException) {
         throw new BadRow(source.line(), "%s", e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  /** Columns that make no sense are often a title or a first job. */
+  private Consumer<List<String>> checkColumns(
+      RowSource source, Function<List<String>, Consumer<List<String>>> checks) {
+    try {
+      return checks.apply(source.columns());
+    } catch (IllegalArgumentException e) {
+      if (source.isFreehand() && options.columns().isEmpty()) {
+        throw new BadRow(source.line(), "%s %s", e.getMessage(), CsvRows.ABOVE_HEADER);
       }
       throw e;
     }

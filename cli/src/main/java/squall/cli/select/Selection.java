@@ -23,6 +23,11 @@ public final class Selection {
 
   @Mixin private Filter filter = new Filter();
 
+  /** Whether no ID, queue or filter is given. */
+  public boolean isEmpty() {
+    return ids.isEmpty() && queue == null && filter.apply("").equals(Selector.getDefaultInstance());
+  }
+
   /** One selector for each ID, or one for the queue. Something must be named. */
   public List<Selector> each() {
     if (ids.isEmpty() && queue == null) {

@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import picocli.CommandLine.Option;
 import squall.api.File;
 import squall.api.Limits;
 import squall.cli.CliException;
@@ -18,18 +21,44 @@ import squall.cli.output.Text;
  * Gathers what --file names. A path below the current folder keeps its place in the job's folder;
  * any other arrives under its last name.
  */
-final class ShippedFiles {
-  private final Map<String, File> byPath = new TreeMap<>();
+public final class ShippedFiles {
+  @Option(
+      names = "--file",
+      paramLabel = "PATH",
+      order = 122,
+      description = "Ship a file or a folder into each job's folder; 1 MiB in all.")
+  private List<Path> checked = new ArrayList<>();
+
+  @Option(
+      names = "--file-as-is",
+      paramLabel = "PATH",
+      order = 122,
+      description =
+          "The same, for scripts that are meant to have Windows line ends, or another scheduler's"
+              + " directives or variables.")
+  private List<Path> asIs = new ArrayList<>();
+
+  private final NavigableMap<String, File> byPath = new TreeMap<>();
   private long bytes;
 
-  private ShippedFiles() {}
-
-  static List<File> read(List<Path> paths) throws IOException {
-    ShippedFiles shipped = new ShippedFiles();
-    for (Path path : paths) {
-      shipped.addTree(path);
+  /** A folder is listed only if nothing is in it. */
+  public List<File> read() throws IOException {
+    for (Path path : asIs) {
+      addTree(path);
     }
-    return List.copyOf(shipped.byPath.values());
+    Set<String> unchecked = Set.copyOf(byPath.keySet());
+    for (Path path : checked) {
+      addTree(path);
+    }
+    return byPath.values().stream()
+        .filter(file -> !file.getFolder() || isEmpty(file.getPath()))
+        .map(file -> file.toBuilder().setAsIs(unchecked.contains(file.getPath())).build())
+        .toList();
+  }
+
+  private boolean isEmpty(String folder) {
+    String next = byPath.ceilingKey(folder + "/");
+    return next == null || !next.startsWith(folder + "/");
   }
 
   /** It reads by the path as given, in which ".." after a link leads elsewhere than it seems to. */
@@ -37,23 +66,22 @@ final class ShippedFiles {
     Path plain = root.normalize();
     boolean below = !plain.isAbsolute() && !plain.startsWith("..");
     Path name = below ? plain : plain.toAbsolutePath().normalize().getFileName();
-    boolean found = false;
     try (Stream<Path> tree = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      for (var files = tree.filter(path -> !Files.isDirectory(path)).iterator();
-          files.hasNext(); ) {
+      for (var files = tree.iterator(); files.hasNext(); ) {
         Path file = files.next();
         check(file);
-        add(file, (name == null ? Path.of("") : name).resolve(root.relativize(file)).toString());
-        found = true;
+        String path = (name == null ? Path.of("") : name).resolve(root.relativize(file)).toString();
+        if (!Files.isDirectory(file)) {
+          add(file, path);
+        } else if (!path.isEmpty()) {
+          put(File.newBuilder().setPath(path).setFolder(true).build());
+        }
       }
-    }
-    if (!found) {
-      throw CliException.usage("--file %s holds no ordinary file.", root);
     }
   }
 
   private static void check(Path file) {
-    if (!Files.isRegularFile(file)) {
+    if (!Files.isRegularFile(file) && !Files.isDirectory(file)) {
       throw CliException.usage(
           "%s is %s, so the job would lack it. Remove it, or name the other files with --file.",
           file, Files.exists(file) ? "not an ordinary file" : "a broken link");
@@ -64,22 +92,25 @@ final class ShippedFiles {
   }
 
   private void add(Path source, String path) throws IOException {
-    File earlier = byPath.get(path);
-    bytes += earlier != null ? 0 : Files.size(source);
+    bytes += byPath.containsKey(path) ? 0 : Files.size(source);
     if (bytes > Limits.FILES_BYTES || Files.size(source) > Limits.FILES_BYTES) {
       throw CliException.usage(
           "With %s, the files pass the limit of %s. Fetch large ones in --setup, or use --cwd.",
           source, Text.bytes(Limits.FILES_BYTES));
     }
-    File file =
+    put(
         File.newBuilder()
             .setPath(path)
             .setData(ByteString.copyFrom(Files.readAllBytes(source)))
             .setExecutable(Files.isExecutable(source))
-            .build();
+            .build());
+  }
+
+  private void put(File file) {
+    File earlier = byPath.put(file.getPath(), file);
     if (earlier != null && !earlier.equals(file)) {
-      throw CliException.usage("Two different files would both arrive as %s. Rename one.", path);
+      throw CliException.usage(
+          "Two different files would both arrive as %s. Rename one.", file.getPath());
     }
-    byPath.put(path, file);
   }
 }

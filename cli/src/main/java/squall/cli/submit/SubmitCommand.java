@@ -1,7 +1,6 @@
 package squall.cli.submit;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import picocli.CommandLine.Parameters;
 import squall.api.File;
 import squall.api.Files;
 import squall.api.FleetsGrpc;
+import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Placeholders;
 import squall.cli.CliException;
@@ -59,13 +59,7 @@ final class SubmitCommand implements Callable<Integer> {
   @Mixin private SweepChoice sweep = new SweepChoice();
   @Mixin private JobOptions job = new JobOptions();
 
-  @Option(
-      names = "--file",
-      paramLabel = "PATH",
-      order = 122,
-      description = "Ship a file or a folder into each job's folder; 1 MiB in all.")
-  private List<Path> files = new ArrayList<>();
-
+  @Mixin private ShippedFiles files = new ShippedFiles();
   @Mixin private Submission submission = new Submission();
 
   @Option(
@@ -87,14 +81,15 @@ final class SubmitCommand implements Callable<Integer> {
     if (command.isEmpty()) {
       throw CliException.usage("No command is given. Try: squall submit -- echo hello");
     }
-    List<File> shipped = ShippedFiles.read(files);
+    List<File> shipped = files.read();
+    Files all = Files.newBuilder().addAllFiles(shipped).build();
     JobSpec spec = job.toSpec(command, terminal);
-    try (Plan plan =
-        sweep.plan(
-            terminal, spec, job.columns(), Files.newBuilder().addAllFiles(shipped).build())) {
+    try (Plan plan = sweep.plan(terminal, spec, job.columns(), all)) {
       if (plan instanceof Plan.OfSweep) {
         Placeholders.check(spec, plan.columns());
       }
+      String indexes = plan instanceof Plan.Array array ? array.request().getIndexes() : "";
+      new JobScripts(all, indexes).check(spec);
       Advice.local(plan, shipped).forEach(terminal::warn);
       if (dryRun) {
         plan.checkWithoutCluster();

@@ -26,6 +26,8 @@ import squall.core.state.State;
  * queue, or all of it.
  */
 final class Actions {
+  private static final Act DELETE = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
+
   private static final int BATCHES_IN_SLICE = 1_000;
 
   private final State state;
@@ -109,9 +111,19 @@ final class Actions {
         state.batches.sum(
             slice,
             batch ->
-                deleting && BatchIds.isSweep(batch.id)
-                    ? deleteOrName(batch, reply)
+                deleting
+                    ? deleteIfOld(batch, act.getOlderThanMs(), reply)
                     : apply(act, batch, batch.all(), selection)));
+  }
+
+  private long deleteIfOld(Batch batch, long olderThanMs, OrderReply.Builder reply) {
+    long ageMs = Math.max(0, state.now.wallMs() - batch.header().getSubmittedMs());
+    if (state.now.format() >= 8 && ageMs < olderThanMs) {
+      return 0;
+    }
+    return BatchIds.isSweep(batch.id)
+        ? deleteOrName(batch, reply)
+        : apply(DELETE, batch, batch.all(), select(DELETE));
   }
 
   /** Only a server can see that a spread sweep has ended everywhere, so its home just names it. */
@@ -131,12 +143,11 @@ final class Actions {
   /** Counts their jobs in all partitions. One that somebody else has deleted counts as none. */
   OrderReply.Builder deleteSweeps(List<Long> sweeps) {
     OrderReply.Builder reply = OrderReply.newBuilder();
-    Act delete = Act.newBuilder().setVerb(Verb.VERB_DELETE).build();
     for (long id : sweeps) {
       Batch sweep = state.batches.find(id);
       if (sweep != null && !countsForOriginal(sweep)) {
         reply.setChanged(reply.getChanged() + sweep.header().getSweep().getTotal());
-        reply.setNotice(onWhole(sweep, delete).getNotice());
+        reply.setNotice(onWhole(sweep, DELETE).getNotice());
       }
     }
     return reply;

@@ -187,8 +187,25 @@ class ActTest {
     desk.act(VERB_CANCEL, queue("default"));
     desk.act(VERB_CANCEL, id(desk.submit(array("1-2000"))).setIndexes("1-1999"));
 
-    assertThat(desk.act(VERB_DELETE, queue("default"))).isEqualTo(5_015);
+    assertThat(desk.deleteQueue("default")).isEqualTo(5_015);
     assertThat(desk.count(queue("default"))).isEqualTo(2_000);
+  }
+
+  @Test
+  void deletingFromAQueueNeedsAnAgeAndSparesWhatIsYounger() {
+    for (int waitMs : new int[] {10_000, 0}) {
+      desk.submit(jobs(5, ""));
+      desk.submit(array("1-5000"));
+      desk.submit(array("1-10"));
+      desk.cluster.advance(waitMs);
+    }
+    desk.act(VERB_CANCEL, queue("default"));
+    var delete = ActRequest.newBuilder().setVerb(VERB_DELETE).setSelector(queue("default"));
+
+    assertRefused(400, () -> desk.act(delete)).contains("--from", "--older-than");
+    assertThat(desk.act(delete.setOlderThanMs(8_000))).isEqualTo(5_015);
+    assertThat(desk.count(queue("default"))).isEqualTo(5_015);
+    assertRefused(400, () -> desk.act(delete.setVerb(VERB_CANCEL))).contains("only for deleting");
   }
 
   @Test

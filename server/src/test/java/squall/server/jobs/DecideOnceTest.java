@@ -46,7 +46,8 @@ class DecideOnceTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 2_000})
   void aRepeatOfAQueuesDeleteGetsTheFirstAnswerAndSparesLaterWork(int size) {
-    ActRequest.Builder delete = act(VERB_DELETE, queue("default")).setKey("monday");
+    ActRequest.Builder delete =
+        act(VERB_DELETE, queue("default")).setOlderThanMs(0).setKey("monday");
     String unfinished = desk.submit(array("1-" + size));
     desk.act(VERB_CANCEL, id(unfinished).setIndexes("1-" + (size - 1)));
     desk.act(VERB_CANCEL, id(desk.submit(array("1-" + size))));

@@ -143,6 +143,15 @@ final class Desk {
     return act(ActRequest.newBuilder().setVerb(verb).setSelector(selector));
   }
 
+  /** Deletes all that has ended in a queue, however young. */
+  long deleteQueue(String name) {
+    return act(
+        ActRequest.newBuilder()
+            .setVerb(Verb.VERB_DELETE)
+            .setSelector(queue(name))
+            .setOlderThanMs(0));
+  }
+
   long act(ActRequest.Builder request) {
     return call(JobsService::act, request.build()).getChanged();
   }

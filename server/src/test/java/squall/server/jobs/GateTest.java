@@ -6,7 +6,6 @@ import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
 import static squall.server.jobs.Desk.job;
 import static squall.server.jobs.Desk.product;
-import static squall.server.jobs.Desk.queue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -214,10 +213,10 @@ class GateTest {
     String failed = rerun(id(sweep).putWhere("state", ENDED).setIndexes("1"));
     run(_ -> true);
 
-    assertThat(desk.act(Verb.VERB_DELETE, queue("default"))).isZero();
+    assertThat(desk.deleteQueue("default")).isZero();
     assertThat(ids(folded(sweep).putWhere("state", "failed"))).containsExactly(failed + ":1");
     desk.act(Verb.VERB_CANCEL, id(sweep));
-    assertThat(desk.act(Verb.VERB_DELETE, queue("default"))).isEqualTo(size + 1);
+    assertThat(desk.deleteQueue("default")).isEqualTo(size + 1);
   }
 
   @ParameterizedTest

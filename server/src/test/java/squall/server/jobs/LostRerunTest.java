@@ -384,7 +384,7 @@ final class LostRerunTest {
     repair();
 
     assertRefused(409, () -> desk.act(Verb.VERB_DELETE, id(tests))).contains("--loss");
-    assertThat(desk.act(Verb.VERB_DELETE, queue("default"))).as("only the other").isEqualTo(JOBS);
+    assertThat(desk.deleteQueue("default")).as("only the other").isEqualTo(JOBS);
     repair();
     assertThat(desk.lease(1)).isEmpty();
 

@@ -153,7 +153,7 @@ class PipelinesTest {
     String one = desk.submit(job("one").setQueue("later").setAfter(tests + ":70"));
 
     desk.end(rerun, _ -> "broken");
-    desk.act(Verb.VERB_DELETE, queue("default"));
+    desk.deleteQueue("default");
 
     assertThat(List.of(state(ship), state(one))).containsOnly(JobState.JOB_STATE_CANCELLED);
   }
@@ -221,7 +221,7 @@ class PipelinesTest {
     List<Lease> again = desk.lease(1);
     String report = desk.submit(job("report").setAfter(tests));
 
-    assertThat(desk.act(Verb.VERB_DELETE, Desk.queue("tests"))).isZero();
+    assertThat(desk.deleteQueue("tests")).isZero();
 
     desk.cluster.advance(1_000);
     assertThat(desk.lease(1)).isEmpty();

@@ -349,7 +349,7 @@ class RowSettingsTest {
     assertRefused(403, () -> rerun(sweep, RerunRequest.newBuilder().putSet("rank", "3")));
     rerun(sweep, RerunRequest.newBuilder().setPriority(2));
     desk.act(Verb.VERB_CANCEL, queue("default"));
-    desk.act(Verb.VERB_DELETE, queue("default"));
+    desk.deleteQueue("default");
     assertRefused(403, () -> submit(50, RowSettingsTest::varied));
   }
 

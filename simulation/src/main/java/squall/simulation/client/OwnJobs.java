@@ -64,7 +64,15 @@ final class OwnJobs {
   }
 
   ActRequest.Builder request(Verb verb, Selector.Builder target) {
-    return ActRequest.newBuilder().setVerb(verb).setSelector(target).setKey(nextKey());
+    return action(verb, target.build()).setKey(nextKey());
+  }
+
+  /** A delete of a queue takes jobs of any age. */
+  static ActRequest.Builder action(Verb verb, Selector target) {
+    ActRequest.Builder request = ActRequest.newBuilder().setVerb(verb).setSelector(target);
+    return verb == Verb.VERB_DELETE && target.getId().isEmpty()
+        ? request.setOlderThanMs(0)
+        : request;
   }
 
   /** Gives the number of jobs changed. */

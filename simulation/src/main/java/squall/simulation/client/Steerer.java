@@ -190,9 +190,7 @@ public final class Steerer {
 
   private void act(Verb verb, Selector target, Runnable done) {
     ActRequest request =
-        ActRequest.newBuilder()
-            .setVerb(verb)
-            .setSelector(target)
+        OwnJobs.action(verb, target)
             .setPriority(verb == Verb.VERB_PRIORITIZE ? stage.between(-1, 2) : 0)
             .setReason(verb == Verb.VERB_WAIVE_LOSS ? "All runs are known." : "")
             .setKey("act-" + ++keys)

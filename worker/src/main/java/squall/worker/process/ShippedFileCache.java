@@ -118,6 +118,10 @@ public final class ShippedFileCache {
 
   private static void write(File file, Path folder) throws IOException {
     Path path = folder.resolve(file.getPath()).normalize();
+    if (file.getFolder()) {
+      java.nio.file.Files.createDirectories(path);
+      return;
+    }
     java.nio.file.Files.createDirectories(path.getParent());
     Spawner.writeNew(path, file.getData());
     if (file.getExecutable()) {

@@ -29,7 +29,8 @@ public final class NamedValues {
 
   /** What Kubernetes gives every pod for a Service called squall-server, or squall-server-a. */
   private static final Pattern SERVICE_LINK =
-      Pattern.compile("_(SERVICE_HOST|SERVICE_PORT(_\\w+)?|PORT_\\d+_(TCP|UDP|SCTP)(_\\w+)?)=|_PORT=\\w+://");
+      Pattern.compile(
+          "_(SERVICE_HOST|SERVICE_PORT(_\\w+)?|PORT_\\d+_(TCP|UDP|SCTP)(_\\w+)?)=|_PORT=\\w+://");
 
   /** {@code base} is the folder that a relative path starts from. */
   private record Value(JsonNode node, String origin, Path base) {}
@@ -63,7 +64,9 @@ public final class NamedValues {
   public NamedValues withEnvironment(Map<String, String> environment) {
     environment.forEach(
         (name, text) -> {
-          if (isVariable(name) && !text.isEmpty() && !SERVICE_LINK.matcher(name + "=" + text).find()) {
+          if (isVariable(name)
+              && !text.isEmpty()
+              && !SERVICE_LINK.matcher(name + "=" + text).find()) {
             put(name.substring(VARIABLE_PREFIX.length()).toLowerCase(Locale.ROOT), text, name);
           }
         });

@@ -211,8 +211,8 @@ public record Acts(FrontParts parts, Finder finder, OutboxRelay courier) {
   private static Refusal notAllNamed(long batch, int size) {
     return INVALID.because(
         ("The %d jobs from %s to %s were submitted together and can only be deleted together, so"
-                + " none was. Name them all (in the API, with `alongWith`), or name their queue to"
-                + " delete all that has ended in it.")
+                + " none was. Name them all (in the API, with `alongWith`), or delete from their"
+                + " queue by age.")
             .formatted(size, new JobId(batch, 0), new JobId(batch, size - 1)));
   }
 

@@ -64,13 +64,17 @@ record ValidatedAction(Target target, int named, Act act, Action audit, Order st
         }
         audit.setDetail(request.getReason());
       }
-      case VERB_DELETE -> checkDeletable(target);
+      case VERB_DELETE -> {
+        checkDeletable(target);
+        act.setOlderThanMs(request.getOlderThanMs());
+      }
       case VERB_HOLD, VERB_RELEASE -> {}
       case VERB_UNSPECIFIED, UNRECOGNIZED ->
           throw INVALID.because(
               "Give a `verb`: VERB_CANCEL, VERB_HOLD, VERB_RELEASE, VERB_PRIORITIZE, VERB_WAIVE,"
                   + " VERB_WAIVE_LOSS or VERB_DELETE.");
     }
+    checkAge(request, verb == Verb.VERB_DELETE && target.batch() == 0);
     audit.setWhat(
         verb.name().substring("VERB_".length()).toLowerCase(Locale.ROOT).replace('_', ' '));
     Order stamp =
@@ -130,6 +134,19 @@ record ValidatedAction(Target target, int named, Act act, Action audit, Order st
       throw INVALID.because("A waiver needs a `reason`, which reports show beside the failure.");
     }
     Checks.atMost("Bytes in a reason", request.getReasonBytes().size(), Limits.REASON_BYTES);
+  }
+
+  /** A queue may have gained results since its caller last looked. */
+  private static void checkAge(ActRequest request, boolean deletesQueue) {
+    if (deletesQueue != request.hasOlderThanMs()) {
+      throw INVALID.because(
+          deletesQueue
+              ? "A queue may hold results that are newer than its export, so nothing was deleted."
+                  + " Delete just what was exported, with `squall delete --from FILE`, or give an"
+                  + " age, such as --older-than 30d (in the API, `olderThanMs`)."
+              : "An age (--older-than, `olderThanMs`) is only for deleting from a queue.");
+    }
+    Checks.inRange("older_than_ms", request.getOlderThanMs(), Long.MAX_VALUE);
   }
 
   private static void checkDeletable(Target target) {

@@ -44,6 +44,9 @@ public record SubmittedFiles(ByteString bytes, String digest) {
     TreeSet<String> paths = new TreeSet<>();
     for (File file : files) {
       checkPath(file.getPath());
+      if (file.getFolder() && !file.getData().isEmpty()) {
+        throw INVALID.because(quote(file.getPath()) + " is a folder, so it can have no `data`.");
+      }
       if (!paths.add(file.getPath())) {
         throw INVALID.because("Two files have the path " + quote(file.getPath()) + ".");
       }

@@ -4,6 +4,7 @@ import static squall.server.call.Refusal.Kind.INVALID;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.SubmitRequest;
@@ -49,9 +50,12 @@ final class PlainJobs {
         request.getJobsCount(),
         Limits.JOBS_IN_SUBMISSION);
     PlainJobs jobs = new PlainJobs(SubmittedFiles.of(request.getFiles()), token);
+    JobScripts scripts = new JobScripts(request.getFiles(), "");
     for (int i = 0; i < request.getJobsCount(); i++) {
       try {
-        jobs.add(request.getJobs(i));
+        JobSpec job = request.getJobs(i);
+        Checks.passes(() -> scripts.check(job));
+        jobs.add(job);
       } catch (Refusal refusal) {
         throw request.getJobsCount() == 1
             ? refusal

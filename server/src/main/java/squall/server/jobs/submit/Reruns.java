@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Columns;
 import squall.api.Durations;
+import squall.api.Files;
+import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Placeholders;
 import squall.api.RerunRequest;
@@ -21,6 +23,7 @@ import squall.core.model.Codecs;
 import squall.core.proto.BatchHeader;
 import squall.core.proto.NewBatch;
 import squall.core.proto.Order;
+import squall.core.proto.Query;
 import squall.core.proto.Submit;
 import squall.core.proto.SweepDefinition;
 import squall.server.jobs.find.Finder;
@@ -30,6 +33,8 @@ import squall.server.jobs.input.Checks;
 import squall.server.jobs.input.Digest;
 import squall.server.jobs.input.IdempotencyKeys;
 import squall.server.jobs.input.Rights;
+import squall.server.jobs.input.Specs;
+import squall.server.jobs.input.SubmittedFiles;
 
 /**
  * Makes a new sweep of some of a sweep's jobs. It has the same home and layout as the original, so
@@ -45,6 +50,12 @@ record Reruns(Finder finder, Intake intake) {
     }
     Target target = named.states().isEmpty() ? named.inStates("failed") : named;
     request.getSetMap().values().forEach(value -> Checks.noNul("a value of `set`", value));
+    if ((request.hasSetupScript() || request.hasFiles()) && request.getSetCount() == 0) {
+      throw INVALID.because(
+          "A pass with another setup script or other files must not clear a failure of the"
+              + " original. Give a column a new value too (--set), or submit a new sweep.");
+    }
+    SubmittedFiles files = SubmittedFiles.of(request.getFiles());
     // The digest is of the request, not the selection: more jobs may have failed by a repeat.
     Order order =
         Order.newBuilder()
@@ -60,12 +71,41 @@ record Reruns(Finder finder, Intake intake) {
             () ->
                 finder
                     .header(target)
-                    .thenApply(original -> derive(original, request, token))
+                    .thenCombine(
+                        filesToCheck(request, target),
+                        (original, shipped) ->
+                            checked(
+                                derive(original, request, files, token),
+                                new KeptInputs(original, request, shipped)))
                     .thenCompose(this::withDependencies)
                     .thenCompose(
                         header ->
                             Indexes.select(finder, target)
-                                .thenApply(indexes -> submit(header, target, indexes))));
+                                .thenApply(indexes -> submit(header, files, target, indexes))));
+  }
+
+  private CompletableFuture<Files> filesToCheck(RerunRequest request, Target target) {
+    if (request.hasFiles() || request.getSetCount() == 0) {
+      return CompletableFuture.completedFuture(request.getFiles());
+    }
+    Query query = Query.newBuilder().setFiles(target.batch()).build();
+    return finder
+        .ask(target, BatchIds.home(target.batch()), query)
+        .thenApply(reply -> Codecs.parse(Files.parser(), reply.getFiles()));
+  }
+
+  private static BatchHeader checked(BatchHeader rerun, KeptInputs inputs) {
+    RerunRequest request = inputs.request();
+    inputs.check(byExactName(request.getSetMap(), rerun.getSweep()).keySet());
+    if (request.hasSetupScript() || request.hasFiles()) {
+      JobSpec spec = rerun.getSpec();
+      Checks.noNul("the setup script", spec.getSetupScript());
+      Specs.checkCommand(spec);
+      Checks.passes(() -> Placeholders.check(spec, rerun.getSweep().getColumnsList()));
+      Checks.passes(
+          () -> new JobScripts(inputs.files(), rerun.getSweep().getIndexes()).check(spec));
+    }
+    return rerun;
   }
 
   private CompletableFuture<BatchHeader> withDependencies(BatchHeader header) {
@@ -74,10 +114,17 @@ record Reruns(Finder finder, Intake intake) {
         .thenApply(spec -> header.toBuilder().setSpec(spec).build());
   }
 
-  private static BatchHeader derive(BatchHeader original, RerunRequest request, Token token) {
+  private static BatchHeader derive(
+      BatchHeader original, RerunRequest request, SubmittedFiles files, Token token) {
     JobSpec.Builder spec = original.getSpec().toBuilder();
     SweepDefinition.Builder sweep = original.getSweep().toBuilder();
     replaceSettings(request, spec, sweep);
+    if (request.hasSetupScript()) {
+      spec.setSetupScript(request.getSetupScript());
+    }
+    if (request.hasFiles()) {
+      spec.setFilesDigest(files.digest());
+    }
     Rights.checkQueue(token, spec.getQueue());
     Rights.checkPriority(token, spec.getPriority());
     Map<String, String> changes = byExactName(request.getSetMap(), original.getSweep());
@@ -144,7 +191,8 @@ record Reruns(Finder finder, Intake intake) {
     return changes;
   }
 
-  private static Submit submit(BatchHeader header, Target target, RoaringBitmap indexes) {
+  private static Submit submit(
+      BatchHeader header, SubmittedFiles files, Target target, RoaringBitmap indexes) {
     if (indexes.isEmpty()) {
       throw INVALID.because(
           "There is nothing to rerun: no selected job of %s is %s. Name other states to rerun those."
@@ -159,6 +207,7 @@ record Reruns(Finder finder, Intake intake) {
             .setRerunOf(target.batch());
     return Submit.newBuilder()
         .addBatches(NewBatch.newBuilder().setHeader(header.toBuilder().setSweep(sweep)))
+        .setFiles(files.bytes())
         .build();
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Axis;
 import squall.api.Columns;
+import squall.api.JobScripts;
 import squall.api.JobSpec;
 import squall.api.Limits;
 import squall.api.Placeholders;
@@ -61,6 +62,7 @@ final class SweepHeaders {
     }
     sweep.setSpread(Table.isSpread(sweep.getTotal(), options));
     checkTimeoutColumn(spec.getTimeoutColumn(), sweep);
+    Checks.passes(() -> new JobScripts(request.getFiles(), request.getIndexes()).check(spec));
     Checks.passes(() -> Placeholders.check(spec, sweep.getColumnsList()));
     Checks.passes(() -> Placeholders.refuse("the key", request.getKey(), sweep.getColumnsList()));
     BatchHeader.Builder header =

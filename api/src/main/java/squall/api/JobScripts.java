@@ -1,0 +1,163 @@
+package squall.api;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.regex.Pattern;
+import squall.api.OtherSchedulers.Need;
+
+/**
+ * Refuses scripts that could pass without having tested: those that were saved on Windows, or
+ * written for another scheduler. A shipped file is a script if it looks like one, or if a job
+ * plainly runs it. All others are data, and are not read.
+ *
+ * <p>Each method throws IllegalArgumentException, with a message for the user.
+ */
+public final class JobScripts {
+  private static final Splitter STATEMENTS = Splitter.onPattern("[;&|`)]|(?<!=)\\(|(?<!\\\\)\n");
+  private static final Splitter WORDS = Splitter.on(CharMatcher.anyOf(" \t\"'")).omitEmptyStrings();
+  private static final Pattern SHELL = Pattern.compile("(?:.*/)?" + Script.SHELL);
+  private static final Pattern OPTION_WITH_SCRIPT = Pattern.compile("-[abd-z]*+c[a-z]*+");
+  private static final Pattern BEFORE_PROGRAM =
+      Pattern.compile("(?s)exec|env|time|nice|nohup|if|then|else|do|\\w++=.*");
+  private static final Pattern JOB_FOLDER = Pattern.compile("^(\\.|\\$\\{?SQUALL_JOB_DIR}?)/");
+
+  private final String indexes;
+  private final Map<String, File> files = new HashMap<>();
+  private final Map<String, Script> shipped = new LinkedHashMap<>();
+  private final Set<String> run = new HashSet<>();
+  private final Queue<Script> unchecked = new ArrayDeque<>();
+  private List<Need> needsOfShipped = List.of();
+  private int shippedWhenRead;
+
+  /** For all jobs of one submission. {@code indexes} are an array's, and otherwise empty. */
+  public JobScripts(Files submitted, String indexes) {
+    this.indexes = indexes;
+    for (File file : submitted.getFilesList()) {
+      if (!file.getAsIs() && !file.getFolder()) {
+        files.put(file.getPath(), file);
+        Script.of(file).ifPresent(this::addShipped);
+      }
+    }
+  }
+
+  /** Every submitted job comes here, so each file is read once, and a plain command hardly. */
+  public void check(JobSpec job) {
+    List<Script> own = new ArrayList<>();
+    addOwn("The setup script", job.getSetupScript(), true, own);
+    addOwn("The finally script", job.getFinallyScript(), true, own);
+    List<String> command = job.getCommandList();
+    int inline = findRuns(command);
+    for (int i = 0; i < command.size(); i++) {
+      addOwn("The command", command.get(i), i == inline, own);
+    }
+    while (!unchecked.isEmpty()) {
+      checkText(unchecked.remove());
+    }
+    if (shipped.size() > shippedWhenRead) {
+      shippedWhenRead = shipped.size();
+      needsOfShipped = OtherSchedulers.needs(shipped.values());
+    }
+    checkMet(needsOfShipped, job, own);
+    if (own.stream().anyMatch(script -> OtherSchedulers.mayUseIndex(script.text()))) {
+      checkMet(OtherSchedulers.needs(own), job, own);
+    }
+  }
+
+  private void addOwn(String name, String text, boolean isShell, List<Script> own) {
+    boolean worthReading = isShell && (!files.isEmpty() || text.indexOf('\n') >= 0);
+    if (!text.isEmpty() && (worthReading || OtherSchedulers.mayUseIndex(text))) {
+      Script script = new Script(name, text, isShell);
+      own.add(script);
+      unchecked.add(script);
+    }
+  }
+
+  private void addShipped(Script script) {
+    shipped.put(script.name(), script);
+    unchecked.add(script);
+  }
+
+  private void checkText(Script script) {
+    script.checkEncoding(false);
+    OtherSchedulers.checkDirectives(script, indexes);
+    boolean hasOthers = files.size() > (files.containsKey(script.name()) ? 1 : 0);
+    if (script.isShell() && hasOthers) {
+      for (String statement : STATEMENTS.split(script.text())) {
+        findRuns(WORDS.splitToList(statement));
+      }
+    }
+  }
+
+  private static void checkMet(List<Need> needs, JobSpec job, List<Script> own) {
+    for (Need need : needs) {
+      String variable = need.variable();
+      if (!job.containsEnv(variable)
+          && job.getCommandList().stream().noneMatch(word -> word.matches(variable + "=\\w+"))
+          && own.stream().noneMatch(script -> OtherSchedulers.provides(script, variable))) {
+        throw need.refusal();
+      }
+    }
+  }
+
+  /** Notes the files that one command runs. Gives the place of the script of its "sh -c", or -1. */
+  private int findRuns(List<String> words) {
+    boolean isProgram = !files.isEmpty();
+    for (int i = 0; i < words.size() && !words.get(i).startsWith("#"); i++) {
+      String word = words.get(i);
+      if ((word.endsWith("sh") && SHELL.matcher(word).matches())
+          || (isProgram && (word.equals(".") || word.equals("source")))) {
+        return findShellsScript(words, i + 1);
+      }
+      if (isProgram && !BEFORE_PROGRAM.matcher(word).matches()) {
+        isProgram = false;
+        if (word.contains("/")) {
+          noteRun(word);
+        }
+      }
+    }
+    return -1;
+  }
+
+  private int findShellsScript(List<String> words, int first) {
+    boolean isInline = false;
+    for (int i = first; i < words.size(); i++) {
+      String word = words.get(i);
+      if (word.startsWith("-")) {
+        isInline |= OPTION_WITH_SCRIPT.matcher(word).matches();
+        i += word.endsWith("o") ? 1 : 0; // As in "-o pipefail".
+      } else if (isInline) {
+        return i;
+      } else {
+        noteRun(word);
+        break;
+      }
+    }
+    return -1;
+  }
+
+  /** Text that names no interpreter is run by a shell. */
+  private void noteRun(String word) {
+    File file = files.get(JOB_FOLDER.matcher(word).replaceFirst(""));
+    if (file == null || !run.add(file.getPath())) {
+      return;
+    }
+    Script known = shipped.get(file.getPath());
+    if (known != null) {
+      known.checkEncoding(true);
+      return;
+    }
+    Script script = Script.read(file, true);
+    if (script.text().indexOf('\0') < 0) {
+      addShipped(script);
+    }
+  }
+}

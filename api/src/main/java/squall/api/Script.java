@@ -1,0 +1,86 @@
+package squall.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Text that a job runs.
+ *
+ * @param name what messages call it
+ * @param text for a file, one character for each byte
+ */
+public record Script(String name, String text, boolean isShell) {
+  static final String SHELL = "(?:a|ba|da|k|z|c|tc)?sh";
+
+  private static final String BYTE_ORDER_MARK = "(?:\\xEF\\xBB\\xBF|\\xFF\\xFE|\\xFE\\xFF)";
+  private static final Pattern MARKED = Pattern.compile(BYTE_ORDER_MARK + "|\\uFEFF");
+  private static final Pattern SHEBANG = Pattern.compile(BYTE_ORDER_MARK + "?#! */");
+  private static final Pattern SHELL_SHEBANG = Pattern.compile(SHEBANG + ".*\\b" + SHELL + "\\b");
+  private static final Pattern SHELL_NAME =
+      Pattern.compile("\\.(" + SHELL + "|sbatch|slurm|pbs|sge|lsf)$");
+  private static final Pattern OTHER_NAME = Pattern.compile("\\.(py|pl|rb|R|jl|js|lua|tcl)$");
+  private static final Pattern COMMENT = Pattern.compile("^\\s*+#.*|\\s#[^#\"']*+$");
+
+  /** Linux reads no more of a "#!" line. */
+  private static final int SHEBANG_BYTES = 256;
+
+  /** Empty unless the file's name or first line shows that it is a script. */
+  public static Optional<Script> of(File file) {
+    ByteString data = file.getData();
+    String head = data.substring(0, Math.min(SHEBANG_BYTES, data.size())).toString(ISO_8859_1);
+    if (SHEBANG.matcher(head).lookingAt()) {
+      return Optional.of(read(file, SHELL_SHEBANG.matcher(head).lookingAt()));
+    }
+    boolean isShell = SHELL_NAME.matcher(file.getPath()).find();
+    return isShell || OTHER_NAME.matcher(file.getPath()).find()
+        ? Optional.of(read(file, isShell))
+        : Optional.empty();
+  }
+
+  static Script read(File file, boolean isShell) {
+    return new Script(file.getPath(), file.getData().toString(ISO_8859_1), isShell);
+  }
+
+  /** Whether it has this word outside its comments. */
+  public boolean mentions(String word) {
+    return linesWith(word).findAny().isPresent();
+  }
+
+  Stream<String> linesWith(String word) {
+    if (!text.contains(word)) {
+      return Stream.empty();
+    }
+    return text.lines()
+        .filter(line -> line.contains(word))
+        .map(line -> COMMENT.matcher(line).replaceFirst(""))
+        .filter(Pattern.compile("(?<!\\w)" + Pattern.quote(word) + "(?!\\w)").asPredicate());
+  }
+
+  /**
+   * A shell takes a carriage return for part of a word, so that "set -e" fails and the script goes
+   * on to pass. Other languages do not mind, unless Linux has to read their first line.
+   */
+  void checkEncoding(boolean isProgram) {
+    if (!isShell && !isProgram) {
+      return;
+    }
+    if (MARKED.matcher(text).lookingAt()) {
+      throw new IllegalArgumentException(
+          name
+              + " begins with a byte-order mark, so it would not run as written. Save it as plain"
+              + " UTF-8, as dos2unix does.");
+    }
+    int firstReturn = text.indexOf('\r');
+    boolean inFirstLine = firstReturn >= 0 && text.lastIndexOf('\n', firstReturn) < 0;
+    if ((inFirstLine && text.startsWith("#")) || (isShell && text.contains("\r\n"))) {
+      throw new IllegalArgumentException(
+          name
+              + " has carriage returns at its line ends (Windows, CRLF), so it would not run as"
+              + " written. Convert it, as dos2unix does.");
+    }
+  }
+}

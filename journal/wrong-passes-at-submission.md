@@ -1,0 +1,34 @@
+# Wrong passes that begin at submission
+
+Each of these was shown on a real cluster of 0.3.0, and each ended in a green gate:
+
+- `rerun --set firmware=4.3` kept a setup that fetched 4.2.
+- A script with `#SBATCH --array=0-2` became one job.
+- `${boards[$SLURM_ARRAY_TASK_ID]}` tested the first board four times.
+- With Windows line ends, `set -e` failed, and the script went on past its failing step.
+
+The servers now refuse all four, so every client gets the rule. `JobScripts` is in `api` so that `--dry-run` can use it too.
+
+## Reruns
+
+| Option | Why not |
+|---|---|
+| Look for the old value in the setup | `./fetch-latest.sh` does not name it |
+| Refuse if anything is kept | Nearly every sweep ships a script. `--reuse` would become a habit. |
+| Refuse only a setup | `--file fw.bin`, `--cwd /builds/4.2` and a column that is only a label fail in the same way |
+
+So `KeptInputs` refuses what it cannot see into, and a column that nothing is seen to use. A script that uses the column and also has the old path written in it gets through.
+
+Being able to replace a setup opened the reverse fault: with no `--set`, a pass on the new build would have cleared a failure of the old. So a replacement needs `--set`.
+
+## Scripts
+
+- Setting other schedulers' variables for every job would tell MPI and workflow tools that they run under Slurm. Converting line ends would change users' files. Both were dropped for a refusal.
+- Taking any `NAME=` as setting the variable is wrong: real scripts log `echo NAME=$NAME`, and default with `${NAME:=0}`. Only a value from an argument or from Squall's own variables counts.
+- The right to execute does not mark a script, since files on a Windows drive all have it. Nor are line ends a fault in `python3 a.py`.
+- It is no shell parser. It misses a script with no `#!` and no usual ending that is run through a variable, and any script that is not shipped.
+
+## Deleting after an export
+
+`delete --queue` took a sweep that came after `export --queue`. The export's time is no safe bound: it is from the client's clock, and says nothing of filters or unfinished jobs.
+So `delete --from FILE` names each exported submission, at one call each. A queue's delete, which goes by slices, now needs an age.

@@ -1,0 +1,106 @@
+package squall.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.assertRefused;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.jobs.Desk.product;
+
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.File;
+import squall.api.Files;
+import squall.api.RerunRequest;
+import squall.api.SubmitRequest;
+import squall.api.SubmitSweepRequest;
+import squall.api.Verb;
+
+/** Submissions and reruns whose jobs could pass without testing what they claim to. */
+class WrongPassesTest {
+  private final Desk desk = new Desk();
+
+  @Test
+  void aNewValueNeedsTheSetupReplacedOrVouchedFor() {
+    var job = job("test", "{firmware}").setSetupScript("fetch latest");
+    RerunRequest.Builder rerun = newFirmware(product(2, 1).setJob(job));
+
+    assertRefused(400, () -> send(rerun)).contains("setup script", "--reuse");
+    assertThat(setupOf(send(rerun.clone().setReuse(true)))).isEqualTo("fetch latest");
+    assertThat(setupOf(send(rerun.clone().clearSet()))).isEqualTo("fetch latest");
+    assertThat(setupOf(send(rerun.setSetupScript("fetch new")))).isEqualTo("fetch new");
+    assertRefused(400, () -> send(rerun.clone().setSetupScript("fetch {firmware}")))
+        .contains("nothing is replaced");
+    assertRefused(400, () -> send(rerun.clearSet())).contains("must not clear a failure");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 2_000})
+  void aNewValueNeedsDataFilesReplacedAndTheNewOnesOutliveTheOriginal(int seeds) {
+    RerunRequest.Builder rerun = newFirmware(product(seeds, 1).setFiles(file("fw.bin", "old")));
+    String original = rerun.getSelector().getId();
+
+    assertRefused(400, () -> send(rerun)).contains("fw.bin");
+    assertRefused(400, () -> send(rerun.setFiles(file("a.sh", "true\r\n")))).contains("CRLF");
+    String replaced = send(rerun.setFiles(file("fw.bin", "new")));
+
+    assertThat(filesOf(original)).isEqualTo(file("fw.bin", "old"));
+    assertThat(filesOf(replaced + ":" + seeds)).isEqualTo(file("fw.bin", "new"));
+    desk.act(Verb.VERB_CANCEL, id(replaced));
+    desk.act(Verb.VERB_DELETE, id(original));
+    assertThat(filesOf(desk.rerun(id(replaced).putWhere("state", "cancelled"))))
+        .isEqualTo(file("fw.bin", "new"));
+  }
+
+  @Test
+  void aNewValueMustBeSeenToReachTheJobs() {
+    var sweep = product(2, 1).setJob(job("./run.sh"));
+    var fixed = newFirmware(sweep.setFiles(file("run.sh", "test fw0 # SQUALL_PARAM_FIRMWARE")));
+    var byRow = newFirmware(sweep.setFiles(file("run.sh", "test $SQUALL_PARAM_FIRMWARE")));
+    var inFolder = newFirmware(sweep.setJob(job("./run.sh").setCwd("/builds/old")));
+
+    assertRefused(400, () -> send(fixed)).contains("SQUALL_PARAM_FIRMWARE");
+    assertRefused(400, () -> send(inFolder)).contains("/builds/old");
+    assertThat(desk.sweep(send(byRow)).getTotal()).isEqualTo(2);
+  }
+
+  @Test
+  void theServersCheckTheScriptsOfJobsAndOfSweeps() {
+    Files slurm = file("job.sh", "#SBATCH --array=0-2\n");
+    var jobs = SubmitRequest.newBuilder().addJobs(job("true"));
+
+    assertRefused(400, () -> desk.submit(jobs.clone().setFiles(slurm))).contains("#SBATCH");
+    assertRefused(400, () -> desk.submit(jobs.addJobs(job("sh", "-c", "run $SGE_TASK_ID"))))
+        .contains("jobs[1]", "SGE_TASK_ID");
+    assertRefused(400, () -> desk.submit(array("1-3").setFiles(slurm))).contains("#SBATCH");
+    assertThat(desk.sweep(desk.submit(array("0-2").setFiles(slurm))).getTotal()).isEqualTo(3);
+  }
+
+  private RerunRequest.Builder newFirmware(SubmitSweepRequest.Builder original) {
+    String sweep = desk.submit(original);
+    desk.act(Verb.VERB_CANCEL, id(sweep));
+    return RerunRequest.newBuilder()
+        .setSelector(id(sweep).putWhere("state", "cancelled"))
+        .putSet("firmware", "new");
+  }
+
+  private String send(RerunRequest.Builder request) {
+    return desk.call(JobsService::rerun, request.build()).getId();
+  }
+
+  private String setupOf(String sweep) {
+    return desk.get(sweep + ":1").getSpec().getSetupScript();
+  }
+
+  private Files filesOf(String id) {
+    return desk.call(JobsService::getFiles, Desk.request(id));
+  }
+
+  private static Files file(String path, String text) {
+    return Files.newBuilder()
+        .addFiles(File.newBuilder().setPath(path).setData(ByteString.copyFromUtf8(text)))
+        .build();
+  }
+}
