@@ -3,6 +3,7 @@ package squall.worker;
 import com.google.protobuf.Struct;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import squall.api.Cause;
 import squall.api.Outcome;
 
 /**
@@ -13,6 +14,7 @@ import squall.api.Outcome;
  * @param outputOffset how many bytes came before {@code output}
  * @param data what it wrote to SQUALL_RESULT
  * @param finallyFailed its finally script failed, or has not run to its end
+ * @param cause what the job's history is to say, if it is handed back
  * @param trouble set if the machine may be to blame for how it ended
  */
 public record AttemptResult(
@@ -24,6 +26,7 @@ public record AttemptResult(
     long cpuMs,
     int peakMemoryMib,
     boolean finallyFailed,
+    Cause cause,
     @Nullable Trouble trouble) {
 
   /** A job that exited, or was stopped, with no more to say. */
@@ -34,12 +37,30 @@ public record AttemptResult(
   /** An attempt with no result data and no measured usage. */
   public static AttemptResult of(Outcome outcome, int exitCode, String output) {
     return new AttemptResult(
-        outcome, exitCode, output, 0, Struct.getDefaultInstance(), 0, 0, false, null);
+        outcome,
+        exitCode,
+        output,
+        0,
+        Struct.getDefaultInstance(),
+        0,
+        0,
+        false,
+        Cause.CAUSE_UNSPECIFIED,
+        null);
   }
 
   public AttemptResult with(Trouble met) {
     return new AttemptResult(
-        outcome, exitCode, output, outputOffset, data, cpuMs, peakMemoryMib, finallyFailed, met);
+        outcome,
+        exitCode,
+        output,
+        outputOffset,
+        data,
+        cpuMs,
+        peakMemoryMib,
+        finallyFailed,
+        met.cause(),
+        met);
   }
 
   AttemptResult withOutput(OutputEnd end) {
@@ -52,6 +73,7 @@ public record AttemptResult(
         cpuMs,
         peakMemoryMib,
         finallyFailed,
+        cause,
         trouble);
   }
 

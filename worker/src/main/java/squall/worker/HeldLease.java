@@ -280,6 +280,7 @@ final class HeldLease {
             .setId(jobId())
             .setEpoch(ref.getEpoch())
             .setOutcome(outcome)
+            .setCause(usage.cause())
             .setDetail(Texts.detail(detail))
             .setUnstarted(commandAtMs == Long.MAX_VALUE)
             .setShutDown(metShutdown && outcome == Outcome.OUTCOME_RELEASED)

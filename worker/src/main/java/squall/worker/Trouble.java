@@ -1,5 +1,7 @@
 package squall.worker;
 
+import squall.api.Cause;
+
 /**
  * Something that went wrong with the machine during an attempt, and may explain how that ended.
  *
@@ -7,8 +9,16 @@ package squall.worker;
  * @param mayBeJobsDoing the job may have caused it, and would then do so on every machine
  * @param voidsPass another may have taken the job's files, so that it found nothing to fail on
  */
-public record Trouble(String what, boolean mayBeJobsDoing, boolean voidsPass) {
+public record Trouble(Cause cause, String what, boolean mayBeJobsDoing, boolean voidsPass) {
+  /** A shortage. */
   public Trouble(String what, boolean mayBeJobsDoing) {
-    this(what, mayBeJobsDoing, false);
+    this(Cause.CAUSE_SHORTAGE, what, mayBeJobsDoing, false);
+  }
+
+  /** Whether an attempt with this cause met trouble. */
+  static boolean isBehind(Cause cause) {
+    return cause == Cause.CAUSE_SHORTAGE
+        || cause == Cause.CAUSE_FILES_LOST
+        || cause == Cause.CAUSE_SETUP_LOST;
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import squall.api.Cause;
 import squall.api.Outcome;
 
 /** Trouble on a machine is never a verdict, and a verdict that was earned is never erased. */
@@ -256,7 +257,7 @@ class VerdictsTest {
     job.spec.addSkipOn(77);
     for (int attempt = 0; attempt < 5; attempt++) {
       time.advance(30_000);
-      Trouble loss = new Trouble("its files are gone", true, voidsPass);
+      Trouble loss = new Trouble(Cause.CAUSE_FILES_LOST, "its files are gone", true, voidsPass);
       machine.copies.getLast().endIn(0, AttemptResult.exited(exitCode, "").with(loss));
     }
     time.advance(5_000);

@@ -126,6 +126,7 @@ final class Reports {
             .setOutput(request.getDetailBytes())
             .setExitCode(request.getExitCode())
             .setUnstarted(request.getUnstarted())
+            .setCauseValue(request.getCauseValue())
             .setSliced(request.getSliced())
             .setRanMs(request.getRanMs())
             .setSpentMs(Math.clamp(request.getSpentMs(), 0, Durations.LONGEST.toMillis()))

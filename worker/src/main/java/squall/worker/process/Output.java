@@ -38,6 +38,10 @@ final class Output {
     return new Output(new Secrets(List.of()));
   }
 
+  Secrets secrets() {
+    return secrets;
+  }
+
   synchronized void copyTo(OutputStream wholeOutput) {
     file = wholeOutput;
   }

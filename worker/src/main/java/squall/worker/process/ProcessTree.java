@@ -77,43 +77,19 @@ final class ProcessTree {
       }
     }
 
-    Result as(Outcome other) {
-      return new Result(other, exitCode, cpuMs, peakMemoryMib, writtenBytes);
-    }
-
     boolean succeeded() {
       return exitCode == 0;
     }
   }
 
   interface Listener {
-    default void onOutput() {}
-
-    /** The command has exited or is being stopped, so its processes may now die mid-write. */
-    default void onDying() {}
-
-    /** A program may be about to see others die of our signal, and to save that. */
-    default void onSavesEnd() {}
-
-    /** The signal to save is about to be sent. */
-    default void onAsking() {}
-
-    /** Something else has sent TERM to all of its processes. */
-    default void onSwept() {}
-
-    /** Why an exit code of 0 would be a failure, or "". The command is not collected yet. */
-    default String objection(int pid) {
-      return "";
-    }
-
-    /** The command has exited, but other processes live on to save. */
-    default void onCommandGone() {}
-
     /** The command has exited or broken a bound, before anyone stopped it. */
     default void onDecided(Result soFar) {}
 
     void onGone(Result result);
   }
+
+  @Nullable CheckpointFile checkpoint;
 
   private final Supervisor supervisor;
   private final EventLoop loop;
@@ -188,7 +164,9 @@ final class ProcessTree {
       return;
     }
     stopping = true;
-    listener.onDying();
+    if (checkpoint != null) {
+      checkpoint.onDying();
+    }
     // None may run on to see another die before it has its own TERM.
     SequencedSet<Integer> members = new LinkedHashSet<>(members());
     Set<Integer> spared = Survivors.teesToSpare(members);
@@ -197,7 +175,9 @@ final class ProcessTree {
     members.forEach(Signal.STOP::sendTo);
     members().stream().filter(members::add).forEach(Signal.STOP::sendTo);
     if (misleads || Survivors.mayBeMisled(Sets.difference(members, spared))) {
-      listener.onSavesEnd();
+      if (checkpoint != null) {
+        checkpoint.takeNoMore();
+      }
     }
     // Children first, as the kernel sends HUP to a stopped group whose parent dies.
     for (int pid : members.reversed()) {
@@ -222,7 +202,9 @@ final class ProcessTree {
         ready -> {
           savers = ready;
           saveByMs = loop.nowMs() + saveMs;
-          listener.onAsking();
+          if (checkpoint != null) {
+            checkpoint.onAsking();
+          }
           ready.forEach(signal::sendTo);
           then.accept(!ready.isEmpty());
         };
@@ -250,7 +232,9 @@ final class ProcessTree {
   }
 
   void onSwept() {
-    listener.onSwept();
+    if (checkpoint != null) {
+      checkpoint.onSwept(supervisor.grace.toMillis());
+    }
   }
 
   /**
@@ -312,12 +296,14 @@ final class ProcessTree {
     }
     if (!killing) {
       killing = true;
-      listener.onSavesEnd();
+      if (checkpoint != null) {
+        checkpoint.takeNoMore();
+      }
       timers.add(loop.schedule(UNKILLABLE_MS, this::abandon));
     }
     if (rootLives()) {
       // The whole group in one stroke, which no forking can outrun.
-      Signal.KILL.sendTo(-root.pid());
+      root.killGroup();
     }
     members().forEach(Signal.KILL::sendTo);
   }
@@ -379,7 +365,9 @@ final class ProcessTree {
       listener.onDecided(result());
     }
     stopping = true;
-    listener.onDying();
+    if (checkpoint != null) {
+      checkpoint.onDying();
+    }
     kill();
     epitaph =
         "killed for using %d MiB of memory, over its limit of %d MiB. Raise --memory."
@@ -391,7 +379,9 @@ final class ProcessTree {
     int count = pipe.isOpen() ? pipe.read(supervisor.chunk) : 0;
     if (count > 0) {
       output.write(supervisor.chunk, count);
-      listener.onOutput();
+      if (checkpoint != null) {
+        checkpoint.onOutput();
+      }
     } else if (count == 0) {
       pipe.close();
     }
@@ -399,7 +389,6 @@ final class ProcessTree {
   }
 
   private void onRootExit() {
-    String objection = stopping ? "" : listener.objection(root.pid());
     long writtenBefore = Processes.ownWrittenBytes();
     Child.Remains remains = Child.reap(root.pid()).orElse(null);
     if (remains == null) {
@@ -413,15 +402,15 @@ final class ProcessTree {
       return;
     }
     exitCode = remains.exitCode();
-    if (exitCode == 0 && !objection.isEmpty()) {
-      exitCode = 1;
-      epitaph = objection;
-    }
     charge(remains);
     if (isSaving()) {
-      listener.onCommandGone();
+      if (checkpoint != null) {
+        checkpoint.dropDoubtful();
+      }
     } else {
-      listener.onDying();
+      if (checkpoint != null) {
+        checkpoint.onDying();
+      }
     }
     if (!stopping) {
       listener.onDecided(result());
@@ -442,7 +431,9 @@ final class ProcessTree {
     if (isSaving()) {
       loop.schedule(LONGEST_SWEEP_MS, this::stopOnceSaved);
     } else {
-      listener.onDying();
+      if (checkpoint != null) {
+        checkpoint.onDying();
+      }
       timers.add(loop.schedule(LINGER_MS, this::stop));
     }
   }

@@ -137,7 +137,7 @@ class TroubleTest extends Bench {
       Job job = start(lease);
       Trouble trouble = requireNonNull(job.end().trouble());
       assertThat(job.saves).isEmpty();
-      lease.addAttemptsBuilder().setDetail(trouble.what());
+      lease.addAttemptsBuilder().setCause(trouble.cause());
     }
     Job alone = start(lease);
     eventually(() -> !alone.saves.isEmpty());

@@ -1,0 +1,104 @@
+package squall.worker.process;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.api.Cause;
+import squall.api.Files;
+import squall.worker.Trouble;
+
+/** Measures what one attempt depends on: its files, its setup and its machine. */
+final class Conditions {
+  private static final String SETUP_LOST =
+      "the job's setup folder, or part of it, was removed while it ran";
+
+  private static final String CLEANED =
+      "files in the worker's folder were removed while the job ran";
+
+  private final JobSite site;
+  private final RunnerContext machine;
+  private final Files files;
+  private final SetupCache.@Nullable Setup setup;
+  private final MachineHealth.Before before;
+  private long cleaningsBefore;
+  private boolean hasFolder;
+
+  Conditions(JobSite site, Files files, SetupCache.@Nullable Setup setup) {
+    this.site = site;
+    this.files = files;
+    this.setup = setup;
+    machine = site.machine;
+    before = machine.health().before(site.lease.getJobId());
+  }
+
+  void beforeFolder() {
+    cleaningsBefore = machine.workspace().cleanings();
+  }
+
+  void onFolder() {
+    hasFolder = true;
+  }
+
+  /**
+   * Tells of a loss that spoils a save: steps that found no tests must not be saved as done. Checks
+   * that find none end in the order of asking.
+   */
+  void checkFilesForSave(Consumer<@Nullable Trouble> then) {
+    if (lostShippedFiles()) {
+      then.accept(new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, true));
+    } else if (setup == null) {
+      then.accept(null);
+    } else {
+      setup.check(whole -> then.accept(whole || isSetupItsOwn() ? null : setupLost()));
+    }
+  }
+
+  /** Tells of a loss that puts the job's own end in doubt. */
+  void checkFilesForExit(boolean passed, Consumer<@Nullable Trouble> then) {
+    if (setup == null) {
+      then.accept(loss(false));
+    } else {
+      setup.checkAfterJob(passed, inDoubt -> then.accept(loss(inDoubt)));
+    }
+  }
+
+  /** What the machine lacked, if that may explain this end. Ask before the folder is removed. */
+  @Nullable Trouble shortage(ProcessTree.Result end) {
+    Trouble shortage =
+        end.succeeded() ? null : machine.health().explain(end, site.output.tail(), before);
+    return shortage == null && wasCleaned()
+        ? new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, false)
+        : shortage;
+  }
+
+  private @Nullable Trouble loss(boolean ofSetup) {
+    if (hasFolder && !site.folder.root().toFile().isDirectory()) {
+      return new Trouble(
+          Cause.CAUSE_FILES_LOST, "the job's folder was removed while it ran", true, wasCleaned());
+    }
+    if (ofSetup) {
+      return setupLost();
+    }
+    return (wasCleaned() && !machine.health().isDiskInTrouble()) || lostShippedFiles()
+        ? new Trouble(Cause.CAUSE_FILES_LOST, CLEANED, true, lostShippedFiles())
+        : null;
+  }
+
+  private Trouble setupLost() {
+    return new Trouble(Cause.CAUSE_SETUP_LOST, SETUP_LOST, true, wasCleaned() || !isSetupItsOwn());
+  }
+
+  private boolean isSetupItsOwn() {
+    return requireNonNull(setup).isOneJobsOwn();
+  }
+
+  /** A job may remove them itself, so a cleaner must have shown too. */
+  private boolean lostShippedFiles() {
+    return wasCleaned() && !ShippedFileCache.areAllIn(files, site.folder.work());
+  }
+
+  private boolean wasCleaned() {
+    return machine.workspace().cleanings() != cleaningsBefore;
+  }
+}

@@ -1,0 +1,71 @@
+package squall.worker.process;
+
+import org.jspecify.annotations.Nullable;
+import squall.api.Cause;
+import squall.api.Outcome;
+import squall.worker.Trouble;
+
+/**
+ * What an attempt comes to. {@link #of} is the one place that decides it, from facts alone.
+ *
+ * @param outcome unspecified if the exit code decides
+ * @param trouble set if the machine may be to blame
+ */
+record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble trouble) {
+  /** A rule for checkpoints that the job broke. */
+  enum Breach {
+    NONE,
+    IN_PLACE,
+    TOO_LARGE
+  }
+
+  /**
+   * All that bears on an attempt. Nothing that the job printed is among it.
+   *
+   * @param byItself it came to its end undisturbed by the worker
+   * @param outcome unspecified, unless it broke a bound or could not be started
+   * @param unsaved why it gave no last save, if it was disturbed and should have
+   * @param loss files that it depends on were removed
+   * @param shortage the machine was measured to lack something while it ran
+   */
+  record Facts(
+      boolean byItself,
+      Outcome outcome,
+      int exitCode,
+      Breach breach,
+      Cause unsaved,
+      @Nullable Trouble loss,
+      @Nullable Trouble shortage) {}
+
+  static Decision of(Facts facts) {
+    if (!facts.byItself()) {
+      // Lost files count even so, or a job that is always stopped would never get its own setup.
+      return facts.loss() != null
+          ? doubted(facts.outcome(), 0, facts.loss())
+          : new Decision(facts.outcome(), facts.exitCode(), facts.unsaved(), null);
+    }
+    return switch (facts.breach()) {
+      case IN_PLACE -> failed(Outcome.OUTCOME_FAILED);
+      case TOO_LARGE -> failed(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE);
+      case NONE -> byExit(facts);
+    };
+  }
+
+  /** A job that lost its files proves nothing by passing: it may have found no tests. */
+  private static Decision byExit(Facts facts) {
+    Trouble trouble =
+        facts.loss() != null || facts.exitCode() == 0 ? facts.loss() : facts.shortage();
+    return trouble != null
+        ? doubted(facts.outcome(), facts.exitCode(), trouble)
+        : new Decision(facts.outcome(), facts.exitCode(), Cause.CAUSE_UNSPECIFIED, null);
+  }
+
+  /** No job can exit with this code, so none is skipped or excused for it. */
+  private static Decision failed(Outcome outcome) {
+    return new Decision(outcome, -1, Cause.CAUSE_UNSPECIFIED, null);
+  }
+
+  private static Decision doubted(Outcome outcome, int exitCode, Trouble trouble) {
+    return new Decision(outcome, exitCode, trouble.cause(), trouble);
+  }
+}

@@ -1,0 +1,101 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import squall.api.Outcome;
+import squall.api.Retries;
+import squall.worker.Texts;
+import squall.worker.linux.Spawner.CannotRun;
+
+/** Runs one attempt's finally script. Lives on the event loop. */
+final class FinallyScript {
+  private static final long RETRY_MS = 200;
+
+  private final JobSite site;
+  private volatile Supervisor.@Nullable Start start;
+  private boolean owed;
+
+  FinallyScript(JobSite site) {
+    this.site = site;
+  }
+
+  /** Returns false if the job has none. */
+  boolean fallDue() {
+    owed = !site.spec.getFinallyScript().isEmpty();
+    return owed;
+  }
+
+  /** Whether it is due, and has not succeeded. */
+  boolean isOwed() {
+    return owed;
+  }
+
+  /** Any thread may ask. */
+  boolean hasToldWorkerToStop() {
+    return start != null && start.hasToldWorkerToStop();
+  }
+
+  /** Runs it, and then a task, whatever became of it. */
+  void run(Outcome outcome, int exitCode, Runnable then) {
+    Map<String, String> variables =
+        Map.of(
+            "SQUALL_OUTPUT", site.folder.output().toString(),
+            "SQUALL_OUTCOME", word(outcome, exitCode),
+            "SQUALL_EXIT_CODE", String.valueOf(exitCode));
+    start(variables, site.machine.settings().finallyTime().toMillis(), then);
+  }
+
+  /** While the machine cannot start the script, it is tried again for as long as it may run. */
+  private void start(Map<String, String> variables, long leftMs, Runnable then) {
+    Output said = new Output(site.output.secrets());
+    Supervisor supervisor = site.machine.supervisor();
+    start =
+        supervisor.start(
+            () -> site.command(List.of("/bin/sh", "-c", site.spec.getFinallyScript()), variables),
+            new ProcessTree.Bounds(site.machine.settings().finallyTime(), 0),
+            said,
+            result -> {
+              onGone(result, said);
+              then.run();
+            },
+            _ -> {},
+            e -> {
+              if (mayPass(e) && leftMs > 0) {
+                supervisor.loop.schedule(RETRY_MS, () -> start(variables, leftMs - RETRY_MS, then));
+              } else {
+                site.output.note(
+                    "the finally script could not be started: " + e.getMessage() + ".");
+                then.run();
+              }
+            });
+  }
+
+  private static boolean mayPass(Exception e) {
+    return e instanceof IOException && !(e instanceof CannotRun || e instanceof Supervisor.Stuck);
+  }
+
+  private void onGone(ProcessTree.Result result, Output said) {
+    said.finish();
+    owed = !result.succeeded();
+    if (owed) {
+      site.output.note(
+          "the finally script exited with code %d: %s"
+              .formatted(result.exitCode(), Texts.lastLine(said.tail())));
+    }
+  }
+
+  private String word(Outcome outcome, int exitCode) {
+    if (outcome != Outcome.OUTCOME_UNSPECIFIED) {
+      return outcome.name().substring("OUTCOME_".length()).toLowerCase(Locale.ROOT);
+    }
+    if (site.spec.getSkipOnList().contains(exitCode)
+        && site.lease.getAttemptsList().stream()
+            .noneMatch(it -> Retries.isFailure(it, site.spec))) {
+      return "skipped";
+    }
+    return exitCode == 0 ? "succeeded" : "failed";
+  }
+}

@@ -1,0 +1,59 @@
+package squall.worker.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import squall.api.JobSpec;
+import squall.api.Lease;
+import squall.worker.linux.SpawnRequest;
+import squall.worker.linux.Spawner.CannotRun;
+
+/** Where one attempt's command and finally script run, and what they see there. */
+final class JobSite {
+  final RunnerContext machine;
+  final Lease lease;
+  final JobSpec spec;
+  final JobFolder folder;
+  final Output output;
+
+  private final List<Path> visible;
+  private final Map<String, String> variables;
+  private volatile boolean pastWorkersFiles;
+
+  JobSite(RunnerContext machine, Lease lease, Output output, @Nullable Path setupFolder) {
+    this.machine = machine;
+    this.lease = lease;
+    this.output = output;
+    spec = lease.getSpec();
+    folder = new JobFolder(machine.workspace().newPath("job"));
+    visible = setupFolder == null ? List.of(folder.root()) : List.of(folder.root(), setupFolder);
+    variables = Environments.forJob(machine.settings(), lease, folder);
+    if (setupFolder != null) {
+      variables.put("SQUALL_SETUP_DIR", setupFolder.toString());
+    }
+  }
+
+  /** Waits for storage, so it is not for the event loop. */
+  SpawnRequest command(List<String> arguments, Map<String, String> moreVariables)
+      throws IOException {
+    Map<String, String> all = new TreeMap<>(variables);
+    all.putAll(moreVariables);
+    Path cwd = folder.work().resolve(spec.getCwd());
+    SpawnRequest command =
+        machine.confinement().apply(new SpawnRequest(arguments, all, cwd), visible);
+    pastWorkersFiles = true;
+    if (!spec.getCwd().isEmpty() && !cwd.toFile().isDirectory()) {
+      throw new CannotRun(
+          "the machine " + machine.settings().worker() + " has no folder " + spec.getCwd());
+    }
+    return command;
+  }
+
+  /** Whether a start has come as far as the paths that the job chose. */
+  boolean isPastWorkersFiles() {
+    return pastWorkersFiles;
+  }
+}

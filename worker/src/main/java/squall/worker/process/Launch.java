@@ -1,0 +1,332 @@
+package squall.worker.process;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.Struct;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import squall.api.Files;
+import squall.api.Outcome;
+import squall.worker.AttemptResult;
+import squall.worker.OutputEnd;
+import squall.worker.Runner;
+import squall.worker.Slices;
+import squall.worker.Trouble;
+import squall.worker.linux.Descriptor;
+import squall.worker.linux.Spawner;
+
+/**
+ * The part of an attempt that has a folder, step by step: the command starts and ends, its last
+ * saves settle, the facts go to {@link Decision}, the finally script runs, and the folder is
+ * removed. Lives on the event loop, except where a method says otherwise.
+ */
+final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
+  /** What shells return for a command that they cannot start. */
+  static final int NOT_STARTED = 127;
+
+  private static final ProcessTree.Result UNSTARTED =
+      new ProcessTree.Result(Outcome.OUTCOME_LAUNCH_FAILED, NOT_STARTED, 0, 0, 0);
+
+  private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
+
+  private static final long RETRY_MS = 200;
+  private static final long RESULT_PATIENCE_MS = 30_000;
+
+  private final JobSite site;
+  private final RunnerContext machine;
+  private final Output output;
+  private final Files files;
+  private final Conditions conditions;
+  private final SaveChannel saves;
+  private final FinallyScript finallyScript;
+  private final Runner.Events events;
+  private final Consumer<AttemptResult> onEnd;
+
+  private volatile Supervisor.@Nullable Start starting;
+  private @Nullable ProcessTree tree;
+  private ProcessTree.Result end = UNSTARTED;
+
+  /** The job came to its end before we disturbed it. */
+  private boolean decided;
+
+  /** Why we cut the job short, if we did. */
+  private Outcome interruption = Outcome.OUTCOME_UNSPECIFIED;
+
+  /** Starts the finally script while that waits for the worker's leave. */
+  private @Nullable Runnable endWait;
+
+  Launch(
+      JobSite site,
+      Files files,
+      Conditions conditions,
+      Runner.Events events,
+      Consumer<AttemptResult> onEnd) {
+    this.site = site;
+    this.files = files;
+    this.conditions = conditions;
+    this.events = events;
+    this.onEnd = onEnd;
+    machine = site.machine;
+    output = site.output;
+    saves = new SaveChannel(site, conditions, events, this);
+    finallyScript = new FinallyScript(site);
+  }
+
+  void start() {
+    var bounds =
+        new ProcessTree.Bounds(
+            Duration.ofMillis(site.spec.getTimeoutMs()),
+            Slices.spentMs(site.lease),
+            site.spec.getMemoryMib());
+    Supervisor supervisor = machine.supervisor();
+    try {
+      Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);
+      machine.workspace().restore();
+      conditions.beforeFolder();
+      site.folder.create(site.lease, files, output, machine.settings().user());
+      conditions.onFolder();
+      saves.open();
+      starting =
+          supervisor.start(
+              () -> {
+                Descriptor.requireSpare(Supervisor.SPARE_DESCRIPTORS);
+                return site.command(site.lease.getCommandList(), Map.of());
+              },
+              bounds,
+              output,
+              this,
+              this::onStarted,
+              this::onNotStarted);
+    } catch (IOException | IllegalArgumentException e) {
+      onNotStarted(e);
+    }
+  }
+
+  /** For any thread, like the next four. */
+  boolean askToSave() {
+    return saves.ask();
+  }
+
+  boolean askToSaveOrRunOn(long waitMs) {
+    return saves.askOrRunOn(waitMs);
+  }
+
+  boolean wasToldToSave() {
+    return saves.wasAsked();
+  }
+
+  OptionalLong ranMsAtLastSave() {
+    return saves.ranMsAtLastSave();
+  }
+
+  boolean hasToldWorkerToStop() {
+    return (starting != null && starting.hasToldWorkerToStop())
+        || finallyScript.hasToldWorkerToStop();
+  }
+
+  void stop(Outcome reason) {
+    if (!decided || endWait != null) {
+      interruption = reason;
+    }
+    if (endWait != null) {
+      endWait.run();
+    } else if (tree != null) {
+      tree.stop();
+    } else if (starting != null) {
+      starting.hurry();
+    }
+  }
+
+  void kill() {
+    if (tree != null && !saves.hasExitTrap) {
+      tree.kill();
+    }
+  }
+
+  @Override
+  public void handBack() {
+    if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
+      stop(Outcome.OUTCOME_RELEASED);
+    }
+  }
+
+  @Override
+  public void onBreach() {
+    onOwnEnd();
+    if (tree != null) {
+      tree.stop();
+    }
+  }
+
+  private void onStarted(ProcessTree started) {
+    tree = started;
+    events.started();
+    saves.onStarted(started);
+    if (interruption != Outcome.OUTCOME_UNSPECIFIED || decided) {
+      started.stop();
+    }
+  }
+
+  private void onNotStarted(Exception e) {
+    String why = e.getMessage() + (e instanceof AccessDeniedException ? ": Permission denied" : "");
+    output.note("cannot run " + site.lease.getCommand(0) + ": " + why + ".");
+    if (e instanceof Spawner.CannotRun || e instanceof IllegalArgumentException) {
+      onDecided(UNSTARTED);
+      onGone(UNSTARTED);
+      return;
+    }
+    boolean mayBeJobsDoing =
+        e instanceof Spawner.Unreadable
+            || (e instanceof Supervisor.Stuck && site.isPastWorkersFiles())
+            || machine.health().mayHaveFilledDisk(site.lease.getJobId());
+    Trouble trouble = new Trouble("a job could not be started (" + why + ")", mayBeJobsDoing);
+    saves.close(() -> {});
+    output.finish();
+    makeRoomIfShort();
+    tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble), RESULT_PATIENCE_MS);
+  }
+
+  @Override
+  public void onDecided(ProcessTree.Result soFar) {
+    end = soFar;
+    if (!saves.mayHaveCaused(soFar, isPass())) {
+      onOwnEnd();
+    } else if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
+      interruption = Outcome.OUTCOME_RELEASED;
+    }
+  }
+
+  private void onOwnEnd() {
+    if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
+      decided = true;
+      events.decided(result(decide(null, null), NO_OUTPUT, Struct.getDefaultInstance()));
+    }
+  }
+
+  private boolean isPass() {
+    return end.succeeded()
+        || (end.outcome() == Outcome.OUTCOME_UNSPECIFIED
+            && site.spec.getSkipOnList().contains(end.exitCode()));
+  }
+
+  @Override
+  public void onGone(ProcessTree.Result result) {
+    end = result;
+    saves.close(
+        () -> {
+          output.finish();
+          if (decided) {
+            conditions.checkFilesForExit(isPass(), this::conclude);
+          } else {
+            conclude(saves.loss());
+          }
+        });
+  }
+
+  private Decision decide(@Nullable Trouble loss, @Nullable Trouble shortage) {
+    return Decision.of(
+        new Decision.Facts(
+            decided,
+            end.outcome(),
+            end.exitCode(),
+            saves.breach(),
+            saves.whyUnsaved(),
+            loss,
+            shortage));
+  }
+
+  private void conclude(@Nullable Trouble loss) {
+    Decision decision = decide(loss, conditions.shortage(end));
+    if (decision.trouble() != null) {
+      output.note(decision.trouble().what() + ".");
+      makeRoomIfShort();
+    }
+    if (!finallyScript.fallDue()) {
+      tidy(decision, RESULT_PATIENCE_MS);
+    } else if (decided) {
+      runFinallyWhenAllowed(decision);
+    } else {
+      runFinally(decision);
+    }
+  }
+
+  private void makeRoomIfShort() {
+    if (machine.health().isDiskInTrouble()) {
+      machine.setups().dropUnused(() -> {});
+    }
+  }
+
+  private void runFinallyWhenAllowed(Decision decision) {
+    Struct data =
+        requireNonNullElse(readResult(Output.withoutSecrets()), Struct.getDefaultInstance());
+    events.decided(result(decision, NO_OUTPUT, data));
+    Runnable begin =
+        () -> {
+          if (endWait != null) {
+            endWait = null;
+            runFinally(decision);
+          }
+        };
+    endWait = begin;
+    OutputEnd said =
+        output.endWithNote(
+            "the machine %s was lost before the finally script had ended."
+                .formatted(machine.settings().worker()));
+    events.beforeFinally(result(decision, said, data), () -> machine.loop().execute(begin));
+  }
+
+  private void runFinally(Decision decision) {
+    AttemptResult own = AttemptResult.of(decision.outcome(), decision.exitCode(), "");
+    AttemptResult told = decided ? events.asRecorded(own) : own;
+    finallyScript.run(
+        interruption == Outcome.OUTCOME_UNSPECIFIED ? told.outcome() : interruption,
+        told.exitCode(),
+        () -> tidy(decision, RESULT_PATIENCE_MS));
+  }
+
+  /** Returns null if the machine cannot open the file just now. */
+  private @Nullable Struct readResult(Output complaints) {
+    try {
+      return ResultFile.read(
+          site.folder.result(), output.secrets(), complaints, machine.supervisor().chunk);
+    } catch (Descriptor.Unavailable _) {
+      return null;
+    }
+  }
+
+  private AttemptResult result(Decision decision, OutputEnd said, Struct data) {
+    return new AttemptResult(
+        decision.outcome(),
+        decision.exitCode(),
+        said.text(),
+        said.offset(),
+        data,
+        end.cpuMs(),
+        end.peakMemoryMib(),
+        finallyScript.isOwed(),
+        decision.cause(),
+        decision.trouble());
+  }
+
+  private void tidy(Decision decision, long leftMs) {
+    Struct data = readResult(output);
+    if (data == null && leftMs > 0) {
+      machine.loop().schedule(RETRY_MS, () -> tidy(decision, leftMs - RETRY_MS));
+      return;
+    }
+    if (data == null) {
+      output.note("SQUALL_RESULT was not stored: the machine could not open it.");
+      data = Struct.getDefaultInstance();
+    }
+    AttemptResult result = result(decision, output.end(), data);
+    if (decided) {
+      events.decided(result);
+    }
+    machine.supervisor().remove(site.folder.root(), () -> onEnd.accept(result));
+  }
+}
