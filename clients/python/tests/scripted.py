@@ -13,20 +13,26 @@ Script = Callable[[str, Json], tuple[int, Json]]
 
 
 @contextlib.contextmanager
-def scripted(script: Script) -> Iterator[str]:
-    """Yields its URL. It keeps connections open, as a real one does."""
+def scripted(script: Script, servers: str = "") -> Iterator[str]:
+    """Yields its URL. It keeps connections open and tells of `servers`, as a real one does."""
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
         disable_nagle_algorithm = True
 
+        def do_GET(self) -> None:
+            self._answer(200, {})
+
         def do_POST(self) -> None:
             request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            status, reply = script(self.path, request | {"from": self.client_address[1]})
+            self._answer(*script(self.path, request | {"from": self.client_address[1]}))
+
+        def _answer(self, status: int, reply: Json) -> None:
             body = json.dumps(reply).encode()
             with contextlib.suppress(OSError):
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(body)))
+                self.send_header("Squall-Servers", servers)
                 self.end_headers()
                 self.wfile.write(body)
 

@@ -10,6 +10,7 @@ from . import _keys, errors
 from ._json import Json
 from ._server import Attempt, NoAnswer, Outcome, Refusal, Request, Server, is_untrusted
 from ._settings import Settings
+from ._spares import Spares
 
 _FIRST_BACKOFF_S = 0.05
 _LAST_BACKOFF_S = 0.8
@@ -32,6 +33,7 @@ class Cluster:
 
     def __init__(self, settings: Settings, give_up_after_s: float) -> None:
         self.servers = [Server(url, settings) for url in settings.urls]
+        self.spares = Spares(settings)
         self.favourite = random.choice(self.servers)
         self.give_up_after_s = give_up_after_s
 
@@ -39,7 +41,7 @@ class Cluster:
         return _Call(self, request).answer()
 
     def close(self) -> None:
-        for server in self.servers:
+        for server in self.servers + self.spares.found():
             server.close_idle()
 
 
@@ -54,8 +56,9 @@ class _Call:
     def __init__(self, cluster: Cluster, request: Request) -> None:
         self._cluster = cluster
         self._request = request
-        first = cluster.servers.index(cluster.favourite)
-        self._free = cluster.servers[first:] + cluster.servers[:first]
+        given = cluster.servers
+        first = given.index(cluster.favourite) if cluster.favourite in given else 0
+        self._free = list(dict.fromkeys([cluster.favourite, *given[first:], *given[:first]]))
         self._open: dict[Server, Attempt] = {}
         self._outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
         self._last_failures: dict[Server, Refusal | NoAnswer] = {}
@@ -90,6 +93,10 @@ class _Call:
                 attempt.abandon()
 
     def _attempt(self) -> None:
+        if self._open or self._failures:
+            self._cluster.spares.search(self._cluster.favourite)
+            known = {*self._free, *self._open}
+            self._free[:0] = [it for it in self._cluster.spares.found() if it not in known]
         if self._free:
             server = self._free.pop(0)
             self._open[server] = Attempt(server, self._request, self._outcomes)

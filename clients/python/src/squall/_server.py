@@ -55,9 +55,14 @@ Outcome = Json | Refusal | NoAnswer
 
 
 class Server:
-    """Any number of threads may share one."""
+    """A URL, or one of the addresses that its host has. Any number of threads may share one.
 
-    def __init__(self, url: str, settings: Settings) -> None:
+    Attributes:
+        listed: The cluster's URLs, with commas between them, as this server last told them. Only a
+            server that knows the token tells.
+    """
+
+    def __init__(self, url: str, settings: Settings, address: str | None = None) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
             raise ValueError(f"{url!r} is no server's URL. Write it as https://HOST:PORT.")
@@ -72,7 +77,9 @@ class Server:
             "Authorization": f"Bearer {settings.secret}",
             "Content-Type": "application/json",
         }
-        self._address = (parts.hostname, parts.port or (443 if secure else 80))
+        self.listed = ""
+        self._host = parts.hostname
+        self._address = (address or parts.hostname, parts.port or (443 if secure else 80))
         self._pin = settings.pin
         self._tls = _tls.trusting(settings.ca_file) if secure and not settings.pin else None
         self._idle: deque[http.client.HTTPConnection] = deque()
@@ -91,13 +98,13 @@ class Server:
             return idle
         if self._pin and not self._tls:
             self._tls = _tls.pinned(self._pin, self._address, _CONNECT_S)
-        connection = (
-            http.client.HTTPSConnection(*self._address, timeout=_CONNECT_S, context=self._tls)
-            if self._tls
-            else http.client.HTTPConnection(*self._address, timeout=_CONNECT_S)
-        )
+        connection = http.client.HTTPConnection(self._host, self._address[1])
+        connection.auto_open = 0
+        connection.sock = socket.create_connection(self._address, _CONNECT_S)
         try:
-            connection.connect()
+            connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if self._tls:
+                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self._host)
         except OSError:
             connection.close()
             raise
@@ -184,6 +191,7 @@ class Attempt:
         connection.request(method, request.path, request.body, self._server.headers)
         response = connection.getresponse()
         body = response.read()
+        self._server.listed = response.headers.get("Squall-Servers", self._server.listed)
         if response.status != http.HTTPStatus.OK:
             return _refusal(response, body)
         reply: Json = json.loads(body)

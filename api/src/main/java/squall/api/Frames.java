@@ -40,5 +40,11 @@ public final class Frames {
    */
   public static final byte CLOSE = 7;
 
+  /**
+   * From the server, outside any call: the URLs of the cluster's servers, with commas between them.
+   * It is sent once the token is recognised, and again with the first frames after a change.
+   */
+  public static final byte SERVERS = 8;
+
   private Frames() {}
 }

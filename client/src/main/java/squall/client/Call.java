@@ -76,7 +76,12 @@ final class Call<Q, R> {
       end();
       return;
     }
-    Attempt attempt = new Attempt(freeServer().orElseThrow());
+    Optional<Server> server = freeServer();
+    if (server.isEmpty()) {
+      after(Pace.QUICK.patience(), () -> retryAfter(Duration.ZERO));
+      return;
+    }
+    Attempt attempt = new Attempt(server.get());
     open.add(attempt);
     after(Pace.QUICK.patience(), () -> checkOn(attempt));
     attempt.start();
@@ -126,7 +131,7 @@ final class Call<Q, R> {
     }
     lastFailures.put(server.url().toString(), failure);
     caller.servers().demote(server);
-    if (lastFailures.size() == caller.servers().count()
+    if (lastFailures.size() >= caller.servers().count()
         && lastFailures.values().stream().allMatch(Failures::isUntrusted)) {
       onVerdict(
           new SquallException(Status.Code.UNAUTHENTICATED, describeFailures(), null, failure));

@@ -39,7 +39,7 @@ public final class Channels implements AutoCloseable {
 
   /** Native TLS is slow to load, but repays that over thousands of connections. */
   public Channels(ConnectionSettings settings, int threads, SslProvider provider) {
-    this(settings, threads, provider, InetAddress::getByName);
+    this(settings, threads, provider, InetAddress::getAllByName);
   }
 
   // A program may bring Netty 4.1, which lacks the successor of NioEventLoopGroup.
@@ -96,7 +96,7 @@ public final class Channels implements AutoCloseable {
         new FrameChannel.Greeting(
             protocol, settings.token().secret(), server.tls() ? tls(protocol) : null);
     return new FrameChannel(
-        new Bootstrap().channelFactory(sockets).resolver(hostNames), loop, server, greeting);
+        new Bootstrap().channelFactory(sockets), hostNames, loop, server, greeting);
   }
 
   private SslContext tls(String protocol) {

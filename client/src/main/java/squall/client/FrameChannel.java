@@ -3,9 +3,11 @@ package squall.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -31,11 +33,15 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Frames;
 import squall.api.Limits;
@@ -44,6 +50,9 @@ import squall.api.Limits;
  * Calls to one server, over one connection in {@link Frames}. The first call makes the connection,
  * as does the first after it breaks. gRPC's stubs work on it, from any thread, and never retry.
  *
+ * <p>If the server's name has several addresses, each is tried until one greets. Calls are sent
+ * only then, so that none is lost in a frozen server.
+ *
  * <p>One event loop owns its state. Unless a call names an executor, its listener runs there and
  * must not block.
  */
@@ -51,18 +60,29 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** While calls are open, a server that is silent this long is pinged, and then given up. */
   private static final int SILENCE_S = 10;
 
+  /** How long one of several addresses has to greet, in the first round. */
+  private static final long GREETING_MS = 1_000;
+
   /** How a connection begins. */
   record Greeting(String protocol, String token, @Nullable SslContext tls) {}
 
   private final Bootstrap bootstrap;
+  private final HostNames hostNames;
   private final EventLoop loop;
   private final ServerUrl server;
   private final Greeting greeting;
+  private Consumer<List<ServerUrl>> onServers = servers -> {};
   private @Nullable Connection connection;
   private boolean closed;
 
-  FrameChannel(Bootstrap bootstrap, EventLoop loop, ServerUrl server, Greeting greeting) {
+  FrameChannel(
+      Bootstrap bootstrap,
+      HostNames hostNames,
+      EventLoop loop,
+      ServerUrl server,
+      Greeting greeting) {
     this.bootstrap = bootstrap;
+    this.hostNames = hostNames;
     this.loop = loop;
     this.server = server;
     this.greeting = greeting;
@@ -80,6 +100,38 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   @Override
   public String authority() {
     return server.host() + ":" + server.port();
+  }
+
+  /**
+   * Names who hears, on the loop, which servers the cluster has. Only a server that knows the token
+   * tells. Set it before the first call.
+   */
+  public void onServers(Consumer<List<ServerUrl>> listener) {
+    onLoop(() -> onServers = listener);
+  }
+
+  /** Connects without a call, unless it has a connection. Only its loop may ask. */
+  void connect() {
+    if (connection == null && !closed) {
+      Connection first = new Connection(0);
+      connection = first;
+      var unused =
+          hostNames
+              .addressesOf(host())
+              .whenComplete(
+                  (addresses, failure) -> {
+                    if (!loop.isShuttingDown()) {
+                      loop.execute(
+                          failure == null
+                              ? () -> first.dial(addresses)
+                              : () -> first.fail(Status.UNAVAILABLE.withCause(failure.getCause())));
+                    }
+                  });
+    }
+  }
+
+  private String host() {
+    return server.host().replaceAll("[\\[\\]]", "");
   }
 
   /** False also for a frozen server, whose kernel accepts connections. Only its loop may ask. */
@@ -140,9 +192,17 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
   /** One socket, and the calls that are open on it. */
   private final class Connection extends LengthFieldBasedFrameDecoder {
     final IntObjectMap<FrameCall<?, ?>> calls = new IntObjectHashMap<>(2);
-    private final ChannelFuture connected;
+    private final ChannelFuture registered;
     private final Channel socket;
     private final @Nullable Future<?> silenceChecks;
+
+    /** How many sockets were tried before this one, for the same calls. */
+    private final int earlier;
+
+    /** Its own address, and then the others that have not failed. */
+    private List<InetAddress> addresses = List.of();
+
+    private boolean connected;
     private int silentChecks;
     private int lastId;
 
@@ -152,16 +212,12 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     private boolean greeted;
     private boolean flushDue;
 
-    Connection() {
+    Connection(int earlier) {
       super(2 * Limits.REPLY_BYTES, 0, Integer.BYTES, Frames.HEADER_BYTES - Integer.BYTES, 0);
-      String host = server.host().replaceAll("[\\[\\]]", "");
-      connected =
-          bootstrap
-              .clone(loop)
-              .option(ChannelOption.TCP_NODELAY, true)
-              .handler(this)
-              .connect(host, server.port());
-      socket = connected.channel();
+      this.earlier = earlier;
+      registered =
+          bootstrap.clone(loop).option(ChannelOption.TCP_NODELAY, true).handler(this).register();
+      socket = registered.channel();
       // A worker has its own, quicker rule for silence.
       silenceChecks =
           greeting.protocol().equals(Frames.WORKER_PROTOCOL)
@@ -171,19 +227,57 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       if (tls == null) {
         write(Unpooled.copiedBuffer(greeting.protocol(), US_ASCII));
       } else if (socket.isOpen()) {
-        SslHandler handler = tls.newHandler(socket.alloc(), host, server.port());
+        SslHandler handler = tls.newHandler(socket.alloc(), host(), server.port());
         handler.setHandshakeTimeoutMillis(0);
         socket.pipeline().addFirst(handler);
       }
       write(frame(0, Frames.TOKEN, greeting.token()));
-      connected.addListener(done -> loop.execute(this::onConnected));
     }
 
-    private void onConnected() {
-      if (!connected.isSuccess()) {
-        fail(Status.UNAVAILABLE.withCause(connected.cause()));
+    void dial(List<InetAddress> candidates) {
+      addresses = candidates;
+      if (!equals(connection)) {
         return;
       }
+      if (!registered.isSuccess()) {
+        fail(Status.UNAVAILABLE.withCause(registered.cause()));
+        return;
+      }
+      socket
+          .connect(new InetSocketAddress(addresses.get(0), server.port()))
+          .addListener(done -> loop.execute(() -> onConnected(done.cause())));
+      if (addresses.size() > 1) {
+        long waitMs = GREETING_MS << Math.min(earlier / addresses.size(), 4);
+        var unused = loop.schedule(this::passTurn, waitMs, MILLISECONDS);
+      }
+    }
+
+    /** A silent address may only be slow, so it gets another turn after the others. */
+    private void passTurn() {
+      if (equals(connection) && !greeted) {
+        List<InetAddress> next = new ArrayList<>(addresses);
+        Collections.rotate(next, -1);
+        redial(next);
+      }
+    }
+
+    private void redial(List<InetAddress> candidates) {
+      hangUp();
+      Connection next = new Connection(earlier + 1);
+      connection = next;
+      next.lastId = lastId;
+      next.calls.putAll(calls);
+      calls.values().forEach(call -> call.on = next);
+      calls.clear();
+      next.dial(candidates);
+    }
+
+    private void onConnected(@Nullable Throwable failure) {
+      if (failure != null) {
+        fail(Status.UNAVAILABLE.withCause(failure));
+        return;
+      }
+      connected = true;
       SslHandler tls = socket.pipeline().get(SslHandler.class);
       if (tls == null) {
         onReady();
@@ -200,6 +294,9 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     }
 
     private void onReady() {
+      if (ready || (addresses.size() > 1 && !greeted)) {
+        return;
+      }
       ready = true;
       calls.values().stream()
           .sorted(Comparator.comparingInt(call -> call.id))
@@ -214,7 +311,7 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
         return;
       }
       var unused = socket.write(frame, socket.voidPromise());
-      if (!flushDue && connected.isSuccess()) {
+      if (!flushDue && connected) {
         flushDue = true;
         loop.execute(this::flush);
       }
@@ -241,15 +338,33 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
       for (ByteBuf frame; (frame = (ByteBuf) super.decode(context, bytes)) != null; ) {
         try {
           greeted = true;
+          onReady();
           FrameCall<?, ?> call = calls.get(frame.skipBytes(Integer.BYTES).readInt());
+          byte kind = frame.readByte();
           if (call != null) {
-            call.receive(frame.readByte(), frame);
+            call.receive(kind, frame);
+          } else if (kind == Frames.SERVERS) {
+            hearServers(frame.toString(UTF_8));
           }
         } finally {
           frame.release();
         }
       }
       return null;
+    }
+
+    /** Behind a proxy that ends TLS, the servers' own URLs would send the token unprotected. */
+    private void hearServers(String urls) {
+      List<ServerUrl> usable = new ArrayList<>();
+      for (String url : Splitter.on(',').split(urls)) {
+        try {
+          usable.add(ServerUrl.parse(url));
+        } catch (IllegalArgumentException e) {
+          // One server with a mistyped host must not cost the connection to another.
+        }
+      }
+      usable.removeIf(url -> url.tls() != server.tls());
+      onServers.accept(usable);
     }
 
     @Override
@@ -261,23 +376,32 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       // Writes fail too when the socket cannot connect, which has the better cause.
-      if (connected.isSuccess()) {
+      if (connected) {
         fail(Status.UNAVAILABLE.withDescription("the connection failed").withCause(cause));
       }
     }
 
     void fail(Status status) {
-      if (equals(connection)) {
-        connection = null;
-        if (silenceChecks != null) {
-          silenceChecks.cancel(false);
-        }
-        // A close through TLS would wait for a server that may be gone.
-        ChannelHandlerContext bySocket = socket.pipeline().firstContext();
-        if (socket.isOpen()) {
-          var unused = bySocket == null ? socket.close() : bySocket.close();
-        }
+      if (!equals(connection)) {
+        return;
+      }
+      if (addresses.size() > 1 && !greeted && !closed) {
+        redial(addresses.subList(1, addresses.size()));
+      } else {
+        hangUp();
         List.copyOf(calls.values()).forEach(call -> call.end(status, new Metadata()));
+      }
+    }
+
+    private void hangUp() {
+      connection = null;
+      if (silenceChecks != null) {
+        silenceChecks.cancel(false);
+      }
+      // A close through TLS would wait for a server that may be gone.
+      ChannelHandlerContext bySocket = socket.pipeline().firstContext();
+      if (socket.isOpen()) {
+        var unused = bySocket == null ? socket.close() : bySocket.close();
       }
     }
   }
@@ -313,8 +437,8 @@ public final class FrameChannel extends io.grpc.Channel implements AutoCloseable
                 tell(Status.UNAVAILABLE.withDescription("The channel is closed."), new Metadata()));
         return;
       }
-      Connection open = connection == null ? new Connection() : connection;
-      connection = open;
+      connect();
+      Connection open = requireNonNull(connection);
       on = open;
       id = ++open.lastId;
       open.calls.put(id, this);

@@ -2,6 +2,8 @@ package squall.client;
 
 import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import squall.api.Methods;
 
@@ -10,15 +12,21 @@ final class Server {
   private final ServerUrl url;
   private final Channels channels;
   private final EventLoop thread;
+  private final BiConsumer<Server, List<ServerUrl>> onServers;
   private final Window reads = new Window();
   private final Window changes = new Window();
   private @Nullable FrameChannel channel;
   private long answers;
 
-  Server(ServerUrl url, Channels channels, EventLoop thread) {
+  Server(
+      ServerUrl url,
+      Channels channels,
+      EventLoop thread,
+      BiConsumer<Server, List<ServerUrl>> onServers) {
     this.url = url;
     this.channels = channels;
     this.thread = thread;
+    this.onServers = onServers;
   }
 
   ServerUrl url() {
@@ -28,6 +36,7 @@ final class Server {
   FrameChannel channel() {
     if (channel == null) {
       channel = channels.open(url, thread);
+      channel.onServers(urls -> onServers.accept(this, urls));
     }
     return channel;
   }

@@ -1,22 +1,40 @@
 package squall.client;
 
+import com.google.common.collect.Sets;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
  * The servers, in the order in which calls try them. One that lets a call down goes to the back, so
  * a client stays with a good server and returns to a bad one last. Used only on the client's
  * thread.
+ *
+ * <p>Besides those that it was given there are spares, which it learns of from the cluster. A spare
+ * may lie behind NAT, so no call waits for one. Each failure has the spares dialled in the
+ * background, and calls go only to those that have recognised the token.
  */
 final class Servers {
+  private static final long BETWEEN_DIALS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Channels channels;
+  private final EventLoop thread;
   private final List<Server> order = new ArrayList<>();
+  private final Map<ServerUrl, Server> spares = new HashMap<>();
+  private List<ServerUrl> listed = List.of();
+  private long dialledNanos = System.nanoTime() - BETWEEN_DIALS_NANOS;
 
   Servers(Channels channels, EventLoop thread, int first) {
-    channels.settings().servers().forEach(url -> order.add(new Server(url, channels, thread)));
+    this.channels = channels;
+    this.thread = thread;
+    channels.settings().servers().forEach(url -> order.add(newServer(url)));
     Collections.rotate(order, -first);
     // Or all the clients of a failed server would move to the same one.
     Collections.shuffle(order.subList(1, order.size()));
@@ -32,11 +50,46 @@ final class Servers {
   }
 
   void demote(Server server) {
-    order.remove(server);
-    order.add(server);
+    if (order.remove(server) && (server.isConnected() || !spares.containsValue(server))) {
+      order.add(server);
+    }
+    if (!listed.isEmpty() && System.nanoTime() - dialledNanos >= BETWEEN_DIALS_NANOS) {
+      dialledNanos = System.nanoTime();
+      dialSpares();
+    }
+  }
+
+  /**
+   * A given URL that is no server's own is a spare too. It may be a load balancer or a name for all
+   * servers, where a second connection can reach another.
+   */
+  private void dialSpares() {
+    Set<ServerUrl> wanted =
+        Sets.symmetricDifference(Set.copyOf(listed), Set.copyOf(channels.settings().servers()));
+    for (Server spare : List.copyOf(spares.values())) {
+      if (!wanted.contains(spare.url()) && !spare.isConnected()) {
+        spares.remove(spare.url());
+        order.remove(spare);
+        // Later, since it may end an attempt of the call that is now running.
+        thread.execute(spare::close);
+      }
+    }
+    wanted.forEach(url -> spares.computeIfAbsent(url, this::newServer).channel().connect());
+  }
+
+  private Server newServer(ServerUrl url) {
+    return new Server(url, channels, thread, this::hear);
+  }
+
+  private void hear(Server from, List<ServerUrl> urls) {
+    listed = urls;
+    if (spares.containsValue(from) && !order.contains(from)) {
+      order.add(0, from);
+    }
   }
 
   void close() {
-    order.forEach(Server::close);
+    List.copyOf(order).forEach(Server::close);
+    spares.values().forEach(Server::close);
   }
 }

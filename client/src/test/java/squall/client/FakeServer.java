@@ -98,6 +98,10 @@ final class FakeServer implements AutoCloseable {
     return requests.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
+  void advertise(ServerUrl... urls) {
+    server.advertise(Stream.of(urls).map(ServerUrl::toString).toList());
+  }
+
   ServerUrl url() {
     return ServerUrl.parse(server.url());
   }

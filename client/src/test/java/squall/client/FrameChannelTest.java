@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.DefaultEventLoop;
+import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import squall.api.Frames;
@@ -27,6 +28,7 @@ final class FrameChannelTest {
         FrameChannel channel =
             new FrameChannel(
                 new Bootstrap().channelFactory(none),
+                new HostNames(InetAddress::getAllByName),
                 loop,
                 ServerUrl.parse("http://127.0.0.1:1"),
                 greeting)) {

@@ -161,9 +161,9 @@ class OutcomesTest {
     HostNames.LookUp late =
         host -> {
           if (host.equals("second") && refusedConnection.getCount() > 0) {
-            return InetAddress.getByName("127.0.0.2");
+            return new InetAddress[] {InetAddress.getByName("127.0.0.2")};
           }
-          return InetAddress.getLoopbackAddress();
+          return new InetAddress[] {InetAddress.getLoopbackAddress()};
         };
     var servers = List.of(urlOf(false, dying), new ServerUrl(false, "second", second.url().port()));
     var settings = new ConnectionSettings(servers, AccessToken.parse("secret"), null);

@@ -1,8 +1,6 @@
 package squall.worker;
 
 import io.grpc.Status;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
@@ -60,13 +58,10 @@ final class Connection {
   private final Alarm silence;
   private final Alarm farewell;
   private final Alarm reopening;
-
-  /** Servers not tried since one last served us well. */
-  private final List<Integer> untried = new ArrayList<>();
-
+  private final KnownServers servers;
   private @Nullable Session session;
-  private int server = -1;
-  private int suggested = -1;
+  private String server = "";
+  private @Nullable String suggested;
   private long suggestibleFromMs = Long.MIN_VALUE;
   private int failures;
   private int refusals;
@@ -80,13 +75,15 @@ final class Connection {
     this.scheduler = scheduler;
     this.link = link;
     this.owner = owner;
+    servers = new KnownServers(link, scheduler.random());
     silence = new Alarm(scheduler, this::onSilence);
     farewell = new Alarm(scheduler, this::reconnect);
     reopening = new Alarm(scheduler, this::open);
   }
 
   void open() {
-    server = pickServer();
+    server = servers.pick(server, suggested);
+    suggested = null;
     session = new Session(server);
     owner.onOpen();
   }
@@ -146,25 +143,28 @@ final class Connection {
 
   /** How long an answer may take. */
   long patienceMs() {
+    if (!isHeard() && servers.isDoubtful(server)) {
+      return owner.holdsLeases() ? longestBackoffMs() : PATIENCE_MS;
+    }
     if (owner.holdsLeases()) {
       return Math.min(PATIENCE_MS, leaseMs / 4);
     }
-    if (!everHeard && failures == 0 && link.serverCount() > 1) {
+    if (!everHeard && failures == 0 && servers.count() > 1) {
       return FIRST_PATIENCE_MS;
     }
     // With nothing at stake, outwait a handshake on a machine that is starved of CPU.
-    return PATIENCE_MS << Math.min(3, failures / link.serverCount());
+    return PATIENCE_MS << Math.min(3, failures / servers.count());
   }
 
   /** The server has confirmed a renewal. */
   void onServedWell() {
     if (session != null && !session.servedWell) {
       session.servedWell = true;
-      observer.onNote("Connected to " + link.serverUrl(server) + ".");
+      servers.servedWell(server);
+      observer.onNote("Connected to " + server + ".");
     }
     failures = 0;
     refusals = 0;
-    untried.clear();
   }
 
   /** Leaves a server that still talks, first letting it deliver grants that are on their way. */
@@ -176,16 +176,12 @@ final class Connection {
     }
   }
 
-  /** Moves to the server with that URL, if it is one that this worker was given. */
+  /** Moves to the server with that URL, if it can expect to reach it. */
   void consider(String url) {
-    for (int other = 0; other < link.serverCount(); other++) {
-      if (other != server
-          && link.serverUrl(other).equals(url)
-          && scheduler.nowMs() >= suggestibleFromMs) {
-        suggestibleFromMs = scheduler.nowMs() + BETWEEN_SUGGESTIONS_MS;
-        suggested = other;
-        move(patienceMs());
-      }
+    if (!url.equals(server) && !servers.isDoubtful(url) && scheduler.nowMs() >= suggestibleFromMs) {
+      suggestibleFromMs = scheduler.nowMs() + BETWEEN_SUGGESTIONS_MS;
+      suggested = url;
+      move(patienceMs());
     }
   }
 
@@ -199,8 +195,8 @@ final class Connection {
   }
 
   private void fail(String why) {
-    if (failures < link.serverCount()) {
-      observer.onNote("Cannot use " + link.serverUrl(server) + ": " + why);
+    if (failures < servers.count()) {
+      observer.onNote("Cannot use " + server + ": " + why);
     }
     reconnect();
   }
@@ -209,7 +205,7 @@ final class Connection {
     close();
     failures++;
     // If a busy server's workers all came at once, the others would fall behind.
-    long unhurriedMs = failures == 1 && suggested < 0 ? owner.unhurriedMs() : 0;
+    long unhurriedMs = failures == 1 && suggested == null ? owner.unhurriedMs() : 0;
     reopening.setIn(
         unhurriedMs > 0
             ? Math.min(unhurriedMs, leaseMs / 6)
@@ -218,27 +214,18 @@ final class Connection {
   }
 
   private long backoffMs() {
-    boolean firstRound = failures < link.serverCount();
-    if ((firstRound && !everHeard) || suggested >= 0) {
+    boolean firstRound = failures < servers.count();
+    // The wait for a doubtful server has taken the place of a backoff.
+    if ((firstRound && !everHeard) || suggested != null || servers.isDoubtful(server)) {
       return FIRST_BACKOFF_MS;
     }
-    long longestMs = Math.min(BACKOFF_MS, leaseMs / 15);
+    long longestMs = longestBackoffMs();
     // Quick second tries would land among the first, and make a peak of them.
     return firstRound && failures == 1 ? longestMs / 2 : longestMs;
   }
 
-  private int pickServer() {
-    if (untried.isEmpty()) {
-      for (int other = 0; other < link.serverCount(); other++) {
-        if (other != server || link.serverCount() == 1) {
-          untried.add(other);
-        }
-      }
-    }
-    int wanted = untried.indexOf(suggested);
-    suggested = -1;
-    return untried.remove(
-        /* index */ wanted >= 0 ? wanted : scheduler.random().nextInt(untried.size()));
+  private long longestBackoffMs() {
+    return Math.min(BACKOFF_MS, leaseMs / 15);
   }
 
   private void onRefusal(String why) {
@@ -246,7 +233,7 @@ final class Connection {
       firstRefusedMs = scheduler.nowMs();
     }
     // One server alone may be behind on tokens.
-    if (refusals >= link.serverCount()) {
+    if (refusals >= servers.count()) {
       owner.onRefused(why, scheduler.nowMs() - firstRefusedMs > leaseMs);
     }
   }
@@ -264,7 +251,7 @@ final class Connection {
     private boolean heard;
     private boolean servedWell;
 
-    Session(int server) {
+    Session(String server) {
       stream = link.open(server, this);
     }
 
@@ -292,7 +279,8 @@ final class Connection {
       }
       String why = status.getDescription() == null ? "the stream ended" : status.getDescription();
       fail(status.getCause() == null ? why : why + " (" + status.getCause().getMessage() + ")");
-      if (isRefusal(status)) {
+      // A doubtful address may be another cluster's.
+      if (isRefusal(status) && !servers.isDoubtful(server)) {
         onRefusal(why);
       }
     }

@@ -1,18 +1,20 @@
 package squall.worker;
 
 import io.grpc.Status;
+import java.util.List;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 
 /** A worker's way to the servers. No method blocks, or calls a listener before it returns. */
 public interface ServerTransport {
-  int serverCount();
+  /** The URLs that the worker was started with. */
+  List<String> given();
 
-  /** Its URL. */
-  String serverUrl(int server);
+  /** The URLs of the cluster's servers, as one of them last told. Empty until then. */
+  List<String> listed();
 
-  /** Opens a Work stream to one server, counted from 0. It takes messages at once. */
-  Stream open(int server, Listener listener);
+  /** Opens a Work stream to one server. It takes messages at once. */
+  Stream open(String url, Listener listener);
 
   /** The sending side of a Work stream. */
   interface Stream {

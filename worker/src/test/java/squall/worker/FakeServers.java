@@ -103,17 +103,18 @@ final class FakeServers implements Witness {
   ServerTransport linkFor(Scheduler scheduler, Consumer<Session> onOpen) {
     return new ServerTransport() {
       @Override
-      public int serverCount() {
-        return SERVERS;
+      public List<String> given() {
+        return IntStream.range(0, SERVERS).mapToObj(server -> "http://s" + server).toList();
       }
 
       @Override
-      public String serverUrl(int server) {
-        return "http://s" + server;
+      public List<String> listed() {
+        return given();
       }
 
       @Override
-      public Stream open(int server, Listener listener) {
+      public Stream open(String url, Listener listener) {
+        int server = given().indexOf(url);
         Session session = new Session(server, scheduler, listener);
         sessions.add(session);
         onOpen.accept(session);

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ final class Sockets implements NetworkLink.Lender {
   private final AtomicInteger connections;
   private final Set<FrameChannel> open = new HashSet<>();
   private final Map<ServerUrl, ArrayDeque<FrameChannel>> shared = new HashMap<>();
+  private List<ServerUrl> listed = List.of();
 
   Sockets(Channels channels, EventLoop loop, int sharedForEachServer, AtomicInteger connections) {
     this.channels = channels;
@@ -49,6 +51,11 @@ final class Sockets implements NetworkLink.Lender {
     }
   }
 
+  @Override
+  public List<ServerUrl> listed() {
+    return listed;
+  }
+
   void close() {
     open.forEach(FrameChannel::close);
   }
@@ -56,6 +63,7 @@ final class Sockets implements NetworkLink.Lender {
   private FrameChannel connect(ServerUrl server) {
     FrameChannel channel =
         channels.openForWorker(server, loop, () -> new CountedSocket(connections));
+    channel.onServers(urls -> listed = urls);
     open.add(channel);
     return channel;
   }

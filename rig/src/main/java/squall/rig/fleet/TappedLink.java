@@ -2,6 +2,7 @@ package squall.rig.fleet;
 
 import io.grpc.Status;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import squall.api.Lease;
 import squall.api.ServerMessage;
@@ -34,20 +35,20 @@ final class TappedLink implements ServerTransport {
   }
 
   @Override
-  public int serverCount() {
-    return link.serverCount();
+  public List<String> given() {
+    return link.given();
   }
 
   @Override
-  public Stream open(int server, Listener listener) {
+  public Stream open(String server, Listener listener) {
     Line line = new Line(listener);
     pass(outbound, () -> line.open(server));
     return line;
   }
 
   @Override
-  public String serverUrl(int server) {
-    return link.serverUrl(server);
+  public List<String> listed() {
+    return link.listed();
   }
 
   /** From now on grants are only recorded, and the worker hears nothing. */
@@ -133,7 +134,7 @@ final class TappedLink implements ServerTransport {
       this.worker = worker;
     }
 
-    void open(int server) {
+    void open(String server) {
       if (!closed) {
         wire = link.open(server, this);
         connected = this;

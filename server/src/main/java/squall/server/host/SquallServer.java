@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import squall.platform.Loop;
 import squall.platform.real.LibraryFolder;
 import squall.platform.real.RealPlatform;
+import squall.replication.Cluster;
 import squall.replication.Node;
 import squall.server.Front;
 import squall.server.FrontConfig;
@@ -129,6 +130,7 @@ public final class SquallServer {
   private void watch() {
     tokens.keepFresh();
     api.expelRevoked();
+    api.advertise(node.members().stream().map(Cluster.Member::url).toList());
     watchDisk();
     if (!announced && node.caughtUp()) {
       announced = true;

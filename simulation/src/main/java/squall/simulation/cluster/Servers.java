@@ -44,11 +44,6 @@ public final class Servers {
     return stage.any(members);
   }
 
-  /** Like a name in DNS, each number keeps pointing at some member. */
-  SimServer at(int number) {
-    return members.get(number % members.size());
-  }
-
   public Optional<SimServer> leaderOf(int partition) {
     return members.stream().filter(server -> server.leads(partition)).findFirst();
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.ServerMessage;
 import squall.api.WorkerMessage;
 import squall.core.model.EncodedLeases;
+import squall.replication.Cluster;
 import squall.rig.check.WorkerTap;
 import squall.simulation.check.Trace;
 import squall.worker.ServerTransport;
@@ -23,9 +24,10 @@ public final class SimLink implements ServerTransport {
   private final Wire wire;
   private final Executor worker;
   private final WorkerTap tap;
-  private final int serverCount;
+  private final List<String> given;
   private final List<Long> openedAtMs = new ArrayList<>();
   private @Nullable Connection current;
+  private List<String> listed = List.of();
   private int renewals;
 
   public SimLink(Stage stage, Servers servers, Wire wire, Executor worker, WorkerTap tap) {
@@ -34,26 +36,29 @@ public final class SimLink implements ServerTransport {
     this.wire = wire;
     this.worker = worker;
     this.tap = tap;
-    serverCount = servers.all().size();
+    given = servers.all().stream().map(SimLink::urlOf).toList();
   }
 
   @Override
-  public int serverCount() {
-    return serverCount;
+  public List<String> given() {
+    return given;
   }
 
   @Override
-  public String serverUrl(int server) {
-    return Servers.listing(servers.at(server).name()).url();
+  public List<String> listed() {
+    return listed;
+  }
+
+  private static String urlOf(SimServer server) {
+    return Servers.listing(server.name()).url();
   }
 
   @Override
-  public Stream open(int server, Listener listener) {
+  public Stream open(String url, Listener listener) {
     Connection connection = new Connection(listener);
-    SimServer target = servers.at(server);
     current = connection;
     openedAtMs.add(stage.nowMs());
-    connection.out.send(() -> connection.accept(target));
+    connection.out.send(() -> connection.accept(url));
     return connection;
   }
 
@@ -118,8 +123,13 @@ public final class SimLink implements ServerTransport {
       this.listener = listener;
     }
 
-    void accept(SimServer server) {
-      ServerProcess found = server.process();
+    void accept(String url) {
+      ServerProcess found =
+          servers.all().stream()
+              .filter(server -> urlOf(server).equals(url))
+              .findFirst()
+              .map(SimServer::process)
+              .orElse(null);
       if (found == null || !found.isListening()) {
         ended(Status.UNAVAILABLE.asRuntimeException());
         return;
@@ -127,7 +137,10 @@ public final class SimLink implements ServerTransport {
       ServerEnd<ServerMessage> end =
           new ServerEnd<>(
               found,
-              message -> toWorker(() -> hear(EncodedLeases.asReceived(message))),
+              message -> {
+                var urls = found.node().members().stream().map(Cluster.Member::url).toList();
+                toWorker(() -> hear(EncodedLeases.asReceived(message), urls));
+              },
               this::ended);
       process = found;
       serverEnd = end;
@@ -182,8 +195,9 @@ public final class SimLink implements ServerTransport {
       back.send(() -> worker.execute(news));
     }
 
-    private void hear(ServerMessage message) {
+    private void hear(ServerMessage message, List<String> urls) {
       if (!closed) {
+        listed = urls;
         tap.received(message, stage.nowMs());
         countModes(message);
         listener.onMessage(message);

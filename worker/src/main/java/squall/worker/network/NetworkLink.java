@@ -1,5 +1,6 @@
 package squall.worker.network;
 
+import com.google.common.collect.Lists;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -45,6 +46,9 @@ public final class NetworkLink implements ServerTransport, Witness {
     FrameChannel open(ServerUrl server);
 
     void done(FrameChannel channel);
+
+    /** The cluster's servers, as one of its channels last heard. */
+    List<ServerUrl> listed();
   }
 
   private final List<ServerUrl> servers;
@@ -65,18 +69,18 @@ public final class NetworkLink implements ServerTransport, Witness {
   }
 
   @Override
-  public int serverCount() {
-    return servers.size();
+  public List<String> given() {
+    return Lists.transform(servers, ServerUrl::toString);
   }
 
   @Override
-  public String serverUrl(int server) {
-    return servers.get(server).toString();
+  public List<String> listed() {
+    return Lists.transform(lender.listed(), ServerUrl::toString);
   }
 
   @Override
-  public Stream open(int server, Listener listener) {
-    FrameChannel channel = lender.open(servers.get(server));
+  public Stream open(String url, Listener listener) {
+    FrameChannel channel = lender.open(ServerUrl.parse(url));
     newest = channel;
     ClientCall<WorkerMessage, ServerMessage> call =
         channel.newCall(LeasesGrpc.getWorkMethod(), CallOptions.DEFAULT);
@@ -179,10 +183,24 @@ public final class NetworkLink implements ServerTransport, Witness {
     call.halfClose();
   }
 
-  private record Own(Channels channels) implements Lender {
+  private static final class Own implements Lender {
+    private final Channels channels;
+    private volatile List<ServerUrl> listed = List.of();
+
+    Own(Channels channels) {
+      this.channels = channels;
+    }
+
     @Override
     public FrameChannel open(ServerUrl server) {
-      return channels.openForWorker(server);
+      FrameChannel channel = channels.openForWorker(server);
+      channel.onServers(urls -> listed = urls);
+      return channel;
+    }
+
+    @Override
+    public List<ServerUrl> listed() {
+      return listed;
     }
 
     @Override

@@ -160,6 +160,11 @@ public final class ApiServer implements AutoCloseable {
     guard.started();
   }
 
+  /** Sets the URLs of the cluster's servers, which workers and clients are told of. */
+  public void advertise(List<String> urls) {
+    guard.advertise(urls);
+  }
+
   /** Ends the calls whose token has been revoked since they began. */
   public void expelRevoked() {
     guard.expelRevoked();

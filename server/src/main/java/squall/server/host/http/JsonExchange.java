@@ -7,6 +7,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,10 +15,12 @@ import java.util.function.Supplier;
 import squall.api.Limits;
 import squall.server.call.Calls;
 import squall.server.host.transport.ApiMethod;
+import squall.server.host.transport.ClientConnection;
 
 /** One call as JSON. */
 final class JsonExchange extends HttpExchange {
   private static final int LARGE_BYTES = 64 << 10;
+  private static final AsciiString SERVERS = AsciiString.cached("squall-servers");
   private static final byte[] EMPTY = new byte[0];
 
   /** Names and defaults make a page of small jobs about this many times its size as protobuf. */
@@ -50,6 +53,7 @@ final class JsonExchange extends HttpExchange {
 
   @Override
   void opened() {
+    context.setAdditionalResponseHeader(SERVERS, ClientConnection.of(channel).serverUrls());
     var _ = channel.closeFuture().addListener(onClose);
     long declared = Math.max(0, context.request().headers().contentLength());
     if (makeRoom(declared, declared)) {

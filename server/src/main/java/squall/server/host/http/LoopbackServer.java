@@ -57,6 +57,10 @@ public final class LoopbackServer implements AutoCloseable {
     return (tls ? "https" : "http") + "://127.0.0.1:" + api.port();
   }
 
+  public void advertise(List<String> urls) {
+    api.advertise(urls);
+  }
+
   @Override
   public void close() {
     api.close();

@@ -35,6 +35,7 @@ public final class CallGuard {
   private final Map<EventLoop, CallLoop> loops = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
   private volatile boolean shut;
+  private volatile String serverUrls = "";
   private @Nullable ByteString tokensChecked;
 
   /**
@@ -84,6 +85,19 @@ public final class CallGuard {
       budgets.forEach(budget -> budget.closeAccounts(tokens::isRevoked));
       loops.values().forEach(loop -> loop.forEachCall(IncomingCall::checkToken));
     }
+  }
+
+  /** Sets the URLs that callers with a valid token are told of. */
+  public void advertise(List<String> urls) {
+    String joined = String.join(",", urls);
+    // Every flush compares it with what it last sent, which is free while that is the same object.
+    if (!joined.equals(serverUrls)) {
+      serverUrls = joined;
+    }
+  }
+
+  String serverUrls() {
+    return serverUrls;
   }
 
   /** The server has caught up for the first time. */

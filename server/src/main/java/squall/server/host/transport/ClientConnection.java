@@ -99,6 +99,11 @@ public final class ClientConnection {
     return known;
   }
 
+  /** The cluster's servers, with commas between them. Empty for a stranger. */
+  public String serverUrls() {
+    return known ? loop.guard.serverUrls() : "";
+  }
+
   private void becomeKnown() {
     loop.ofStrangers.forget(this);
     known = true;

@@ -54,6 +54,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private final Future<?> idleChecks;
   private @Nullable CompletableFuture<Tokens.Pass> pass;
 
+  private String toldServers = "";
   private boolean usedSinceCheck;
   private boolean flushDue;
   private boolean dropDue;
@@ -104,6 +105,16 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   private void recognise(String token) {
     pass = connection.recognise("Bearer " + token);
     pong();
+    var _ = pass.thenRunAsync(this::tellServers, channel.eventLoop());
+  }
+
+  private void tellServers() {
+    String urls = connection.serverUrls();
+    if (!urls.equals(toldServers)) {
+      toldServers = urls;
+      byte[] text = urls.getBytes(UTF_8);
+      write(frame(0, Frames.SERVERS, text.length).writeBytes(text), () -> {});
+    }
   }
 
   private void pong() {
@@ -180,6 +191,7 @@ final class FrameConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void flush() {
+    tellServers();
     flushDue = false;
     channel.flush();
   }

@@ -1,0 +1,70 @@
+"""Ways to the cluster besides the URLs that a client was given."""
+
+import contextlib
+import socket
+import threading
+import time
+from collections.abc import Callable
+from queue import SimpleQueue
+from urllib.parse import urlsplit
+
+from ._server import Attempt, Outcome, Request, Server
+from ._settings import Settings
+
+_BETWEEN_SEARCHES_S = 5
+
+# Every role may ask this.
+_GREETING = Request("/v1/fleet", None, patience_s=1, limit_s=5)
+
+
+class Spares:
+    """The servers that the cluster lists, and each address of a given name that has several.
+
+    They may lie behind NAT, so no call waits for one. They are greeted in the background, and calls
+    go only to those that have recognised the token. Any threads may share it.
+    """
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._found: dict[tuple[str, str | None], Server] = {}
+        self._next_search_at = time.monotonic()
+
+    def found(self) -> list[Server]:
+        """The newest first."""
+        return list(self._found.values())[::-1]
+
+    def search(self, informant: Server) -> None:
+        if time.monotonic() < self._next_search_at:
+            return
+        self._next_search_at = time.monotonic() + _BETWEEN_SEARCHES_S
+        for url in self._settings.urls:
+            _in_background(self._greet_addresses, url)
+        # Behind a proxy that ends TLS, the servers' own URLs would send the token unprotected.
+        scheme = urlsplit(informant.url).scheme + "://"
+        for url in informant.listed.split(","):
+            if url.startswith(scheme) and url not in self._settings.urls:
+                _in_background(self._greet, url)
+
+    def _greet_addresses(self, url: str) -> None:
+        with contextlib.suppress(OSError, ValueError):
+            addresses = {str(it[4][0]) for it in socket.getaddrinfo(urlsplit(url).hostname, None)}
+            if len(addresses) > 1:
+                for address in addresses:
+                    _in_background(self._greet, url, address)
+
+    def _greet(self, url: str, address: str | None = None) -> None:
+        server = Server(url, self._settings, address)
+        outcomes: SimpleQueue[tuple[Server, Outcome]] = SimpleQueue()
+        Attempt(server, _GREETING, outcomes)
+        outcomes.get()
+        server.close_idle()
+        if server.listed:
+            self._found[url, address] = self._found.pop((url, address), server)
+        elif gone := self._found.pop((url, address), None):
+            gone.close_idle()
+
+
+def _in_background(task: Callable[..., None], *arguments: str) -> None:
+    # Python 3.12.0 to 3.12.2 start no thread once the program has begun to exit.
+    with contextlib.suppress(RuntimeError):
+        threading.Thread(target=task, args=arguments, name="squall-search", daemon=True).start()
