@@ -1,16 +1,19 @@
-"""Workers that run as root with only some of its rights."""
+"""Workers with the rights and the view that containers give."""
 
-from faults.processes import until
-from faults.verdicts import KnownIssue
 from faults.workers import WorkerTest
 
 WITHOUT_PTRACE = ("setpriv", "--bounding-set", "-sys_ptrace")
 
 
 class RightsTest(WorkerTest):
-    # Whether a process may open its own namespace then depends on the kernel.
-    @KnownIssue("confined-worker-without-ptrace", "its job has passed", sometimes=True)
     def test_a_confined_worker_runs_another_users_jobs_without_ptrace(self) -> None:
-        self.worker("--job-user", "nobody", under=WITHOUT_PTRACE)
-        job = self.script("true")
-        until(lambda: self.one.state(job) == "succeeded", 30, "its job has passed")
+        worker = self.worker("--job-user", "nobody", under=WITHOUT_PTRACE)
+        self.assertEqual(self.output(self.script("id -un")), "nobody\n")
+        self.assertIn("Jobs are confined", worker.log)
+
+    def test_in_a_pod_a_job_ranks_above_its_worker_and_sees_the_pods_figures(self) -> None:
+        figures = self.host.write("meminfo", "MemTotal: 2097152 kB\n")
+        self.host.run("mount", "--bind", figures, "/proc/meminfo")
+        self.worker(under=("choom", "-n", 875, "--"))
+        job = self.script("cat /proc/self/oom_score_adj /proc/meminfo; [ ! -e /proc/$PPID ]")
+        self.assertEqual(self.output(job), "1000\nMemTotal: 2097152 kB\n")

@@ -34,6 +34,7 @@ import squall.worker.notice.Cloud;
 import squall.worker.process.Environments;
 import squall.worker.process.JobUser;
 import squall.worker.process.RunnerSettings;
+import squall.worker.process.WorkFolders;
 
 /** `squall worker`: checks its options, and hands them to a {@link WorkerProcess}. */
 @Command(
@@ -132,7 +133,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--work-dir",
       paramLabel = "DIR",
-      description = "Where jobs' folders go. Default: TMPDIR, or /tmp.")
+      description = "Where jobs' folders go. Default: /var/lib/squall-worker if it may write there, or else ~/.local/state/squall.")
   private @Nullable Path workDir;
 
   /**
@@ -255,7 +256,7 @@ public final class WorkerCommand implements Callable<Integer> {
     inherited.keySet().removeAll(secrets);
     return new RunnerSettings(
         worker,
-        workDir != null ? workDir : Path.of(terminal.variable("TMPDIR").orElse("/tmp")),
+        workDir != null ? workDir : standardWorkDir(),
         inherited,
         variables("--secret", secrets),
         jobUser != null ? JobUser.named(jobUser) : JobUser.SAME,
@@ -264,6 +265,16 @@ public final class WorkerCommand implements Callable<Integer> {
         grace,
         finallyTime,
         (long) Sizes.mebibytes(cacheSize) << 20);
+  }
+
+  private Path standardWorkDir() {
+    return new WorkFolders(terminal.environment())
+        .standard()
+        .orElseThrow(
+            () ->
+                CliException.usage(
+                    "This user can write neither in /var/lib/squall-worker nor in a home. Name a"
+                        + " folder for jobs with --work-dir."));
   }
 
   private Map<String, String> variables(String option, List<String> names) {

@@ -34,6 +34,7 @@ import squall.worker.notice.Cloud;
 import squall.worker.notice.NoticeWatcher;
 import squall.worker.process.ProcessRunner;
 import squall.worker.process.RunnerSettings;
+import squall.worker.process.WorkFolders;
 
 /** Joins a worker to real sockets, processes, signals and notices, and runs it to its end. */
 final class WorkerProcess implements Observer {
@@ -121,11 +122,15 @@ final class WorkerProcess implements Observer {
     terminal.note(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + note);
   }
 
-  private void greet(ProcessRunner runner) {
+  private void greet(ProcessRunner runner) throws IOException {
     onNote(
         "Worker %s offers %s slots and %s MiB."
             .formatted(settings.name(), settings.slots(), settings.memoryMib()));
     onNote(runner.describeConfinement());
+    new WorkFolders(terminal.environment())
+        .objection(running.workDir())
+        .ifPresent(
+            why -> onNote("Choose another --work-dir than %s: %s.".formatted(running.workDir(), why)));
     if (running.user().isRoot()) {
       onNote(
           "Jobs will run as root, and can change any file here. Use --job-user to prevent that.");

@@ -52,7 +52,9 @@ final class Confinement {
     isWanted = settings.confine();
     hidden = new ArrayList<>(settings.hidden());
     hidden.add(workspace.sharedFolder());
-    hidden.add(Workspace.sharedFolderIn(Path.of("/tmp")));
+    for (Path standard : new WorkFolders(settings.environment()).candidates()) {
+      hidden.add(Workspace.sharedFolderIn(standard));
+    }
     Path program = Files.createFile(workspace.newPath("trial"));
     try {
       Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
