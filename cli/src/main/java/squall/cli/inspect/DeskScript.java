@@ -18,6 +18,7 @@ import squall.api.Columns;
 import squall.api.CountedThings;
 import squall.api.Job;
 import squall.api.JobSpec;
+import squall.api.SetupScripts;
 import squall.cli.output.Text;
 import squall.worker.linux.Elf;
 
@@ -131,7 +132,7 @@ final class DeskScript {
       touch setup.done
     fi\
     """
-        .formatted(withVariables(shared, List.of("/bin/sh", "-c", spec.getSetupScript())));
+        .formatted(withVariables(shared, SetupScripts.command(spec)));
   }
 
   private static Map<String, String> variables(Job job) {

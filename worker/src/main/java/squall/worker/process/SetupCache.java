@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import squall.api.Files;
 import squall.api.JobSpec;
 import squall.api.Lease;
+import squall.api.SetupScripts;
 import squall.worker.OutputEnd;
 import squall.worker.Runner;
 import squall.worker.linux.SpawnRequest;
@@ -27,6 +28,7 @@ import squall.worker.linux.SpawnRequest;
 final class SetupCache {
   private static final ProcessTree.Bounds BOUNDS = new ProcessTree.Bounds(Duration.ofHours(1), 0);
   private static final int MOST_FOLDERS = 64;
+  private static final int BROKEN_PIPE = 128 + 13;
 
   /** A job that needs a setup folder. */
   interface User {
@@ -259,7 +261,7 @@ final class SetupCache {
       Map<String, String> variables = Environments.shared(settings, spec, tmp);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
       SpawnRequest command =
-          new SpawnRequest(List.of("/bin/sh", "-c", spec.getSetupScript()), variables, folder);
+          new SpawnRequest(SetupScripts.command(spec), variables, folder);
       try {
         workspace.restore();
         seal.toFile().createNewFile();
@@ -301,6 +303,10 @@ final class SetupCache {
         measure();
       } else {
         output.note("the setup script exited with code " + result.exitCode() + ".");
+        if (result.exitCode() == BROKEN_PIPE) {
+          output.note(
+              "in a setup, a pipe fails if its reader stops early. Write '(PROGRAM || true) | head'.");
+        }
         fail();
       }
     }

@@ -62,6 +62,29 @@ class ScriptsTest extends Bench {
     assertThat(run(lease).output()).isEqualTo("lab--4.2");
   }
 
+  /** Tar exits with 0 if an archive ends where a header should begin. */
+  @Test
+  void aSetupFailsIfAPipeGaveItHalfAnArchive() throws Exception {
+    outside("touch first second; tar -cf suite.tar first second");
+    String download = "(head -c 512 $DIR/suite.tar; exit 18)";
+    AttemptResult ending = run(withSetup("true", download + " | tar -x"));
+    assertThat(ending.outcome()).isEqualTo(OUTCOME_SETUP_FAILED);
+    assertThat(ending.output()).contains("code 18");
+  }
+
+  @Test
+  void aSetupWhosePipeEndsEarlyIsToldWhatToWrite() throws Exception {
+    assertThat(run(withSetup("true", "yes | head -1")).output()).contains("|| true) | head");
+    assertThat(run(withSetup("true", "(yes || true) | head -1")).succeeded()).isTrue();
+  }
+
+  @Test
+  void aSetupsEchoIsThatOfTheMachinesShell() throws Exception {
+    String echo = "echo -n 'a\\nb'";
+    String job = echo + " | cmp - $SQUALL_SETUP_DIR/text";
+    assertThat(run(withSetup(job, echo + " > text")).succeeded()).isTrue();
+  }
+
   @Test
   void aFailedSetupIsNoFailedJobAndIsNotCached() throws Exception {
     Lease.Builder lease =

@@ -1,0 +1,18 @@
+package squall.api;
+
+import java.util.List;
+
+/** How a setup script is run. See journal/bugs/setup-recipe-took-half-an-archive.md. */
+public final class SetupScripts {
+  /** An sh without pipefail is an older dash. Bash stands in for it, with an echo like dash's. */
+  private static final String WITH_PIPEFAIL =
+      "(set -o pipefail) 2>/dev/null && exec /bin/sh -o pipefail -c \"$0\";"
+          + " exec /bin/bash -O xpg_echo -o pipefail -c \"$0\"";
+
+  private SetupScripts() {}
+
+  /** A pipe in it fails if any of its commands does, so that half a download is never cached. */
+  public static List<String> command(JobSpec spec) {
+    return List.of("/bin/sh", "-c", WITH_PIPEFAIL, spec.getSetupScript());
+  }
+}
