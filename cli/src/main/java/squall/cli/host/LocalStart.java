@@ -3,6 +3,7 @@ package squall.cli.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
@@ -27,6 +28,7 @@ import squall.replication.Server;
 import squall.server.host.config.Addresses;
 import squall.server.host.config.ClusterFolder;
 import squall.server.host.config.PrivateFiles;
+import squall.worker.process.WorkFolders;
 
 /** One start of a local cluster. It launches the parts that are not running, and waits for them. */
 final class LocalStart {
@@ -34,12 +36,18 @@ final class LocalStart {
 
   private final Terminal terminal;
   private final ClusterFolder files;
+  private final boolean confine;
+  private final Path workDir;
   private final String launcher = System.getProperty("squall.launcher", "");
   private final Map<LocalCluster.Part, Process> started = new LinkedHashMap<>();
 
-  LocalStart(Terminal terminal, ClusterFolder files) {
+  LocalStart(Terminal terminal, ClusterFolder files, boolean confine) throws IOException {
     this.terminal = terminal;
     this.files = files;
+    this.confine = confine;
+    Path inside = files.root().resolve("work");
+    WorkFolders folders = new WorkFolders(terminal.environment());
+    workDir = folders.objection(inside).flatMap(_ -> folders.standard()).orElse(inside);
   }
 
   LocalCluster run(int workers, int slots, List<LocalCluster.Worker> earlier)
@@ -144,7 +152,7 @@ final class LocalStart {
   private LocalCluster.Worker plan(int number, int slots, String urls) {
     String name = "worker-" + number;
     List<String> command =
-        List.of(
+        Lists.newArrayList(
             launcher,
             "worker",
             "--name",
@@ -156,7 +164,10 @@ final class LocalStart {
             "--token-file",
             files.workerToken().toString(),
             "--work-dir",
-            files.root().resolve(name).toString());
+            workDir.toString());
+    if (!confine) {
+      command.add("--no-confine");
+    }
     return new LocalCluster.Worker(name, 0, slots, log(name), command);
   }
 

@@ -76,6 +76,15 @@ final class UpCommand implements Callable<Integer> {
           "Restart the servers of a running cluster with this release. Workers keep their jobs.")
   private boolean restartServers;
 
+  /**
+   * Starts workers where the system refuses namespaces. Off, since jobs can then read the cluster's
+   * tokens. Use it there for jobs that you trust. See journal/bugs/lead-unconfined.md.
+   */
+  @Option(
+      names = "--no-confine",
+      description = "Let jobs read its tokens. Needed at each start where the system refuses namespaces.")
+  private boolean noConfine;
+
   @Mixin private final RestoreOption restore;
 
   UpCommand(Terminal terminal) {
@@ -130,7 +139,7 @@ final class UpCommand implements Callable<Integer> {
                 .flatMap(all -> all.stream().findFirst())
                 .map(LocalCluster.Worker::slots)
                 .orElse(share);
-    return new LocalStart(terminal, files).run(count, each, earlier.orElse(List.of()));
+    return new LocalStart(terminal, files, !noConfine).run(count, each, earlier.orElse(List.of()));
   }
 
   private void reopen(ClusterFolder files, Optional<LocalCluster> before)

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import squall.cli.ConnectionOptions;
 import squall.cli.Main;
 import squall.cli.Terminal;
+import squall.client.AccessToken;
 import squall.client.ServerUrl;
 
 /** Finds the files and folders on this machine that hold tokens, which jobs must not see. */
@@ -54,16 +55,16 @@ final class HiddenPaths {
     return List.copyOf(found.paths);
   }
 
-  /**
-   * The token file, which a worker must not start without hiding. That of a cluster that {@code up}
-   * made is exempt: it reaches only this machine, where an unconfined job has the same rights
-   * anyway.
-   */
-  static Optional<Path> guardedToken(ConnectionOptions connection) {
-    Path tokenFile = connection.tokenFile();
-    return tokenFile == null || Files.exists(tokenFile.resolveSibling("cluster.json"))
-        ? Optional.empty()
-        : Optional.of(tokenFile.toAbsolutePath());
+  /** The file that the worker's token came from, which it must not start without hiding. */
+  static Optional<Path> guardedToken(ConnectionOptions connection, AccessToken token)
+      throws IOException {
+    if (connection.tokenFile() != null) {
+      return Optional.of(connection.tokenFile().toAbsolutePath());
+    }
+    Path local = connection.localDir().toAbsolutePath().resolve("cluster.json");
+    return Files.isReadable(local) && Files.readString(local).contains(token.secret())
+        ? Optional.of(local)
+        : Optional.empty();
   }
 
   private void addIfClusterFolder(Path folder) {

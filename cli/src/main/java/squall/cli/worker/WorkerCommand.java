@@ -208,7 +208,7 @@ public final class WorkerCommand implements Callable<Integer> {
         running.hiding(
             HiddenPaths.find(terminal, connection, cluster.servers(), running.workDir()));
     return new WorkerProcess(terminal, settings, running)
-        .run(cluster, HiddenPaths.guardedToken(connection), notices, rehearsal);
+        .run(cluster, HiddenPaths.guardedToken(connection, cluster.token()), notices, rehearsal);
   }
 
   private WorkerConfig settings() throws IOException {

@@ -1,7 +1,6 @@
 package squall.cli.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static squall.cli.testing.TestCluster.eventually;
 
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -172,16 +170,11 @@ class ConfinementTest extends OnACluster {
     assertThat(yard.ended(yard.submit("echo ran")).getResult().getOutput()).isEqualTo("ran\n");
   }
 
-  /** See journal/bugs/lead-unconfined.md. */
   @Test
-  @Tag("known-issue")
-  void withoutNamespacesAJobOfALocalClusterReadsItsTokens() throws Exception {
-    Path token = cluster.dir().resolve("worker.token");
-    withoutNamespaces("--token-file=" + token);
-    String output = yard.ended(yard.submit("cat " + token)).getResult().getOutput();
-    assertThatThrownBy(
-            () -> assertThat(output).as("the output").doesNotContain(cluster.file().workerToken()))
-        .hasMessageContaining("the output");
+  void oneThatCannotHideALocalClustersTokenRefusesToo() throws Exception {
+    Process worker = withoutNamespaces("--cluster=" + cluster.dir());
+    eventually(() -> !worker.isAlive() || log().contains("Jobs are not confined"));
+    assertThat(log()).contains("could read its token", "cluster.json");
   }
 
   private Process withoutNamespaces(String... options) throws IOException {
