@@ -134,7 +134,6 @@ class SavesTest(WorkerTest):
     def test_a_last_save_may_be_moved_from_the_temporary_folder(self) -> None:
         self.moved_by_python("shutil.move")
 
-    @KnownIssue("worker-19", "can be renamed only from the job")
     def test_a_last_save_may_be_renamed_from_the_temporary_folder(self) -> None:
         self.moved_by_python("os.replace")
 

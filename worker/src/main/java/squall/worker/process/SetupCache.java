@@ -114,7 +114,6 @@ final class SetupCache {
     private final String key;
     private final JobSpec spec;
     private final boolean alone;
-    private final boolean metACleaner;
     private final Path folder = workspace.newPath("setup");
     private final Path tmp = workspace.newPath("tmp");
 
@@ -127,9 +126,6 @@ final class SetupCache {
     private @Nullable ProcessTree script;
     private volatile Supervisor.@Nullable Start start;
     private @Nullable Manifest manifest;
-
-    /** They guard the folder until it has a manifest. */
-    private @Nullable Baits baits;
 
     /** Those who wait for a check of the folder that has not begun. */
     private List<Consumer<Boolean>> askers = new ArrayList<>();
@@ -148,7 +144,6 @@ final class SetupCache {
       this.key = key;
       this.alone = alone;
       spec = lease.getSpec();
-      metACleaner = Baits.hasMetACleaner(lease);
       this.files = files;
       output = new Output(new Secrets(Environments.secrets(settings, spec).values()));
     }
@@ -268,7 +263,6 @@ final class SetupCache {
         ShippedFileCache.layOut(files, folder, settings.user());
         settings.user().giveAlone(folder);
         settings.user().giveAlone(java.nio.file.Files.createDirectories(tmp));
-        baits = new Baits(folder, folder, metACleaner, supervisor);
         start =
             supervisor.start(
                 () -> confinement.apply(command, List.of(folder, tmp)),
@@ -326,11 +320,7 @@ final class SetupCache {
 
     private Optional<Manifest> record() {
       try {
-        Manifest made = Manifest.of(folder);
-        if (seal.toFile().exists()) {
-          FolderTimes.of(folder).date(seal);
-        }
-        return Optional.of(made);
+        return Optional.of(Manifest.of(folder));
       } catch (IOException e) {
         output.note("the setup folder could not be kept: " + e.getMessage() + ".");
         return Optional.empty();
@@ -342,12 +332,11 @@ final class SetupCache {
         fail();
         return;
       }
-      if (!seal.toFile().exists() || requireNonNull(baits).allowForALoss()) {
-        output.note(Baits.REMOVED + " while the setup script ran.");
+      if (!seal.toFile().exists()) {
+        output.note("files in the worker's folder were removed while the setup script ran.");
         fail();
         return;
       }
-      removeBaits();
       if (swept) {
         output.note("the setup script may have been cut short: TERM went to all processes.");
         giveUp();
@@ -361,14 +350,7 @@ final class SetupCache {
       evict();
     }
 
-    private void removeBaits() {
-      if (baits != null) {
-        baits.remove();
-      }
-    }
-
     private void fail() {
-      removeBaits();
       succeeded = false;
       List<Setup> unused = unused();
       long unusedBytes = unused.stream().mapToLong(setup -> setup.bytes).sum();

@@ -78,30 +78,6 @@ class TroubleTest extends Bench {
   }
 
   @Test
-  void aSetupIsNotWholeIfACleanerThatGoesByAgeCameWhileItsScriptRan() throws Exception {
-    Lease.Builder lease = script("true").setSetupKey("k");
-    lease
-        .getSpecBuilder()
-        .setSetupScript(
-            "touch -d 2020-01-01 test; touch $DIR/unpacked; until [ -e $DIR/go ]; do sleep 0.02;"
-                + " done");
-    Job job = start(lease);
-    outside(
-        "until [ -e unpacked ]; do sleep 0.02; done; find work -type f -mtime +7 -delete; touch"
-            + " go");
-    assertThat(job.end().outcome()).isEqualTo(Outcome.OUTCOME_SETUP_FAILED);
-  }
-
-  @Test
-  void aCleanerThatGoesByAgeIsNotTakenForTheJobItself() throws Exception {
-    Lease.Builder lease = script("echo ready; until [ -e $DIR/go ]; do sleep 0.02; done; exit 1");
-    lease.setSetupKey("k").getSpecBuilder().setSetupScript("touch -d 2020-01-01 test");
-    Job job = start(lease).saying("ready");
-    outside("find work -type f -mtime +7 -delete; touch go");
-    assertThat(job.end().trouble()).isNotNull().asString().contains("setup folder");
-  }
-
-  @Test
   void aPassProvesNothingIfACleanerCameWhileItRan() throws Exception {
     Job job =
         start(script("touch test; echo ready; until [ -e $DIR/go ]; do sleep 0.02; done"))
