@@ -6,7 +6,6 @@ import time
 from pathlib import Path
 
 from faults.processes import Process, until
-from faults.verdicts import KnownIssue
 from faults.workers import IN_A_CONTAINER, WorkerTest
 
 # Answers the worker as NFS does: no leases, and no sight of another machine's lock on a folder.

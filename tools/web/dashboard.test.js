@@ -181,7 +181,8 @@ test("a sweep that passed after its deadline is not green", async () => {
 
 test("while failures are being grouped, the page does not say that there are none", async () => {
   cluster.squall("hold", "--queue=later");
-  await signIn(cluster.submit("exit 1", "--array=1-3", "--queue=later", "--finally=false"));
+  const options = ["--array=1-3", "--queue=later", "--finally=false"];
+  await signIn(cluster.submit("sleep 600 & exit 1", ...options));
   await sees(card("Failures, by cause"), "No job has failed");
   await page.route("**/query/failures", () => {});
 
@@ -189,7 +190,8 @@ test("while failures are being grouped, the page does not say that there are non
 
   await page.locator(".tile", { hasText: /^Failed[123]/ }).waitFor();
   assert.equal(await page.getByText("No job has failed").count(), 0);
-  await sees(page.locator(".alert"), "The finally script failed for 3 jobs");
+  await sees(page.locator(".alert").first(), "The finally script failed for 3 jobs");
+  await sees(page.locator(".alert").last(), "Background work was killed at the exit of 3 jobs");
 });
 
 test("a browser whose clock is wrong shows the cluster's times", async () => {

@@ -30,6 +30,7 @@ class Result:
         epoch: The lease that wrote it.
         skipped: Its exit code is one of `skip_on`, and no earlier attempt failed.
         finally_failed: Its finally script failed, or did not run to its end.
+        killed_processes: The programs that still ran after its command had exited.
     """
 
     exit_code: int
@@ -39,6 +40,7 @@ class Result:
     epoch: int
     skipped: bool = False
     finally_failed: bool = False
+    killed_processes: tuple[str, ...] = ()
 
     @staticmethod
     def from_json(result: Json) -> "Result":
@@ -50,6 +52,7 @@ class Result:
             epoch=result.get("epoch", 0),
             skipped=result.get("skipped", False),
             finally_failed=result.get("finallyFailed", False),
+            killed_processes=tuple(result.get("killedProcesses", ())),
         )
 
 

@@ -72,6 +72,11 @@ public final class Limits {
   /** As the key of a failed setup: the machine takes no job that has a setup. */
   public static final String ANY_SETUP = "*";
 
+  /** How many killed programs a result names, and the size of a name. */
+  public static final int KILLED_PROCESSES = 8;
+
+  public static final int PROCESS_NAME_BYTES = 64;
+
   private Limits() {}
 
   /**

@@ -106,6 +106,19 @@ class CampaignTest {
   }
 
   @Test
+  void statusCountsTheJobsWhoseBackgroundWorkWasKilled() {
+    String script = "[ $SQUALL_INDEX = 1 ] && exit; sleep 600 &";
+    String sweep = cluster.squall("submit", "--array=1-3", "--", "sh", "-c", script).ok();
+    cluster.squall("wait", sweep).ok();
+
+    assertThat(cluster.squall("status", sweep).ok())
+        .containsPattern("Work killed +2 jobs .*, such as " + sweep + ":[23]");
+    assertThat(cluster.squall("results", sweep).ok().lines())
+        .map(job -> job.contains("\"killedProcesses\":[\""))
+        .containsExactly(false, true, true);
+  }
+
+  @Test
   void statusCountsFailedFinallyScriptsAndListFindsTheSweep() {
     String script = "--finally=[ $SQUALL_INDEX = 1 ]";
     String sweep =

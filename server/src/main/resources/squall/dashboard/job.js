@@ -27,6 +27,7 @@ export const stateBadges = (job) => [
   job.flaky ? badge("flaky", "warn") : "",
   job.waiver ? badge("waived", "warn") : "",
   job.result?.finallyFailed ? badge("finally failed", "warn") : "",
+  job.result?.killedProcesses?.length ? badge("work killed", "warn") : "",
 ];
 
 /** @param {Attempt} attempt */

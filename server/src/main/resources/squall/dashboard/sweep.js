@@ -73,7 +73,7 @@ function describe(sweep) {
   return [
     element("div.row", element("h1", job?.name || id), outlook(sweep)),
     element("div.row", origin, queue, original, ...reruns),
-    element("div.stack", ...alerts(sweep.notes ?? []), failedFinally(sweep)),
+    element("div.stack", ...alerts(sweep.notes ?? []), failedFinally(sweep), killedWork(sweep)),
     element("div.card.stack", element("code", commandLine(job?.command)), progress(sweep)),
     element(
       "div.tiles",
@@ -86,6 +86,17 @@ function describe(sweep) {
     ),
   ];
 }
+
+/** @param {Sweep} sweep */
+const killedWork = ({ usage }) =>
+  usage?.leftProcesses
+    ? element(
+        "div.card.alert",
+        `Background work was killed at the exit of ${counted(usage.leftProcesses, "job")}, such as `,
+        link(usage.leftProcessesExample ?? ""),
+        ".",
+      )
+    : "";
 
 /** @param {Sweep} sweep */
 const failedFinally = ({ usage }) =>

@@ -46,12 +46,13 @@ export type Counts = Numbers<
   | "waived"
 >;
 
-export interface Usage extends Numbers<"lastResultMs" | "finallyFailed"> {
+export interface Usage extends Numbers<"lastResultMs" | "finallyFailed" | "leftProcesses"> {
   runMs?: Spread;
   heldMs?: Spread;
   cpuMs?: Spread;
   peakMemoryMib?: Spread;
   finallyFailedExample?: string;
+  leftProcessesExample?: string;
 }
 
 export interface Sweep extends Counts, Numbers<"submittedMs"> {
@@ -86,7 +87,13 @@ export interface Job extends Numbers<"index" | "submittedMs"> {
   params?: Record<string, string>;
   attempts?: Attempt[];
   checkpoint?: Numbers<"sequence" | "size" | "savedMs">;
-  result?: { data?: object; exitCode?: number; skipped?: boolean; finallyFailed?: boolean };
+  result?: {
+    data?: object;
+    exitCode?: number;
+    skipped?: boolean;
+    finallyFailed?: boolean;
+    killedProcesses?: string[];
+  };
   waiver?: { by?: string; reason?: string; atMs?: Numeric };
   submittedBy?: string;
   held?: boolean;

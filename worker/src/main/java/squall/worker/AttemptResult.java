@@ -14,6 +14,7 @@ import squall.api.Outcome;
  * @param outputOffset how many bytes came before {@code output}
  * @param data what it wrote to SQUALL_RESULT
  * @param finallyFailed its finally script failed, or has not run to its end
+ * @param killedProcesses the programs that outlived its command
  * @param cause what the job's history is to say, if it is handed back
  * @param trouble set if the machine may be to blame for how it ended
  */
@@ -26,6 +27,7 @@ public record AttemptResult(
     long cpuMs,
     int peakMemoryMib,
     boolean finallyFailed,
+    List<String> killedProcesses,
     Cause cause,
     @Nullable Trouble trouble) {
 
@@ -45,6 +47,7 @@ public record AttemptResult(
         0,
         0,
         false,
+        List.of(),
         Cause.CAUSE_UNSPECIFIED,
         null);
   }
@@ -59,6 +62,7 @@ public record AttemptResult(
         cpuMs,
         peakMemoryMib,
         finallyFailed,
+        killedProcesses,
         met.cause(),
         met);
   }
@@ -73,6 +77,7 @@ public record AttemptResult(
         cpuMs,
         peakMemoryMib,
         finallyFailed,
+        killedProcesses,
         cause,
         trouble);
   }

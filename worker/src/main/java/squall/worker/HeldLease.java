@@ -246,6 +246,7 @@ final class HeldLease {
             .setOutcome(ending.outcome())
             .setExitCode(ending.exitCode())
             .setFinallyFailed(thisAttempt.finallyFailed())
+            .addAllKilledProcesses(thisAttempt.killedProcesses())
             .setOutputOffset(ending.outputOffset())
             .setCpuMs(ending.cpuMs())
             .setPeakMemoryMib(ending.peakMemoryMib());

@@ -82,7 +82,8 @@ final class UpCommand implements Callable<Integer> {
    */
   @Option(
       names = "--no-confine",
-      description = "Let jobs read its tokens. Needed at each start where the system refuses namespaces.")
+      description =
+          "Let jobs read its tokens. Needed at each start where the system refuses namespaces.")
   private boolean noConfine;
 
   @Mixin private final RestoreOption restore;

@@ -79,6 +79,7 @@ final class JsonLayout implements Layout {
     json.writeBooleanField("skipped", result.getSkipped());
     json.writeBooleanField("finallyFailed", result.getFinallyFailed());
     json.writeNumberField("outputOffset", result.getOutputOffset());
+    list(json, "killedProcesses", result.getKilledProcessesList());
     list(json, "failedAfter", result.getFailedAfterList());
     json.writeEndObject();
   }

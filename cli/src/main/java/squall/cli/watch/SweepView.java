@@ -53,6 +53,12 @@ final class SweepView {
         Text.count(usage.getFinallyFailed(), "job")
             + ", such as "
             + usage.getFinallyFailedExample());
+    facts.addIf(
+        usage.getLeftProcesses() > 0,
+        "Work killed",
+        "%s exited with processes still running, such as %s"
+            .formatted(
+                Text.count(usage.getLeftProcesses(), "job"), usage.getLeftProcessesExample()));
     StringBuilder text = new StringBuilder(facts.toString());
     sweep.getNotesList().forEach(note -> text.append("\n\n").append(Text.block(note).strip()));
     return text.toString();

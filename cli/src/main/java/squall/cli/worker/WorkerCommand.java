@@ -133,7 +133,9 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--work-dir",
       paramLabel = "DIR",
-      description = "Where jobs' folders go. Default: /var/lib/squall-worker if it may write there, or else ~/.local/state/squall.")
+      description =
+          "Where jobs' folders go. Default: /var/lib/squall-worker if it may write there, or else"
+              + " ~/.local/state/squall.")
   private @Nullable Path workDir;
 
   /**

@@ -130,7 +130,8 @@ final class WorkerProcess implements Observer {
     new WorkFolders(terminal.environment())
         .objection(running.workDir())
         .ifPresent(
-            why -> onNote("Choose another --work-dir than %s: %s.".formatted(running.workDir(), why)));
+            why ->
+                onNote("Choose another --work-dir than %s: %s.".formatted(running.workDir(), why)));
     if (running.user().isRoot()) {
       onNote(
           "Jobs will run as root, and can change any file here. Use --job-user to prevent that.");

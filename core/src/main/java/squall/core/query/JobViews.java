@@ -106,6 +106,7 @@ public final class JobViews {
             .setOutcome(byExitCode ? Outcome.OUTCOME_UNSPECIFIED : outcome)
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())
+            .addAllKilledProcesses(verdict.getKilledProcessesList())
             .setOutputBytes(output(verdict))
             .setOutputOffset(verdict.getOutputOffset())
             .setCpuMs(verdict.getCpuMs())
@@ -263,6 +264,7 @@ public final class JobViews {
             .setOutcome(verdict.getOutcome())
             .setExitCode(verdict.getExitCode())
             .setFinallyFailed(verdict.getFinallyFailed())
+            .addAllKilledProcesses(verdict.getKilledProcessesList())
             .setOutputBytes(output(verdict));
     return verdict.hasData() ? result.setData(data(verdict)) : result;
   }

@@ -23,6 +23,8 @@ public final class Usage {
   private long lastResultMs;
   private int finallyFailed;
   private int finallyFailedIndex;
+  private int leftProcesses;
+  private int leftProcessesIndex;
 
   Usage(UsageHistograms stored) {
     runMs = Codecs.histogram(stored.getRunMs());
@@ -33,6 +35,8 @@ public final class Usage {
     lastResultMs = stored.getLastResultMs();
     finallyFailed = stored.getFinallyFailed();
     finallyFailedIndex = stored.getFinallyFailedIndex();
+    leftProcesses = stored.getLeftProcesses();
+    leftProcessesIndex = stored.getLeftProcessesIndex();
   }
 
   /** Takes a running job that has its result, and how long it has held slots in all. */
@@ -50,6 +54,9 @@ public final class Usage {
     lastResultMs = Math.max(lastResultMs, wallMs);
     if (verdict.getFinallyFailed() && finallyFailed++ == 0) {
       finallyFailedIndex = job.index;
+    }
+    if (verdict.getKilledProcessesCount() > 0 && leftProcesses++ == 0) {
+      leftProcessesIndex = job.index;
     }
     if (verdict.getCpuMs() != 0 || verdict.getPeakMemoryMib() != 0) {
       record(cpuMs, verdict.getCpuMs());
@@ -71,6 +78,8 @@ public final class Usage {
         .setLastResultMs(lastResultMs)
         .setFinallyFailed(finallyFailed)
         .setFinallyFailedIndex(finallyFailedIndex)
+        .setLeftProcesses(leftProcesses)
+        .setLeftProcessesIndex(leftProcessesIndex)
         .build();
   }
 }

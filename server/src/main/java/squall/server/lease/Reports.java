@@ -91,6 +91,7 @@ final class Reports {
             .setDeflated(deflated)
             .setOutputOffset(request.getOutputOffset())
             .setFinallyFailed(request.getFinallyFailed())
+            .addAllKilledProcesses(killedProcesses(request))
             .setOutcome(outcomeOf(request))
             .setWithheldMs(request.getWithheldMs())
             .setRanMs(request.getRanMs())
@@ -109,6 +110,19 @@ final class Reports {
       verdict.setData(request.getData().toByteString());
     }
     return verdict;
+  }
+
+  private static Iterable<String> killedProcesses(CompleteRequest request) {
+    var names = request.getKilledProcessesList();
+    if (names.size() > Limits.KILLED_PROCESSES) {
+      throw INVALID.because(
+          "`killedProcesses` may have at most %d names.".formatted(Limits.KILLED_PROCESSES));
+    }
+    for (int i = 0; i < names.size(); i++) {
+      int bytes = request.getKilledProcessesBytes(i).size();
+      requireSize("name of a killed process", bytes, Limits.PROCESS_NAME_BYTES);
+    }
+    return names;
   }
 
   Checked release(ReleaseRequest request) {

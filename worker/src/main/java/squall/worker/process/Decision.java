@@ -24,6 +24,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
    *
    * @param byItself it came to its end undisturbed by the worker
    * @param outcome unspecified, unless it broke a bound or could not be started
+   * @param resultLost it wrote result data that cannot be stored
    * @param unsaved why it gave no last save, if it was disturbed and should have
    * @param loss files that it depends on were removed
    * @param shortage the machine was measured to lack something while it ran
@@ -33,6 +34,7 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
       Outcome outcome,
       int exitCode,
       Breach breach,
+      boolean resultLost,
       Cause unsaved,
       @Nullable Trouble loss,
       @Nullable Trouble shortage) {}
@@ -47,7 +49,8 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
     return switch (facts.breach()) {
       case IN_PLACE -> failed(Outcome.OUTCOME_FAILED);
       case TOO_LARGE -> failed(Outcome.OUTCOME_CHECKPOINT_TOO_LARGE);
-      case NONE -> byExit(facts);
+      case NONE ->
+          facts.resultLost() && facts.exitCode() == 0 ? withoutResult(facts) : byExit(facts);
     };
   }
 
@@ -58,6 +61,12 @@ record Decision(Outcome outcome, int exitCode, Cause cause, @Nullable Trouble tr
     return trouble != null
         ? doubted(facts.outcome(), facts.exitCode(), trouble)
         : new Decision(facts.outcome(), facts.exitCode(), Cause.CAUSE_UNSPECIFIED, null);
+  }
+
+  private static Decision withoutResult(Facts facts) {
+    Decision failure = failed(Outcome.OUTCOME_FAILED);
+    Trouble trouble = facts.loss() != null ? facts.loss() : facts.shortage();
+    return trouble != null ? doubted(failure.outcome(), failure.exitCode(), trouble) : failure;
   }
 
   /** No job can exit with this code, so none is skipped or excused for it. */

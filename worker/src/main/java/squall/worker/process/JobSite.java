@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import squall.api.JobSpec;
 import squall.api.Lease;
@@ -28,7 +29,7 @@ final class JobSite {
     this.lease = lease;
     this.output = output;
     spec = lease.getSpec();
-    folder = new JobFolder(machine.workspace().newPath("job"));
+    folder = new JobFolder(machine.workspace().newPath("j"));
     visible = setupFolder == null ? List.of(folder.root()) : List.of(folder.root(), setupFolder);
     variables = Environments.forJob(machine.settings(), lease, folder);
     if (setupFolder != null) {
@@ -50,6 +51,23 @@ final class JobSite {
           "the machine " + machine.settings().worker() + " has no folder " + spec.getCwd());
     }
     return command;
+  }
+
+  /** Adds advice to a job's complaint that it cannot find its folders. It decides nothing. */
+  void explainMissingMount() {
+    String said = output.tail();
+    if (said.contains(folder.root().toString()) && said.lines().anyMatch(this::missesAFolder)) {
+      output.note(
+          "SQUALL_CHECKPOINT, SQUALL_RESULT and TMPDIR lie beside the job's folder. If it uses a"
+              + " container, mount \"${SQUALL_JOB_DIR%/*}\" there.");
+    }
+  }
+
+  /** A job may well look for a checkpoint before it has one. */
+  private boolean missesAFolder(String line) {
+    return (line.contains("No such file") || line.contains("nonexistent"))
+        && Stream.of(folder.checkpoint() + ".", folder.result().toString(), folder.tmp() + "/tmp.X")
+            .anyMatch(line::contains);
   }
 
   /** Whether a start has come as far as the paths that the job chose. */

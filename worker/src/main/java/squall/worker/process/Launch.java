@@ -1,11 +1,9 @@
 package squall.worker.process;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.protobuf.Struct;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -34,15 +32,13 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
 
   private static final OutputEnd NO_OUTPUT = new OutputEnd("", 0);
 
-  private static final long RETRY_MS = 200;
-  private static final long RESULT_PATIENCE_MS = 30_000;
-
   private final JobSite site;
   private final RunnerContext machine;
   private final Output output;
   private final Files files;
   private final Conditions conditions;
   private final SaveChannel saves;
+  private final ResultFile resultFile;
   private final FinallyScript finallyScript;
   private final Runner.Events events;
   private final Consumer<AttemptResult> onEnd;
@@ -50,6 +46,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private volatile Supervisor.@Nullable Start starting;
   private @Nullable ProcessTree tree;
   private ProcessTree.Result end = UNSTARTED;
+  private List<String> leftovers = List.of();
+  private boolean finallyLostResult;
 
   /** The job came to its end before we disturbed it. */
   private boolean decided;
@@ -74,6 +72,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     machine = site.machine;
     output = site.output;
     saves = new SaveChannel(site, conditions, events, this);
+    resultFile = new ResultFile(site);
     finallyScript = new FinallyScript(site);
   }
 
@@ -188,7 +187,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     saves.close(() -> {});
     output.finish();
     makeRoomIfShort();
-    tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble), RESULT_PATIENCE_MS);
+    tidy(new Decision(end.outcome(), end.exitCode(), trouble.cause(), trouble));
   }
 
   @Override
@@ -204,7 +203,8 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   private void onOwnEnd() {
     if (!decided && interruption == Outcome.OUTCOME_UNSPECIFIED) {
       decided = true;
-      events.decided(result(decide(null, null), NO_OUTPUT, Struct.getDefaultInstance()));
+      resultFile.look();
+      events.decided(result(decide(null, null), NO_OUTPUT));
     }
   }
 
@@ -215,17 +215,27 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   @Override
+  public void onLeftovers(List<String> names) {
+    leftovers = names;
+  }
+
+  @Override
   public void onGone(ProcessTree.Result result) {
     end = result;
     saves.close(
         () -> {
           output.finish();
-          if (decided) {
-            conditions.checkFilesForExit(isPass(), this::conclude);
-          } else {
-            conclude(saves.loss());
-          }
+          site.explainMissingMount();
+          resultFile.read(this::checkFiles);
         });
+  }
+
+  private void checkFiles() {
+    if (decided) {
+      conditions.checkFilesForExit(isPass(), this::conclude);
+    } else {
+      conclude(saves.loss());
+    }
   }
 
   private Decision decide(@Nullable Trouble loss, @Nullable Trouble shortage) {
@@ -235,19 +245,27 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
             end.outcome(),
             end.exitCode(),
             saves.breach(),
+            resultFile.isLost(),
             saves.whyUnsaved(),
             loss,
             shortage));
   }
 
+  private @Nullable Trouble shortage() {
+    if (resultFile.isUnavailable()) {
+      return new Trouble("the machine could not open SQUALL_RESULT", true);
+    }
+    return conditions.shortage(resultFile.isLost() ? end.asFailure() : end);
+  }
+
   private void conclude(@Nullable Trouble loss) {
-    Decision decision = decide(loss, conditions.shortage(end));
+    Decision decision = decide(loss, shortage());
     if (decision.trouble() != null) {
       output.note(decision.trouble().what() + ".");
       makeRoomIfShort();
     }
     if (!finallyScript.fallDue()) {
-      tidy(decision, RESULT_PATIENCE_MS);
+      tidy(decision);
     } else if (decided) {
       runFinallyWhenAllowed(decision);
     } else {
@@ -262,9 +280,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
   }
 
   private void runFinallyWhenAllowed(Decision decision) {
-    Struct data =
-        requireNonNullElse(readResult(Output.withoutSecrets()), Struct.getDefaultInstance());
-    events.decided(result(decision, NO_OUTPUT, data));
+    events.decided(result(decision, NO_OUTPUT));
     Runnable begin =
         () -> {
           if (endWait != null) {
@@ -277,7 +293,7 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
         output.endWithNote(
             "the machine %s was lost before the finally script had ended."
                 .formatted(machine.settings().worker()));
-    events.beforeFinally(result(decision, said, data), () -> machine.loop().execute(begin));
+    events.beforeFinally(result(decision, said), () -> machine.loop().execute(begin));
   }
 
   private void runFinally(Decision decision) {
@@ -286,44 +302,35 @@ final class Launch implements ProcessTree.Listener, SaveChannel.Owner {
     finallyScript.run(
         interruption == Outcome.OUTCOME_UNSPECIFIED ? told.outcome() : interruption,
         told.exitCode(),
-        () -> tidy(decision, RESULT_PATIENCE_MS));
+        () -> afterFinally(decision));
   }
 
-  /** Returns null if the machine cannot open the file just now. */
-  private @Nullable Struct readResult(Output complaints) {
-    try {
-      return ResultFile.read(
-          site.folder.result(), output.secrets(), complaints, machine.supervisor().chunk);
-    } catch (Descriptor.Unavailable _) {
-      return null;
-    }
+  private void afterFinally(Decision decision) {
+    boolean wasLost = resultFile.isLost();
+    resultFile.read(
+        () -> {
+          finallyLostResult = resultFile.isLost() && !wasLost;
+          tidy(decision);
+        });
   }
 
-  private AttemptResult result(Decision decision, OutputEnd said, Struct data) {
+  private AttemptResult result(Decision decision, OutputEnd said) {
     return new AttemptResult(
         decision.outcome(),
         decision.exitCode(),
         said.text(),
         said.offset(),
-        data,
+        resultFile.data(),
         end.cpuMs(),
         end.peakMemoryMib(),
-        finallyScript.isOwed(),
+        finallyScript.isOwed() || finallyLostResult,
+        leftovers,
         decision.cause(),
         decision.trouble());
   }
 
-  private void tidy(Decision decision, long leftMs) {
-    Struct data = readResult(output);
-    if (data == null && leftMs > 0) {
-      machine.loop().schedule(RETRY_MS, () -> tidy(decision, leftMs - RETRY_MS));
-      return;
-    }
-    if (data == null) {
-      output.note("SQUALL_RESULT was not stored: the machine could not open it.");
-      data = Struct.getDefaultInstance();
-    }
-    AttemptResult result = result(decision, output.end(), data);
+  private void tidy(Decision decision) {
+    AttemptResult result = result(decision, output.end());
     if (decided) {
       events.decided(result);
     }

@@ -77,6 +77,10 @@ final class ProcessTree {
       }
     }
 
+    Result asFailure() {
+      return succeeded() ? new Result(outcome, 1, cpuMs, peakMemoryMib, writtenBytes) : this;
+    }
+
     boolean succeeded() {
       return exitCode == 0;
     }
@@ -85,6 +89,9 @@ final class ProcessTree {
   interface Listener {
     /** The command has exited or broken a bound, before anyone stopped it. */
     default void onDecided(Result soFar) {}
+
+    /** These programs have outlived the command, and are being stopped. */
+    default void onLeftovers(List<String> names) {}
 
     void onGone(Result result);
   }
@@ -434,8 +441,17 @@ final class ProcessTree {
       if (checkpoint != null) {
         checkpoint.onDying();
       }
-      timers.add(loop.schedule(LINGER_MS, this::stop));
+      timers.add(loop.schedule(LINGER_MS, this::stopLeftovers));
     }
+  }
+
+  private void stopLeftovers() {
+    List<String> names = stopping ? List.of() : Leftovers.names(members());
+    if (!names.isEmpty()) {
+      epitaph = Leftovers.describe(names);
+      listener.onLeftovers(names);
+    }
+    stop();
   }
 
   /** Orphans cannot be watched, since new ones appear unannounced, so they are looked for. */

@@ -1,5 +1,7 @@
 package squall.worker.process;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Struct;
 import java.io.IOException;
@@ -10,31 +12,78 @@ import squall.api.ResultData;
 import squall.worker.Json;
 import squall.worker.linux.Descriptor;
 
-/** Reads the JSON object that a job left in SQUALL_RESULT. */
+/** The JSON object that one attempt leaves in SQUALL_RESULT. Lives on the event loop. */
 final class ResultFile {
-  private ResultFile() {}
+  private static final long RETRY_MS = 200;
+  private static final long PATIENCE_MS = 30_000;
 
-  /** A file that cannot be stored is reported in the output, and changes no verdict. */
-  static Struct read(Path path, Secrets secrets, Output output, byte[] chunk)
-      throws Descriptor.Unavailable {
-    if (!Files.exists(path)) {
-      return Struct.getDefaultInstance();
+  private final JobSite site;
+  private Struct data = Struct.getDefaultInstance();
+
+  /** Why the file could not be stored at the last look, or "". */
+  private String fault = "";
+
+  private String faultNoted = "";
+  private boolean unavailable;
+
+  ResultFile(JobSite site) {
+    this.site = site;
+  }
+
+  /** The last that could be stored, so a finally script that spoils the file loses only its own. */
+  Struct data() {
+    return data;
+  }
+
+  boolean isLost() {
+    return !fault.isEmpty();
+  }
+
+  /** Whether it is lost by the machine's doing. */
+  boolean isUnavailable() {
+    return unavailable;
+  }
+
+  /** Looks until the machine can open the file, and says in the output what is wrong with it. */
+  void read(Runnable then) {
+    read(PATIENCE_MS, then);
+  }
+
+  private void read(long leftMs, Runnable then) {
+    look();
+    if (unavailable && leftMs > 0) {
+      site.machine.loop().schedule(RETRY_MS, () -> read(leftMs - RETRY_MS, then));
+      return;
     }
+    if (isLost() && !fault.equals(faultNoted)) {
+      faultNoted = fault;
+      site.output.note("SQUALL_RESULT was not stored: " + fault + ".");
+    }
+    then.run();
+  }
+
+  void look() {
+    fault = "";
+    unavailable = false;
+    Path path = site.folder.result();
     try {
-      ByteString text =
-          JobFile.read(path, Limits.RESULT_DATA_BYTES, chunk).orElse(ByteString.EMPTY);
-      requireSmall(text.size());
-      Struct data =
-          text.isEmpty()
-              ? Struct.getDefaultInstance()
-              : Json.parseObject(text.toByteArray(), secrets::mask);
-      requireSmall(ResultData.size(data));
-      return data;
-    } catch (Descriptor.Unavailable e) {
-      throw e;
+      if (Files.exists(path, NOFOLLOW_LINKS)) {
+        take(
+            JobFile.read(path, Limits.RESULT_DATA_BYTES, site.machine.supervisor().chunk)
+                .orElseThrow(() -> new IOException("a process still has it open for writing")));
+      }
     } catch (IOException e) {
-      output.note("SQUALL_RESULT was not stored: " + e.getMessage() + ".");
-      return Struct.getDefaultInstance();
+      fault = String.valueOf(e.getMessage());
+      unavailable = e instanceof Descriptor.Unavailable;
+    }
+  }
+
+  private void take(ByteString text) throws IOException {
+    requireSmall(text.size());
+    if (!text.isEmpty()) {
+      Struct parsed = Json.parseObject(text.toByteArray(), site.output.secrets()::mask);
+      requireSmall(ResultData.size(parsed));
+      data = parsed;
     }
   }
 

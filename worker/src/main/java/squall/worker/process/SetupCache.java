@@ -255,8 +255,7 @@ final class SetupCache {
       scriptEndedMs = Long.MAX_VALUE;
       Map<String, String> variables = Environments.shared(settings, spec, tmp);
       variables.put("SQUALL_SETUP_DIR", folder.toString());
-      SpawnRequest command =
-          new SpawnRequest(SetupScripts.command(spec), variables, folder);
+      SpawnRequest command = new SpawnRequest(SetupScripts.command(spec), variables, folder);
       try {
         workspace.restore();
         seal.toFile().createNewFile();
@@ -299,7 +298,8 @@ final class SetupCache {
         output.note("the setup script exited with code " + result.exitCode() + ".");
         if (result.exitCode() == BROKEN_PIPE) {
           output.note(
-              "in a setup, a pipe fails if its reader stops early. Write '(PROGRAM || true) | head'.");
+              "in a setup, a pipe fails if its reader stops early. Write '(PROGRAM || true) |"
+                  + " head'.");
         }
         fail();
       }

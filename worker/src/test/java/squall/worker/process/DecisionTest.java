@@ -25,6 +25,9 @@ class DecisionTest {
           own     | UNSPECIFIED | 3    | NONE      | short      | UNSPECIFIED 3 SHORTAGE
           own     | UNSPECIFIED | 0    | NONE      | lost       | UNSPECIFIED 0 SETUP_LOST
           own     | UNSPECIFIED | 3    | NONE      | lost short | UNSPECIFIED 3 SETUP_LOST
+          own     | UNSPECIFIED | 0    | NONE      | data       | FAILED -1 UNSPECIFIED
+          own     | UNSPECIFIED | 0    | NONE      | data short | FAILED -1 SHORTAGE
+          own     | UNSPECIFIED | 3    | NONE      | data       | UNSPECIFIED 3 UNSPECIFIED
           own     | UNSPECIFIED | 0    | IN_PLACE  | none       | FAILED -1 UNSPECIFIED
           own     | UNSPECIFIED | 143  | IN_PLACE  | lost short | FAILED -1 UNSPECIFIED
           own     | UNSPECIFIED | 0    | TOO_LARGE | none       | CHECKPOINT_TOO_LARGE -1 UNSPECIFIED
@@ -41,6 +44,7 @@ class DecisionTest {
                 Outcome.valueOf("OUTCOME_" + outcome),
                 code,
                 breach,
+                trouble.contains("data"),
                 Cause.CAUSE_SIGNAL_UNANSWERED,
                 trouble.contains("lost") ? LOSS : null,
                 trouble.contains("short") ? SHORTAGE : null));

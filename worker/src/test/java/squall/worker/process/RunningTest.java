@@ -3,6 +3,7 @@ package squall.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static squall.api.Outcome.OUTCOME_FAILED;
 import static squall.api.Outcome.OUTCOME_LAUNCH_FAILED;
 import static squall.api.Outcome.OUTCOME_OUT_OF_MEMORY;
 import static squall.api.Outcome.OUTCOME_TIMEOUT;
@@ -217,10 +218,29 @@ class RunningTest extends Bench {
         "ln -s /etc/passwd",
         "mkdir"
       })
-  void aBadResultFileIsReportedAndChangesNoVerdict(String making) throws Exception {
+  void aJobWhoseResultDataCannotBeStoredFails(String making) throws Exception {
     AttemptResult ending = run(script(making + " $SQUALL_RESULT"));
-    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.outcome()).isEqualTo(OUTCOME_FAILED);
     assertThat(ending.output()).startsWith("squall: SQUALL_RESULT was not stored");
+  }
+
+  @Test
+  void aFinallyScriptThatSpoilsTheResultDataLeavesTheCommandsAndItsPass() throws Exception {
+    JobSpec.Builder spec = JobSpec.newBuilder().setFinallyScript("echo NaN > $SQUALL_RESULT");
+    AttemptResult ending = run(script("echo '{\"a\": 1}' > $SQUALL_RESULT").setSpec(spec));
+    assertThat(ending)
+        .returns(true, AttemptResult::succeeded)
+        .returns(true, AttemptResult::finallyFailed);
+    assertThat(ending.data().getFieldsMap()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void workThatOutlivesTheCommandIsNamedAndChangesNoVerdict() throws Exception {
+    String awaitExec = "until [ $(cat /proc/$!/comm) = sleep ]; do :; done";
+    AttemptResult ending = run(script("sleep 600 & " + awaitExec));
+    assertThat(ending.succeeded()).isTrue();
+    assertThat(ending.killedProcesses()).containsExactly("sleep");
+    assertThat(ending.output()).startsWith("squall: ").contains("killed: sleep.");
   }
 
   @Test

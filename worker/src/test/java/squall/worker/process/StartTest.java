@@ -1,7 +1,9 @@
 package squall.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,7 +60,7 @@ class StartTest extends Bench {
   @Test
   void itsTemporaryFolderLeavesRoomForASocketsName() throws Exception {
     Path tmp = Path.of(run(script("printf $TMPDIR")).output());
-    assertThat(dir.resolve("work").relativize(tmp).toString()).hasSizeLessThan(34);
+    assertThat(dir.resolve("work").relativize(tmp).toString()).hasSizeLessThan(32);
   }
 
   @Test
@@ -66,6 +68,24 @@ class StartTest extends Bench {
     Lease.Builder lease = script("printf $TMPDIR");
     lease.getSpecBuilder().putEnv("TMPDIR", "/scratch");
     assertThat(run(lease).output()).isEqualTo("/scratch");
+  }
+
+  /** As a container does, it makes up the folders above the one that it is given. */
+  @ParameterizedTest
+  @ValueSource(strings = {"echo 7 > $SQUALL_CHECKPOINT.new", "echo {} > $SQUALL_RESULT", "mktemp"})
+  void aContainerWithOnlyTheJobsFolderCannotSeemToSave(String write) throws Exception {
+    assumeTrue(outside("unshare -Urm true"), "This system has no user namespaces.");
+    String container = "mount -t tmpfs none ${PWD%/*} && mkdir $SQUALL_JOB_DIR && ";
+    AttemptResult ending = run(command("unshare", "-Urm", "sh", "-c", container + write));
+    assertThat(ending.succeeded()).isFalse();
+    assertThat(ending.output()).contains("mount \"${SQUALL_JOB_DIR%/*}\"");
+  }
+
+  @Test
+  void aResumedJobsFolderIsEmptyToo() throws Exception {
+    Lease.Builder lease = script("ls -A; cat $SQUALL_CHECKPOINT");
+    lease.getCheckpointBuilder().setSequence(1).setData(ByteString.copyFromUtf8("7"));
+    assertThat(run(lease).output()).isEqualTo("7");
   }
 
   @Test

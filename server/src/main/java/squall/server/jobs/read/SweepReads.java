@@ -160,7 +160,12 @@ public final class SweepReads {
       UsageHistograms own = part.getUsage();
       usage
           .setLastResultMs(Math.max(usage.getLastResultMs(), own.getLastResultMs()))
+          .setLeftProcesses(usage.getLeftProcesses() + own.getLeftProcesses())
           .setFinallyFailed(usage.getFinallyFailed() + own.getFinallyFailed());
+      if (own.getLeftProcesses() > 0 && usage.getLeftProcessesExample().isEmpty()) {
+        usage.setLeftProcessesExample(
+            new JobId(standing.batch(), own.getLeftProcessesIndex()).toString());
+      }
       if (own.getFinallyFailed() > 0 && usage.getFinallyFailedExample().isEmpty()) {
         usage.setFinallyFailedExample(
             new JobId(standing.batch(), own.getFinallyFailedIndex()).toString());
