@@ -12,4 +12,4 @@ It is kept, and begun again when one of those parts gives its verdict or another
 
 **Tests.** In `LostRerunTest`: `whatNeedsOnlyAnEndStarts…`, for one or all partitions lost, before or after the sweep's end, and `aRerunAfterTheLoss…`. All seven cases failed without the fix.
 
-**Cost.** The entry format 7. [A question from before the upgrade](after-any-across-the-upgrade.md) is not asked again. The first form of the fix [took quadratic time](unjudged-answers-piled-up.md).
+**Cost.** The entry format 7. [A question from before the upgrade](after-any-across-the-upgrade.md) was at first not asked again. The first form of the fix [took quadratic time](unjudged-answers-piled-up.md).

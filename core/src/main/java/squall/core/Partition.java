@@ -105,6 +105,7 @@ public final class Partition {
     if (commands.hasRollCall()) {
       Branches.hear(commands.getRollCall(), state);
     }
+    state.repairs.repeatOldQuestions();
     tickedMs = commands.getTickMs();
     if (commands.hasTickMs()) {
       overdue = leases.tick(commands.getTickMs());

@@ -122,6 +122,13 @@ public final class Dependants {
     questions.send();
   }
 
+  boolean anyWaits() {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(
+        TableKeys.DEPENDANTS, TableKeys.after(TableKeys.DEPENDANTS), (key, _) -> !keys.add(key));
+    return !keys.isEmpty();
+  }
+
   /** Repeats the questions of some dependants, from a key on, and returns the key to go on from. */
   Optional<ByteString> askAgain(ByteString from, int limit) {
     List<byte[]> keys = new ArrayList<>();

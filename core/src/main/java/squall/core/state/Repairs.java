@@ -68,6 +68,18 @@ public final class Repairs {
     }
   }
 
+  /**
+   * Earlier formats left some questions unanswered, so all are asked once more after an upgrade.
+   */
+  public void repeatOldQuestions() {
+    if (now.format >= 8 && !left.getOldQuestionsRepeated()) {
+      left.setOldQuestionsRepeated(true);
+      if (dependants.anyWaits()) {
+        left.setDependantsFrom(ByteString.copyFrom(TableKeys.DEPENDANTS));
+      }
+    }
+  }
+
   public boolean isBehind() {
     return left.hasDependantsFrom() || left.hasPoliciesAfter() || left.hasBatchesFrom();
   }

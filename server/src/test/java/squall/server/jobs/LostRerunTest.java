@@ -2,7 +2,6 @@ package squall.server.jobs;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.server.jobs.Desk.array;
 import static squall.server.jobs.Desk.assertRefused;
 import static squall.server.jobs.Desk.id;
@@ -14,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -259,24 +257,22 @@ final class LostRerunTest {
     assertThat(desk.run(_ -> 0)).hasSameElementsAs(ships);
   }
 
-  /** See journal/bugs/after-any-across-the-upgrade.md. */
-  @Test
-  @Tag("known-issue")
-  void whatNeedsOnlyAnEndStartsThoughAnotherWaitedAtTheUpgrade() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatNeedsOnlyAnEndStartsThoughAnotherWaitedAtTheUpgrade(boolean cameBefore) {
     IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).setEntryFormat(6));
     desk.run(_ -> 0);
     loseAll();
     var _ = submitAfter(sweep, false);
+    List<String> early = cameBefore ? submitAfter(sweep, true) : List.of();
     repair();
-    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).setEntryFormat(7));
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).setEntryFormat(8));
+    IntStream.range(0, PARTITIONS).forEach(p -> desk.cluster.partition(p).copy().run());
 
-    List<String> reports = submitAfter(sweep, true);
+    List<String> reports = cameBefore ? early : submitAfter(sweep, true);
     repair();
 
-    List<String> started = desk.run(_ -> 0);
-    assertThat(started).isSubsetOf(reports);
-    assertThatThrownBy(() -> assertThat(started).as("all started").containsAll(reports))
-        .hasMessageContaining("all started");
+    assertThat(desk.run(_ -> 0)).containsExactlyInAnyOrderElementsOf(reports);
   }
 
   /** Jobs after a sweep and after its first job, so many that they share partitions. */
