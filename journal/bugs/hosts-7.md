@@ -18,5 +18,7 @@ A step forward and an election within one attempt still made it look longer. The
 So a worker's result now has `ranMs`, by its monotonic clock. If the servers' figure is over 2 s more than both that and the lease clock's, the larger of those two is taken.
 It costs a few bytes in each report. A hand-back lacked it at first, and now has it too: `RunTimeTest.andDoesSoWhenItHandsAJobBack`.
 
-One case stays open, and no fix is possible. For a lost attempt, or a worker that sends no figure, the log is the same as after an hour's outage, which is run time: `anOutageOfTheServersIsRunTime` and
-`aStepAndAnElectionAreNotRunTime…`, which is expected to fail, differ only in their numbers.
+One case stayed open, and no fix seemed possible. For a lost attempt, or a worker that sends no figure, the log is the same as after an hour's outage, which is run time: `anOutageOfTheServersIsRunTime` and
+`aStepAndAnElectionAreNotRunTime…`, differed only in their numbers.
+
+It ended when [run times stopped using wall clocks](../run-times.md): such an attempt has a lower bound. That replaced all of the above, and those tests.

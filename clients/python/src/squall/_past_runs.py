@@ -74,7 +74,8 @@ def _run_ms(job: Json) -> int:
     """Its longest try. An attempt that was lost or handed back is part of the next."""
     longest_ms, try_ms = 1, 0
     for attempt in job.get("attempts", []):
-        try_ms += max(0, int(attempt.get("endedMs", 0)) - int(attempt.get("startedMs", 0)))
+        timed_ms = max(0, int(attempt.get("endedMs", 0)) - int(attempt.get("startedMs", 0)))
+        try_ms += int(attempt.get("leastRunMs", timed_ms)) + int(attempt.get("unlistedRunMs", 0))
         longest_ms = max(longest_ms, try_ms)
         try_ms = try_ms if attempt.get("outcome") in _RESUMED else 0
     return longest_ms

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.w3c.dom.Document;
+import org.w3c.dom.Element;
+import org.w3c.dom.NodeList;
 import org.xml.sax.InputSource;
 import squall.api.Attempt;
 import squall.api.CheckpointInfo;
@@ -190,12 +193,61 @@ class ResultsTest {
     assertThat(wait.exitCode()).isEqualTo(ExitCode.OK);
     assertThat(wait.out()).contains("1 succeeded (1 skipped), 1 failed (1 waived)");
     Document report = junit("s2");
-    assertThat(report.getDocumentElement().getAttribute("skipped")).isEqualTo("2");
+    assertThat(all(report.getDocumentElement(), "testsuite").getFirst().getAttribute("skipped"))
+        .isEqualTo("2");
     assertThat(report.getDocumentElement().getAttribute("failures")).isEqualTo("0");
     assertThat(report.getElementsByTagName("failure").getLength()).isZero();
     assertThat(report.getElementsByTagName("skipped").item(1).getTextContent())
         .contains("failed (exit code -1), waived by qa: =bug <7>", "<b>\"]]>");
-    assertThat(desk.run("results", "s2", "--format", "csv").out()).contains(",qa,'=bug <7>\n");
+    assertThat(desk.run("results", "s2", "--format", "csv").out())
+        .contains(",qa,'=bug <7>,false\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s2", "s2 --state succeeded"})
+  void junitHasTheAttributesOfTheXunitSchemaEvenWhileJobsRun(String selection) throws Exception {
+    cluster.addSweep(
+        "s2",
+        "",
+        job(1, JOB_STATE_SUCCEEDED).setFlaky(true),
+        job(2, JOB_STATE_QUEUED),
+        job(3, JOB_STATE_FAILED));
+
+    Element report = junit(selection).getDocumentElement();
+
+    assertThat(report.hasAttribute("skipped")).isFalse();
+    assertThat(all(report, "flakyFailure")).allMatch(flaky -> flaky.hasAttribute("type"));
+    assertThat(all(report, "testcase"))
+        .isNotEmpty()
+        .allMatch(it -> it.getParentNode().getNodeName().equals("testsuite"));
+    for (Element suite : all(report, "testsuite")) {
+      Map.of("tests", "testcase", "failures", "failure", "errors", "error")
+          .forEach(
+              (total, tag) ->
+                  assertThat(suite.getAttribute(total)).isEqualTo("" + all(suite, tag).size()));
+    }
+  }
+
+  private static List<Element> all(Element within, String tag) {
+    NodeList found = within.getElementsByTagName(tag);
+    return IntStream.range(0, found.getLength()).mapToObj(i -> (Element) found.item(i)).toList();
+  }
+
+  @Test
+  void aResumedJobHasTheTimeOfAllItsAttemptsInEveryReport() throws Exception {
+    Job.Builder job = job(1, JOB_STATE_SUCCEEDED).clearAttempts();
+    job.addAttemptsBuilder().setStartedMs(1_000).setEndedMs(3_600_000).setLeastRunMs(5_000);
+    job.addAttemptsBuilder().setStartedMs(4_000_000).setEndedMs(4_008_000);
+    job.addAttemptsBuilder().setStartedMs(5_000_000).setEndedMs(5_000_230);
+    cluster.addSweep("s2", "", job);
+
+    assertThat(desk.run("results", "s2", "--format=junit").out())
+        .contains("time=\"13.230\"", "time_at_least");
+    assertThat(desk.run("results", "s2", "--format=csv").out())
+        .contains(",13230,")
+        .endsWith(",true\n");
+    assertThat(desk.run("list", "s2").out()).contains("at least 13");
+    assertThat(desk.run("status", "s2:1").out()).contains("at least 13", "at least 5");
   }
 
   @Test

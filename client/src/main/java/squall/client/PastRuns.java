@@ -17,6 +17,7 @@ import squall.api.Columns;
 import squall.api.Durations;
 import squall.api.Job;
 import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.api.Selector;
 
 /**
@@ -132,7 +133,7 @@ public final class PastRuns {
     long longestMs = 1;
     long tryMs = 0;
     for (Attempt attempt : job.getAttemptsList()) {
-      tryMs += Math.max(0, attempt.getEndedMs() - attempt.getStartedMs());
+      tryMs += attempt.getUnlistedRunMs() + RunTime.of(attempt).ms();
       longestMs = Math.max(longestMs, tryMs);
       Outcome outcome = attempt.getOutcome();
       tryMs = outcome == Outcome.OUTCOME_LOST || outcome == Outcome.OUTCOME_RELEASED ? tryMs : 0;

@@ -1,129 +1,116 @@
 package squall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static squall.core.TestPartition.spec;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import squall.api.Attempt;
+import org.junit.jupiter.params.provider.ValueSource;
 import squall.api.Lease;
 import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.core.model.JobId;
 import squall.core.proto.Commands;
 import squall.core.proto.RollCall;
 import squall.core.proto.Verdict;
 
 class RunTimeTest {
-  @ParameterizedTest
-  @CsvSource({"0, 1000", "1, 1000", "0, -1", "1, -1"})
-  void theTimeForWhichAResultWasWithheldIsNotRunTime(int retries, int withheldMs) {
-    Attempt prompt = attempt(retries, 0);
-    Attempt late = attempt(retries, withheldMs);
-    long wholeMs = prompt.getEndedMs() - prompt.getStartedMs();
+  private static final long HOUR_MS = 3_600_000;
 
-    assertThat(wholeMs).isPositive();
-    assertThat(late.getEndedMs() - late.getStartedMs())
-        .isEqualTo(Math.max(0, wholeMs - Integer.toUnsignedLong(withheldMs)));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 3600000", "0, -3600000", "1, 3600000", "1, -3600000"})
-  void aStepOfTheWallClockIsNotRunTime(int retries, long stepMs) {
-    TestPartition shard = new TestPartition();
-    shard.stepWallClock(10 * 3_600_000);
-    JobId job = shard.submitOne(spec().setRetries(retries));
-    Lease lease = shard.lease();
-    shard.advance(6_000);
-    shard.stepWallClock(6_000 + stepMs);
-    shard.complete(lease, 1, "");
-
-    Attempt attempt = shard.job(job).getAttempts(0);
-    assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isEqualTo(6_000);
-  }
-
-  @Test
-  void anOutageOfTheServersIsRunTime() {
-    TestPartition shard = new TestPartition();
-    JobId job = shard.submitOne(spec());
-    Lease lease = shard.lease();
-    shard.advance(1_000);
-    shard.stepWallClock(600_000);
-    shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
-    shard.complete(lease, 0, "");
-
-    Attempt attempt = shard.job(job).getAttempts(0);
-    assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(600_000L, 601_000L);
-  }
+  private final TestPartition shard = new TestPartition();
+  private JobId job = new JobId(0, 0);
 
   @ParameterizedTest
   @CsvSource({
-    "0, 9000, 9000",
-    "1, 9000, 9000",
-    "0, 1, 7000",
-    "0, 3600000, 3600000",
-    "0, -1, 3600000"
+    "0, 3600000, 6206",
+    "0, -3600000, 6206",
+    "1, 3600000, 6206",
+    "1, -3600000, 6206",
+    "0, 0, 9",
+    "0, 600000, 606000"
   })
-  void theWorkerTellsAStepOfTheWallClockFromAnOutage(int retries, long ranMs, long expectedMs) {
-    TestPartition shard = new TestPartition();
-    JobId job = shard.submitOne(spec().setRetries(retries));
-    Lease lease = shard.lease();
-    shard.advance(6_000);
-    shard.stepWallClock(3_600_000);
-    shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
-    shard.advance(1_000);
-    Verdict.Builder verdict =
-        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setRanMs(ranMs);
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
+  void theWorkersFigureCountsWhateverTheServersClocksDid(int retries, long stepMs, long ranMs) {
+    report(runAcrossAStepAndAnElection(retries, stepMs), failure().setRanMs(ranMs));
 
-    Attempt attempt = shard.job(job).getAttempts(0);
-    assertThat(attempt.getEndedMs() - attempt.getStartedMs())
-        .isBetween(expectedMs, expectedMs + 1_000);
+    assertThat(first()).isEqualTo(new RunTime(ranMs, false));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"OUTCOME_RELEASED", "OUTCOME_MACHINE_IN_DOUBT", "OUTCOME_SETUP_FAILED"})
   void andDoesSoWhenItHandsAJobBack(Outcome outcome) {
-    assertThat(tookMsAcrossAStepAndAnElection(outcome, 8_000)).isEqualTo(8_000);
+    report(runAcrossAStepAndAnElection(0, HOUR_MS), failure().setOutcome(outcome).setRanMs(8_000));
+
+    assertThat(first()).isEqualTo(new RunTime(8_000, false));
   }
 
-  /** See journal/bugs/hosts-7.md. */
   @ParameterizedTest
-  @EnumSource(names = {"OUTCOME_FAILED", "OUTCOME_RELEASED"})
-  @Tag("known-issue")
-  void aStepAndAnElectionAreNotRunTimeWithoutTheWorkersFigure(Outcome outcome) {
-    long tookMs = tookMsAcrossAStepAndAnElection(outcome, 0);
+  @CsvSource({
+    "OUTCOME_FAILED, 3600000, 0",
+    "OUTCOME_FAILED, -3600000, 0",
+    "OUTCOME_RELEASED, 3600000, 0",
+    "OUTCOME_FAILED, 0, -1",
+    "OUTCOME_RELEASED, 0, 9223372036854775807"
+  })
+  void withoutASoundFigureTheLeaseClockGivesABound(Outcome outcome, long stepMs, long ranMs) {
+    report(runAcrossAStepAndAnElection(0, stepMs), failure().setOutcome(outcome).setRanMs(ranMs));
 
-    assertThat(tookMs).isGreaterThanOrEqualTo(6_000);
-    assertThatThrownBy(() -> assertThat(tookMs).as("the run time").isLessThan(10_000))
-        .hasMessageContaining("the run time");
+    assertThat(first()).isEqualTo(new RunTime(6_000 - Partition.TICK_MS, true));
   }
 
-  private static long tookMsAcrossAStepAndAnElection(Outcome outcome, long ranMs) {
-    TestPartition shard = new TestPartition();
-    JobId job = shard.submitOne(spec());
+  @ParameterizedTest
+  @CsvSource({"0, 1000, 4800", "1, 1000, 4800", "0, -1, 0", "1, -1, 0"})
+  void theTimeForWhichAResultWasWithheldIsNotRunTime(int retries, int withheldMs, long leastMs) {
+    report(runAcrossAStepAndAnElection(retries, 0), failure().setWithheldMs(withheldMs));
+
+    assertThat(first()).isEqualTo(new RunTime(leastMs, true));
+  }
+
+  @Test
+  void aLostAttemptRanAtLeastUntilItsLastRenewal() {
+    Lease lease = runAcrossAStepAndAnElection(0, HOUR_MS);
+    RunTime soFar = new RunTime(6_000 - Partition.TICK_MS, true);
+    assertThat(first()).isEqualTo(soFar);
+
+    shard.renew(lease);
+    shard.advance(60_000);
+
+    assertThat(shard.job(job).getAttempts(0).getOutcome()).isEqualTo(Outcome.OUTCOME_LOST);
+    assertThat(first()).isEqualTo(soFar);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 19, 50})
+  void aJobsTimeIsThatOfAllItsAttemptsListedOrNot(int releases) {
+    job = shard.submitOne(spec());
+    for (int i = 0; i < releases; i++) {
+      report(shard.lease(), failure().setOutcome(Outcome.OUTCOME_RELEASED).setRanMs(1_000));
+    }
+    report(shard.lease(), failure().setRanMs(7));
+
+    assertThat(RunTime.of(shard.job(job)).ms()).isEqualTo(releases * 1_000L + 7);
+  }
+
+  private Lease runAcrossAStepAndAnElection(int retries, long stepMs) {
+    shard.stepWallClock(10 * HOUR_MS);
+    job = shard.submitOne(spec().setRetries(retries));
     Lease lease = shard.lease();
     shard.advance(6_000);
-    shard.stepWallClock(3_600_000);
+    shard.stepWallClock(stepMs);
     shard.apply(Commands.newBuilder().setRollCall(RollCall.newBuilder().setSeed(1)));
-    Verdict.Builder verdict = Verdict.newBuilder().setOutcome(outcome).setRanMs(ranMs);
-    shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
-
-    Attempt attempt = shard.job(job).getAttempts(0);
-    return attempt.getEndedMs() - attempt.getStartedMs();
+    return lease;
   }
 
-  private static Attempt attempt(int retries, int withheldMs) {
-    TestPartition shard = new TestPartition();
-    JobId job = shard.submitOne(spec().setRetries(retries));
-    Lease lease = shard.lease();
-    shard.advance(3_000);
-    Verdict.Builder verdict =
-        Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED).setWithheldMs(withheldMs);
+  private static Verdict.Builder failure() {
+    return Verdict.newBuilder().setOutcome(Outcome.OUTCOME_FAILED);
+  }
+
+  private void report(Lease lease, Verdict.Builder verdict) {
     shard.apply(Commands.newBuilder().addFinishes(shard.finish(lease, verdict)));
-    return shard.job(job).getAttempts(0);
+  }
+
+  private RunTime first() {
+    return RunTime.of(shard.job(job).getAttempts(0));
   }
 }

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import squall.api.Attempt;
 import squall.api.Lease;
+import squall.api.RunTime;
 import squall.platform.sim.Host;
 import squall.simulation.cluster.Setup;
 
 /** The lease clock stops with a lone server, and no election says so. */
 final class PausedServerTest {
   @Test
-  void itsPauseIsStillRunTime() {
+  void withNoFigureFromTheWorkerTheRunTimeIsALowerBound() {
     Setup usual = Setup.standard(1);
     Lab lab = new Lab(new Simulation(1, new Setup(1, 1, 1, usual.front(), usual.tuning()), null));
     lab.submit(Lab.ENDLESS);
@@ -28,6 +29,8 @@ final class PausedServerTest {
 
     Attempt attempt = lab.sim.ask(Lab.getJob(lease.getJobId())).value().getAttempts(0);
     assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(11_000L, 12_000L);
+    assertThat(RunTime.of(attempt).atLeast()).isTrue();
+    assertThat(RunTime.of(attempt).ms()).isBetween(600L, 11_000L);
   }
 
   @Test
@@ -44,6 +47,6 @@ final class PausedServerTest {
     assertThat(lab.code(Lab.complete(lease, 0))).isEqualTo(OK);
 
     Attempt attempt = lab.sim.ask(Lab.getJob(lease.getJobId())).value().getAttempts(0);
-    assertThat(attempt.getEndedMs() - attempt.getStartedMs()).isBetween(5_000L, 7_000L);
+    assertThat(RunTime.of(attempt).ms()).isBetween(5_000L, 7_000L);
   }
 }

@@ -93,7 +93,7 @@ public final class ExportedJobs implements JobSource, Closeable {
     if (!request.getDetail() || JobStates.allEnded(JobStates.counts(line))) {
       return line;
     }
-    Sweep.Builder sweep = line.toBuilder().clearForecast().clearNotes();
+    Sweep.Builder sweep = line.toBuilder().clearForecast().clearOutlook().clearNotes();
     Counts counts = count(Selectors.of(request.getId()));
     for (FieldDescriptor count : Counts.getDescriptor().getFields()) {
       if (counts.getField(count) instanceof Long jobs) {

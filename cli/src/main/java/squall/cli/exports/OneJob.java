@@ -12,6 +12,7 @@ import squall.api.JobSpec;
 import squall.core.filter.Conditions;
 import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
+import squall.core.filter.Scopes;
 
 /**
  * A job, as a filter sees it.
@@ -74,9 +75,12 @@ public record OneJob(Job job, RoaringBitmap all, List<String> columns) implement
     return itIf(job.getResult().getFailedAfterList().contains(newer), among);
   }
 
-  /** Each state has a count of the same name. */
+  /** All states but one have a count of the same name. */
   @Override
   public RoaringBitmap inState(String state, RoaringBitmap among) {
+    if (state.equals(Scopes.FINALLY_FAILED)) {
+      return itIf(job.getResult().getFinallyFailed(), among);
+    }
     Object count = JobCounts.of(job).getField(Counts.getDescriptor().findFieldByName(state));
     return itIf(count.equals(1L), among);
   }

@@ -11,6 +11,7 @@ import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.JobState;
 import squall.api.Outcome;
+import squall.api.RunTime;
 
 /** Jobs in words, the same in every command. */
 public final class JobText {
@@ -26,7 +27,8 @@ public final class JobText {
             job.getState() == JobState.JOB_STATE_FAILED ? ending(job) : "",
             job.hasWaiver() ? "waived" : "",
             job.getResult().getSkipped() ? "skipped" : "",
-            job.getFlaky() ? "flaky" : "");
+            job.getFlaky() ? "flaky" : "",
+            job.getResult().getFinallyFailed() ? "finally failed" : "");
   }
 
   /** Such as "by anna: known bug 17". */
@@ -104,9 +106,8 @@ public final class JobText {
         : Optional.of(job.getAttemptsList().getLast());
   }
 
-  /** How long an attempt ran, or has run so far. */
-  public static long runMs(Attempt attempt) {
-    long end = attempt.getEndedMs() == 0 ? System.currentTimeMillis() : attempt.getEndedMs();
-    return Math.max(0, end - attempt.getStartedMs());
+  /** Such as "3s" or "at least 20s". */
+  public static String runTime(RunTime time) {
+    return (time.atLeast() ? "at least " : "") + Text.duration(time.ms());
   }
 }

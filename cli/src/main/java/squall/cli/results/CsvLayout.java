@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import squall.api.Attempt;
 import squall.api.Job;
+import squall.api.RunTime;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
@@ -46,14 +47,15 @@ final class CsvLayout implements Layout {
       List.of(
           new Column("epoch", Job::getEpoch),
           ofAttempt("machine", Attempt::getWorker),
-          ofAttempt("run_ms", JobText::runMs),
+          new Column("run_ms", job -> job.getAttemptsCount() == 0 ? "" : RunTime.of(job).ms()),
           ofAttempt("cpu_ms", Attempt::getCpuMs),
           ofAttempt("peak_memory_mib", Attempt::getPeakMemoryMib),
           new Column("data", CsvLayout::data),
           new Column("output", job -> job.getResult().getOutput()),
           new Column("skipped", job -> job.getResult().getSkipped()),
           new Column("waived_by", job -> job.getWaiver().getBy()),
-          new Column("waiver_reason", job -> job.getWaiver().getReason()));
+          new Column("waiver_reason", job -> job.getWaiver().getReason()),
+          new Column("run_ms_at_least", job -> RunTime.of(job).atLeast()));
 
   private final List<Column> columns = new ArrayList<>(BEFORE);
 

@@ -141,6 +141,10 @@ final class JsonLayout implements Layout {
     json.writeNumberField("detailOffset", attempt.getDetailOffset());
     json.writeBooleanField("failedInDoubt", attempt.getFailedInDoubt());
     json.writeNumberField("spentMs", attempt.getSpentMs());
+    if (attempt.hasLeastRunMs()) {
+      json.writeNumberField("leastRunMs", attempt.getLeastRunMs());
+    }
+    json.writeNumberField("unlistedRunMs", attempt.getUnlistedRunMs());
     json.writeEndObject();
   }
 

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import squall.api.Counts;
 import squall.api.Job;
+import squall.api.JobCounts;
+import squall.api.RunTime;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
 import squall.cli.output.Text;
@@ -18,19 +20,22 @@ import squall.cli.output.Text;
 /**
  * JUnit's XML, as CI servers read it. A job that was cancelled or has not ended is an error, so
  * that a report is green only if everything ran and passed. A waived failure is skipped, and says
- * so.
+ * so. It keeps to junit-10.xsd of Jenkins's xUnit plugin, except that a case has properties.
  */
 final class JunitLayout implements Layout {
   /** GitLab shows only this text of a failed test. The whole output follows it. */
   private static final int FAILURE_CHARS = 8_000;
 
+  private static final String SUITE_END = "</testsuite>\n";
+
   private final String suite;
-  private final String totals;
+  private final Optional<Counts> counts;
   private final LongSupplier leftOut;
   private final TestNames names;
 
   /**
-   * @param counts of the test cases, absent if they could change while the jobs stream past
+   * @param counts of the test cases, absent if they could change while the jobs stream past. A
+   *     suite must begin with its totals, so each chunk is then a suite of its own.
    * @param leftOut once all are written: the jobs that had not passed, and that a filter on state
    *     kept out of the report
    */
@@ -38,24 +43,28 @@ final class JunitLayout implements Layout {
     this.suite = suite;
     this.leftOut = leftOut;
     this.names = names;
-    totals = counts.map(JunitLayout::totals).orElse("");
+    this.counts = counts;
   }
 
   private static String totals(Counts counts) {
     return String.format(
         Locale.ROOT,
-        " tests=\"%d\" failures=\"%d\" errors=\"%d\" skipped=\"%d\"",
+        " tests=\"%d\" failures=\"%d\" errors=\"%d\"",
         counts.getTotal(),
         counts.getFailed() - counts.getWaived(),
-        counts.getCancelled(),
-        counts.getSkipped() + counts.getWaived());
+        counts.getTotal() - counts.getSucceeded() - counts.getFailed());
+  }
+
+  private String suiteStart(Counts cases) {
+    return attribute(new StringBuilder("<testsuite"), "name", suite)
+        + totals(cases)
+        + (" skipped=\"" + (cases.getSkipped() + cases.getWaived()) + "\">\n");
   }
 
   @Override
   public String head() {
-    StringBuilder xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
-    xml.append("<testsuites").append(totals).append(">\n<testsuite");
-    return attribute(xml, "name", suite).append(totals).append(">\n").toString();
+    return "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<testsuites"
+        + counts.map(all -> totals(all) + ">\n" + suiteStart(all)).orElse(">\n");
   }
 
   @Override
@@ -64,6 +73,11 @@ final class JunitLayout implements Layout {
     return out -> {
       StringBuilder xml = new StringBuilder();
       Streams.forEachPair(jobs.stream(), named.stream(), (job, name) -> testCase(xml, job, name));
+      if (counts.isEmpty() && !jobs.isEmpty()) {
+        Counts.Builder own = Counts.newBuilder();
+        jobs.forEach(job -> JobCounts.add(own, JobCounts.of(job)));
+        xml.insert(0, suiteStart(own.build())).append(SUITE_END);
+      }
       out.write(xml.toString().getBytes(UTF_8));
     };
   }
@@ -78,15 +92,18 @@ final class JunitLayout implements Layout {
           "The filter on state hides " + Text.count(hidden, "job") + " that had not passed.";
       mark(xml, "error", message, "");
       xml.append("</testcase>\n");
+      if (counts.isEmpty()) {
+        xml.insert(0, suiteStart(Counts.newBuilder().setTotal(1).build())).append(SUITE_END);
+      }
     }
-    return xml.append("</testsuite>\n</testsuites>\n").toString();
+    return xml.append(counts.isPresent() ? SUITE_END : "").append("</testsuites>\n").toString();
   }
 
   private static void testCase(StringBuilder xml, Job job, TestNames.Name name) {
     xml.append("<testcase");
     attribute(xml, "classname", name.group());
     attribute(xml, "name", name.test());
-    long runMs = JobText.lastAttempt(job).map(JobText::runMs).orElse(0L);
+    long runMs = RunTime.of(job).ms();
     attribute(xml, "time", BigDecimal.valueOf(runMs, 3).toPlainString()).append(">");
     properties(xml, job);
     verdict(xml, job);
@@ -104,6 +121,9 @@ final class JunitLayout implements Layout {
     property(xml, "id", job.getId());
     if (job.getFlaky()) {
       property(xml, "flaky", "true");
+    }
+    if (RunTime.of(job).atLeast()) {
+      property(xml, "time_at_least", "true");
     }
     if (job.hasWaiver()) {
       property(xml, "waived", JobText.waiver(job));
@@ -148,6 +168,9 @@ final class JunitLayout implements Layout {
 
   private static void mark(StringBuilder xml, String element, String message, String output) {
     xml.append('<').append(element);
+    if (element.equals("flakyFailure")) {
+      attribute(xml, "type", "flaky");
+    }
     attribute(xml, "message", message).append('>');
     String text = output.isBlank() ? message : message + "\n" + Text.tail(output, FAILURE_CHARS);
     xml.append(XmlEscapers.xmlContentEscaper().escape(Text.block(text)));

@@ -30,8 +30,8 @@ public final class Filter {
       paramLabel = "STATE,STATE",
       order = 801,
       description =
-          "Only jobs that are queued, running, succeeded, failed, cancelled, held, flaky, skipped"
-              + " or waived.")
+          "Only jobs that are queued, running, succeeded, failed, cancelled, held, flaky, skipped,"
+              + " waived or finally_failed.")
   private @Nullable String state;
 
   @Option(

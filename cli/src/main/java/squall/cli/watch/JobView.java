@@ -5,6 +5,7 @@ import squall.api.Attempt;
 import squall.api.CheckpointInfo;
 import squall.api.Job;
 import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.cli.output.Facts;
 import squall.cli.output.JobText;
 import squall.cli.output.ProtoJson;
@@ -28,6 +29,7 @@ final class JobView {
             .add(job.getSpec())
             .add("Parameters", JobText.pairs(job.getParamsMap()))
             .add("Submitted", Text.time(job.getSubmittedMs()) + " by " + job.getSubmittedBy())
+            .addIf(job.getAttemptsCount() > 1, "Run time", JobText.runTime(RunTime.of(job)))
             .addIf(job.hasCheckpoint(), "Checkpoint", checkpoint(job.getCheckpoint()))
             .addIf(
                 job.getResult().hasData(), "Data", ProtoJson.toString(job.getResult().getData()));
@@ -54,7 +56,7 @@ final class JobView {
           attempt.getEpoch(),
           attempt.getWorker(),
           Text.time(attempt.getStartedMs()),
-          Text.duration(JobText.runMs(attempt)),
+          JobText.runTime(RunTime.of(attempt)),
           attempt.getCpuMs() == 0 ? "-" : Text.duration(attempt.getCpuMs()),
           memory == 0 ? "-" : Text.bytes(memory),
           running ? "-" : JobText.ending(attempt.getOutcome(), attempt.getExitCode()),

@@ -13,6 +13,7 @@ import squall.api.ListJobsReply;
 import squall.api.ListJobsRequest;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
+import squall.api.RunTime;
 import squall.api.Selector;
 import squall.api.Sweep;
 import squall.cli.CliException;
@@ -62,7 +63,7 @@ final class ListCommand extends ClientCommand {
 
   @Option(
       names = "--late",
-      description = "Only unfinished sweeps that are past their deadline, or forecast to miss it.")
+      description = "Only unfinished sweeps that are overdue, or run but are behind or blocked.")
   private boolean late;
 
   @Option(names = "--outside-sweeps", description = "List the jobs that are in no sweep.")
@@ -189,7 +190,7 @@ final class ListCommand extends ClientCommand {
           JobText.state(job),
           job.getEpoch(),
           last.map(Attempt::getWorker).orElse("-"),
-          last.map(JobText::runMs).map(Text::duration).orElse("-"),
+          last.isEmpty() ? "-" : JobText.runTime(RunTime.of(job)),
           job.hasCheckpoint() ? Text.ago(job.getCheckpoint().getSavedMs()) : "-",
           Text.clip(what, TITLE_WIDTH));
     }

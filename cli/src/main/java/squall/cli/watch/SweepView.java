@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.function.LongFunction;
 import squall.api.Counts;
 import squall.api.Forecast;
+import squall.api.Pace;
 import squall.api.Spread;
 import squall.api.Sweep;
 import squall.api.SweepOptions;
@@ -31,6 +32,7 @@ final class SweepView {
             .add("Jobs", JobText.counts(counts))
             .add("Ended", ProgressLine.bar(JobStates.ended(counts), counts.getTotal()))
             .add("Forecast", JobStates.allEnded(counts) ? "" : forecast(sweep, deadlineMs))
+            .add("Cancelled", sweep.getCancelReason())
             .add("Could end", range(sweep))
             .addIf(deadlineMs > 0, "Deadline", deadline(sweep, deadlineMs))
             .add(sweep.getJob())
@@ -43,8 +45,13 @@ final class SweepView {
             .add("Rerun of", sweep.getRerunOf())
             .add("Reruns", String.join(" ", sweep.getRerunsList()));
     Usage usage = sweep.getUsage();
-    facts.add("Run time", spread(usage.getRunMs(), SweepView::runTime));
-    facts.add("All attempts", spread(usage.getHeldMs(), SweepView::runTime));
+    facts.add(
+        "Run time",
+        times(
+            usage.hasHeldMs() ? usage.getHeldMs() : usage.getRunMs(),
+            usage.hasHeldMs() ? "all attempts, each until its lease ended" : "",
+            usage));
+    facts.addIf(usage.hasHeldMs(), "Last attempt", times(usage.getRunMs(), "", usage));
     facts.add("CPU time", spread(usage.getCpuMs(), Text::duration));
     facts.add("Peak memory", spread(usage.getPeakMemoryMib(), mib -> Text.bytes(mib << 20)));
     facts.addIf(
@@ -52,7 +59,9 @@ final class SweepView {
         "Finally failed",
         Text.count(usage.getFinallyFailed(), "job")
             + ", such as "
-            + usage.getFinallyFailedExample());
+            + usage.getFinallyFailedExample()
+            + ". To run them again: squall rerun %s --state finally_failed"
+                .formatted(sweep.getId()));
     facts.addIf(
         usage.getLeftProcesses() > 0,
         "Work killed",
@@ -65,6 +74,9 @@ final class SweepView {
   }
 
   private static String forecast(Sweep sweep, long deadlineMs) {
+    if (!sweep.getOutlook().getBlockedBy().isEmpty()) {
+      return "none while jobs cannot start (see below)";
+    }
     if (!sweep.hasForecast()) {
       return sweep.getRunning() == 0 ? "none while no job runs" : "none until more jobs have ended";
     }
@@ -77,13 +89,14 @@ final class SweepView {
             Text.duration(forecast.getFinishMs() - System.currentTimeMillis()),
             forecast.getFleetGrowing() ? ", with no more machines" : "",
             forecast.getRemainingSlotHours());
-    return deadlineMs == 0 ? finish : standing(forecast, deadlineMs) + ": " + finish;
+    return deadlineMs == 0 ? finish : standing(sweep, deadlineMs) + ": " + finish;
   }
 
   private static String deadline(Sweep sweep, long deadlineMs) {
-    long lateMs = sweep.getUsage().getLastResultMs() - deadlineMs;
-    boolean missed = lateMs > 0 && JobStates.allEnded(JobStates.counts(sweep));
-    return Text.time(deadlineMs) + (missed ? ", missed by " + Text.duration(lateMs) : "");
+    long lateMs = sweep.getOutlook().getLateMs();
+    String late =
+        sweep.getOutlook().getPace() == Pace.PACE_OVERDUE ? ", overdue by " : ", missed by ";
+    return Text.time(deadlineMs) + (lateMs > 0 ? late + Text.duration(lateMs) : "");
   }
 
   /** Empty once the range is too narrow to matter. */
@@ -105,8 +118,9 @@ final class SweepView {
                     : "its longest jobs have not ended yet");
   }
 
-  /** How a sweep stands against its deadline. */
-  static String standing(Forecast forecast, long deadlineMs) {
+  /** How a sweep with a forecast stands against its deadline. */
+  static String standing(Sweep sweep, long deadlineMs) {
+    Forecast forecast = sweep.getForecast();
     boolean open = forecast.getEarliestMs() <= deadlineMs && deadlineMs < forecast.getLatestMs();
     String doubt = open ? "probably " : "";
     if (forecast.getOnTrack()) {
@@ -117,9 +131,12 @@ final class SweepView {
         : doubt + "short by about " + Text.count(forecast.getSlotsShort(), "slot");
   }
 
-  /** Run times are read from a clock that ticks five times a second. */
-  private static String runTime(long ms) {
-    return ms == 0 ? "under 200ms" : Text.duration(ms);
+  private static String times(Spread spread, String remark, Usage usage) {
+    boolean rough = usage.getRoughTimes();
+    String text = spread(spread, ms -> rough && ms == 0 ? "under 200ms" : Text.duration(ms));
+    return text.isEmpty()
+        ? ""
+        : text + JobText.aside(remark, rough ? "rough, as workers did not time all jobs" : "");
   }
 
   private static String spread(Spread spread, LongFunction<String> unit) {

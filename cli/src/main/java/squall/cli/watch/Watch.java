@@ -93,13 +93,16 @@ final class Watch {
   private String outlook(long unfinished) {
     double perSecond = rate.perSecond();
     String speed = String.format(Locale.ROOT, perSecond < 10 ? ", %.1f/s" : ", %,.0f/s", perSecond);
+    if (!detail.getOutlook().getBlockedBy().isEmpty()) {
+      return perSecond <= 0 ? "" : speed;
+    }
     if (!detail.hasForecast()) {
       return perSecond <= 0 ? "" : speed + left(Math.round(1000.0 * unfinished / perSecond));
     }
     long deadlineMs = detail.getOptions().getDeadlineMs();
     return speed
         + left(detail.getForecast().getFinishMs() - System.currentTimeMillis())
-        + (deadlineMs > 0 ? ", " + SweepView.standing(detail.getForecast(), deadlineMs) : "");
+        + (deadlineMs > 0 ? ", " + SweepView.standing(detail, deadlineMs) : "");
   }
 
   private static String left(long millis) {

@@ -22,6 +22,18 @@ class OneJobTest {
   }
 
   @Test
+  void anExportedJobIsFoundByItsFailedFinallyScript() {
+    Conditions lost =
+        new Conditions(Filter.newBuilder().putWhere("state", "finally_failed").build());
+    Job.Builder job = Job.newBuilder().setState(JobState.JOB_STATE_SUCCEEDED);
+    assertThat(new OneJob(job.build()).passes(lost)).isFalse();
+
+    job.getResultBuilder().setFinallyFailed(true);
+
+    assertThat(new OneJob(job.build()).passes(lost)).isTrue();
+  }
+
+  @Test
   void anExportedFailureStandsOverAPassThatCameBeforeIt() {
     Job.Builder slow = Job.newBuilder().setId("s2:0").setState(JobState.JOB_STATE_FAILED);
     slow.getResultBuilder().addFailedAfter("s3");

@@ -40,7 +40,7 @@ class JobWriterTest {
 
     write(3, new JunitLayout("s1", Optional.empty(), () -> 0, new TestNames(_ -> "run")), out);
 
-    assertThat(out.toString(UTF_8)).contains("j2").endsWith("</testcase>\n");
+    assertThat(out.toString(UTF_8)).contains("j2").endsWith("</testcase>\n</testsuite>\n");
   }
 
   @Test

@@ -348,9 +348,9 @@ public final class Leases {
   }
 
   private Attempt.Builder attempt(Started job, Verdict verdict) {
-    return JobViews.withVerdict(job.attempt(), verdict)
-        .setDetail(tail(JobViews.output(verdict)))
-        .setEndedMs(job.startedWallMs() + ledger.tookMs(job, verdict));
+    return ledger
+        .stopClock(job, JobViews.withVerdict(job.attempt(), verdict), verdict)
+        .setDetail(tail(JobViews.output(verdict)));
   }
 
   private static String tail(ByteString text) {

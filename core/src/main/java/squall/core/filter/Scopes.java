@@ -25,6 +25,8 @@ import squall.core.proto.Scope;
  * IllegalArgumentException for the user to read.
  */
 public final class Scopes {
+  public static final String FINALLY_FAILED = "finally_failed";
+
   public static final List<String> STATES =
       List.of(
           "queued",
@@ -35,7 +37,8 @@ public final class Scopes {
           "held",
           "flaky",
           "skipped",
-          "waived");
+          "waived",
+          FINALLY_FAILED);
 
   static final String STATE = "state";
   static final String NAME = "name";

@@ -198,7 +198,7 @@ public final class JobViews {
   private void describe(Job.Builder job, Started started) {
     job.setEpoch(started.epoch()).addAllAttempts(state.attempts(started));
     if (started.isRunning()) {
-      job.setState(JobState.JOB_STATE_RUNNING).addAttempts(started.attempt());
+      job.setState(JobState.JOB_STATE_RUNNING).addAttempts(state.attemptInHand(started));
     } else {
       job.setState(JobState.JOB_STATE_QUEUED).setHeld(started.held());
     }
@@ -236,13 +236,14 @@ public final class JobViews {
     }
     job.setEpoch(record.getEpoch()).addAllAttempts(record.getEarlierList());
     if (record.hasVerdict()) {
-      job.addAttempts(
+      Attempt.Builder last =
           withVerdict(Attempt.newBuilder(), record.getVerdict())
               .setEpoch(record.getEpoch())
               .setWorker(record.getWorker())
               .setDetail(cancelReason == null ? "" : state.lastWords(batch.id, index))
               .setStartedMs(record.getStartedMs())
-              .setEndedMs(record.getStartedMs() + record.getTookMs()));
+              .setEndedMs(record.getStartedMs() + record.getTookMs());
+      job.addAttempts(record.hasLeastRunMs() ? last.setLeastRunMs(record.getLeastRunMs()) : last);
     }
     if (record.hasCheckpoint()) {
       job.setCheckpoint(record.getCheckpoint());

@@ -3,6 +3,7 @@ package squall.core.query;
 import static java.util.Comparator.comparingInt;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import org.HdrHistogram.Histogram;
@@ -36,6 +37,7 @@ final class PartsRead extends Read {
   private IntIterator started = new RoaringBitmap().getIntIterator();
   private @Nullable Histogram heldMs;
   private boolean hasMoreLengths;
+  private final ArrayDeque<Long> reruns = new ArrayDeque<>();
 
   PartsRead(PartitionView state, PartsQuery query) {
     this.state = state;
@@ -48,10 +50,15 @@ final class PartsRead extends Read {
       addAges(heldMs);
     } else if (hasMoreLengths) {
       addLength();
+    } else if (!reruns.isEmpty()) {
+      addRerun(state.batch(reruns.remove()));
     } else if (reply.getPartsCount() < query.getBatchesCount()) {
       describe(query.getBatches(reply.getPartsCount()), reply.addPartsBuilder());
     }
-    return heldMs != null || hasMoreLengths || reply.getPartsCount() < query.getBatchesCount();
+    return heldMs != null
+        || hasMoreLengths
+        || !reruns.isEmpty()
+        || reply.getPartsCount() < query.getBatchesCount();
   }
 
   private void describe(long id, Part.Builder part) {
@@ -75,10 +82,11 @@ final class PartsRead extends Read {
     if (query.getLateActions() > 0) {
       addLateActions(batch, part);
     }
-    part.addAllReruns(batch.reruns());
+    part.addAllReruns(batch.reruns()).setCancelReason(batch.mainCancelReason());
     UsageHistograms usage = query.getDetail() ? batch.usage() : null;
     if (usage != null) {
       part.setUsage(usage);
+      reruns.addAll(batch.reruns());
       started = batch.startedIndexes().getIntIterator();
       heldMs = Codecs.histogram(ByteString.EMPTY);
       hasMoreLengths = batch.hasEstimates();
@@ -95,6 +103,15 @@ final class PartsRead extends Read {
       state.scanLateActions(
           place,
           position -> part.addLateActions(position).getLateActionsCount() < query.getLateActions());
+    }
+  }
+
+  private void addRerun(@Nullable Batch rerun) {
+    if (rerun != null) {
+      Part.Builder part = reply.getPartsBuilder(reply.getPartsCount() - 1);
+      part.setRerunsUnfinished(part.getRerunsUnfinished() || !rerun.hasEnded());
+      part.setRerunsLastResultMs(Math.max(part.getRerunsLastResultMs(), rerun.lastResultMs()));
+      reruns.addAll(rerun.reruns());
     }
   }
 

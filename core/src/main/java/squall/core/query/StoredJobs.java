@@ -7,8 +7,10 @@ import org.roaringbitmap.RoaringBitmap;
 import squall.api.JobSpec;
 import squall.core.filter.Fold;
 import squall.core.filter.JobSet;
+import squall.core.filter.Scopes;
 import squall.core.model.BatchIds;
 import squall.core.model.Parameters;
+import squall.core.proto.Ended;
 import squall.core.proto.SweepDefinition;
 import squall.core.state.Batch;
 import squall.core.state.PartitionView;
@@ -98,12 +100,27 @@ record StoredJobs(PartitionView partition, RowFilters rows, Batch batch, boolean
       case "flaky" -> RoaringBitmap.and(among, batch.flaky());
       case "skipped" -> RoaringBitmap.and(among, batch.skipped());
       case "waived" -> RoaringBitmap.and(among, batch.waived());
+      case Scopes.FINALLY_FAILED -> finallyFailed(among);
       case "cancelled" -> batch.cancelledAmong(among);
       case "running" -> started(among, Started::isRunning);
       case "queued" -> queued(among, false);
       case "held" -> queued(among, !partition.isHeld(batch.queue()));
       default -> new RoaringBitmap();
     };
+  }
+
+  private RoaringBitmap finallyFailed(RoaringBitmap among) {
+    RoaringBitmap found = RoaringBitmap.and(among, batch.finallyFailed());
+    if (batch.mayHaveOlderFinallyFailed()) {
+      for (int index :
+          RoaringBitmap.and(among, RoaringBitmap.or(batch.succeeded(), batch.failed()))) {
+        Ended record = partition.record(batch.id, index);
+        if (record != null && record.getVerdict().getFinallyFailed()) {
+          found.add(index);
+        }
+      }
+    }
+    return found;
   }
 
   private RoaringBitmap queued(RoaringBitmap among, boolean heldOnly) {

@@ -60,8 +60,9 @@ public final class ApplyContext {
   }
 
   /**
-   * The time since both clocks showed these. Wall clocks are exact, but may be stepped, and differ
-   * between servers. The lease clock is coarse, and stops in an outage, but never runs ahead.
+   * For entries of formats up to 7: the time since both clocks showed these. Wall clocks are exact,
+   * but may be stepped, and differ between servers. The lease clock is coarse, and stops in an
+   * outage, but never runs ahead.
    */
   long elapsedSince(long thenWallMs, long thenClockMs) {
     long byWall = wallMs - thenWallMs;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import squall.api.Attempt;
+import squall.api.RunTime;
 import squall.core.model.Codecs;
 import squall.core.model.Store;
 import squall.core.proto.EarlierAttempts;
@@ -17,8 +18,10 @@ final class Attempts {
   private static final int BYTES_IN_MEMORY = 128;
 
   private final Store store;
+  private final ApplyContext now;
 
-  Attempts(Store store) {
+  Attempts(Store store, ApplyContext now) {
+    this.now = now;
     this.store = store;
   }
 
@@ -39,7 +42,13 @@ final class Attempts {
       boolean marksFlaky =
           all.getFirst().getFailedInDoubt()
               && all.stream().skip(1).noneMatch(Attempt::getFailedInDoubt);
-      all.remove(marksFlaky ? 1 : 0);
+      int place = marksFlaky ? 1 : 0;
+      Attempt dropped = all.remove(place);
+      if (now.format >= 8) {
+        Attempt next = all.get(place);
+        long ms = dropped.getUnlistedRunMs() + RunTime.of(dropped).ms() + next.getUnlistedRunMs();
+        all.set(place, next.toBuilder().setUnlistedRunMs(ms).build());
+      }
     }
     byte[] bytes = encode(all);
     boolean stored = isStored(job) || bytes.length > BYTES_IN_MEMORY;

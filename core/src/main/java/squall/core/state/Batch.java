@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,6 +76,7 @@ public final class Batch {
   RoaringBitmap failed;
   RoaringBitmap flaky;
   private RoaringBitmap skipped;
+  private RoaringBitmap finallyFailed;
   @Nullable Waivers waivers;
   private Map<String, RoaringBitmap> cancelledByReason = Map.of();
   private Map<String, RoaringBitmap> failedAfter = Map.of();
@@ -165,6 +167,7 @@ public final class Batch {
     failed = indexes(progress.getFailed());
     flaky = indexes(progress.getFlaky());
     skipped = indexes(progress.getSkipped());
+    finallyFailed = indexes(progress.getFinallyFailed());
     waivers = progress.getWaivedCount() == 0 ? null : new Waivers(progress.getWaivedList());
     reruns = header.hasSweep() ? new ArrayList<>(progress.getRerunsList()) : List.of();
     all = total == 1 && !header.hasSweep() ? ONLY_JOB : null;
@@ -186,6 +189,7 @@ public final class Batch {
             .setFailed(Codecs.encode(failed))
             .setFlaky(Codecs.encode(flaky))
             .setSkipped(Codecs.encode(skipped))
+            .setFinallyFailed(Codecs.encode(finallyFailed))
             .setAsOf(asOf)
             .addAllReruns(reruns);
     if (waivers != null) {
@@ -403,6 +407,10 @@ public final class Batch {
     failed = with(failed, index);
   }
 
+  void addFinallyFailed(int index) {
+    finallyFailed = with(finallyFailed, index);
+  }
+
   void addFailedAfter(String newer, RoaringBitmap jobs) {
     failedAfter = failedAfter.isEmpty() ? new TreeMap<>() : failedAfter;
     failedAfter.computeIfAbsent(newer, _ -> new RoaringBitmap()).or(jobs);
@@ -445,6 +453,7 @@ public final class Batch {
   /** About the heap that it takes, without its settings and its started jobs. */
   int footprint() {
     long sets = footprint(succeeded) + footprint(failed) + footprint(flaky) + footprint(skipped);
+    sets += footprint(finallyFailed);
     sets += waivers == null ? 0 : waivers.footprint();
     for (Bucket bucket : buckets) {
       sets += footprint(bucket.jobs());
@@ -618,6 +627,31 @@ public final class Batch {
   /** Part of those that succeeded. */
   public RoaringBitmap skipped() {
     return skipped;
+  }
+
+  /** The jobs whose result has that mark, unless it came in a format up to 7. */
+  public RoaringBitmap finallyFailed() {
+    return finallyFailed;
+  }
+
+  /** Whether there may be such older results, which only their records show. */
+  public boolean mayHaveOlderFinallyFailed() {
+    return usage == null
+        ? !spec().getFinallyScript().isEmpty()
+        : usage.finallyFailed() > finallyFailed.getCardinality();
+  }
+
+  /** Unix time, or 0 outside a sweep. */
+  public long lastResultMs() {
+    return usage == null ? 0 : usage.lastResultMs();
+  }
+
+  /** The reason for which most of its cancelled jobs were, if any. */
+  public String mainCancelReason() {
+    return cancelledByReason.entrySet().stream()
+        .max(Comparator.comparingInt(group -> group.getValue().getCardinality()))
+        .map(Map.Entry::getKey)
+        .orElse("");
   }
 
   /** Part of those that failed. */

@@ -9,7 +9,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import squall.api.Attempt;
+import squall.api.Durations;
 import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.core.proto.Ended;
 import squall.core.proto.Phase;
 import squall.core.proto.Save;
@@ -27,6 +29,7 @@ public final class JobTransitions {
       Verdict.newBuilder().setOutcome(Outcome.OUTCOME_CANCELLED).build();
 
   private final ApplyContext now;
+  private final AttemptClock clock;
   private final Batches batches;
   private final Queues queues;
   private final Timers timers;
@@ -63,6 +66,7 @@ public final class JobTransitions {
     this.order = order;
     this.rowGroups = rowGroups;
     this.now = now;
+    clock = new AttemptClock(now);
     this.batches = batches;
     this.queues = queues;
     this.timers = timers;
@@ -234,10 +238,9 @@ public final class JobTransitions {
   /** Ends a running job's attempt. After a pause, if any, it goes to the head of its lane. */
   public void requeue(Started job, Attempt.Builder attempt, long pauseMs) {
     if (attempt.getEndedMs() == 0) {
-      attempt.setEndedMs(wallMsFor(job));
+      stopClock(job, attempt, null);
     }
-    attempts.add(job, attempt.build());
-    halt(job);
+    endAttempt(job, attempt);
     if (pauseMs > 0) {
       job.setPhase(Phase.PHASE_BACKING_OFF);
       timed++;
@@ -251,8 +254,8 @@ public final class JobTransitions {
 
   /** The same at the end of a slice, but it goes behind the jobs that have run less. */
   public void endSlice(Started job, Attempt.Builder attempt) {
-    attempts.add(job, attempt.build());
     job.noteSliced();
+    endAttempt(job, attempt);
     resume(job);
   }
 
@@ -271,8 +274,11 @@ public final class JobTransitions {
     } else {
       batch.addFailed(job.index);
     }
+    if (now.format >= 8 && verdict.getFinallyFailed()) {
+      batch.addFinallyFailed(job.index);
+    }
     if (batch.usage != null) {
-      batch.usage.add(job, job.heldMs(now.clockMs) - withheldMs(job, verdict), verdict, now.wallMs);
+      batch.usage.add(job, clock.heldMs(job, verdict), clock.isTimed(verdict), verdict, now.wallMs);
     }
     retire(job, verdict, !succeeded && batch.spec().getKeepCheckpoint());
     journal.add(batch.id, job.index);
@@ -350,11 +356,14 @@ public final class JobTransitions {
     attempts.drop(job);
     provisionalResults.drop(job);
     if (verdict != null) {
+      AttemptClock.Reading end =
+          clock.end(job, verdict.getOutcome() == Outcome.OUTCOME_CANCELLED ? null : verdict);
+      end.leastRunMs().ifPresent(record::setLeastRunMs);
       record
           .setVerdict(verdict.getRanMs() == 0 ? verdict : verdict.toBuilder().clearRanMs().build())
           .setWorker(job.worker())
           .setStartedMs(job.startedWallMs())
-          .setTookMs(tookMs(job, verdict));
+          .setTookMs(end.endedMs() - job.startedWallMs());
     }
     if (keepCheckpoint && job.checkpointSequence() != 0) {
       checkpoints.keep(job);
@@ -367,25 +376,21 @@ public final class JobTransitions {
     batches.started().remove(job);
   }
 
-  /** The time by the wall clock that a running job's attempt began with, had that run evenly. */
-  public long wallMsFor(Started job) {
-    return job.startedWallMs() + now.elapsedSince(job.startedWallMs(), job.startedClockMs());
+  /** Gives a running job's attempt its end, by its worker's report if there is one. */
+  public Attempt.Builder stopClock(Started job, Attempt.Builder attempt, @Nullable Verdict report) {
+    AttemptClock.Reading end = clock.end(job, report);
+    end.leastRunMs().ifPresent(attempt::setLeastRunMs);
+    return attempt.setEndedMs(end.endedMs());
   }
 
-  /** After an election the wall clock may have been stepped, which only the worker can tell. */
-  public long tookMs(Started job, Verdict verdict) {
-    long withheldMs = withheldMs(job, verdict);
-    long byServers = wallMsFor(job) - job.startedWallMs() - withheldMs;
-    long sureMs = Math.max(verdict.getRanMs(), now.clockMs - job.startedClockMs() - withheldMs);
-    return verdict.getRanMs() > 0 && byServers - ApplyContext.CLOCKS_AGREE_MS > sureMs
-        ? sureMs
-        : byServers;
-  }
-
-  /** The time between an attempt's end and its report, which is at most the whole attempt. */
-  private long withheldMs(Started job, Verdict verdict) {
-    return Math.clamp(
-        wallMsFor(job) - job.startedWallMs(), 0, Integer.toUnsignedLong(verdict.getWithheldMs()));
+  /** Adds an attempt that gave no result to the job's history, and ends its lease. */
+  private void endAttempt(Started job, Attempt.Builder attempt) {
+    long heldMs = job.heldBeforeMs() + RunTime.of(attempt).ms();
+    attempts.add(job, attempt.build());
+    halt(job);
+    if (now.format >= 8 && !attempt.hasLeastRunMs()) {
+      job.setHeldBeforeMs(Math.min(heldMs, Durations.LONGEST.toMillis()));
+    }
   }
 
   private void countEnded(Batch batch, int jobs) {

@@ -88,6 +88,11 @@ public final class PartitionView {
     return state.batches.started(batch, index);
   }
 
+  /** A running job's attempt, so far. */
+  public Attempt.Builder attemptInHand(Started job) {
+    return job.attempt().setLeastRunMs(new AttemptClock(state.now).leastSoFarMs(job));
+  }
+
   public List<Attempt> attempts(Started job) {
     return state.attempts.of(job);
   }

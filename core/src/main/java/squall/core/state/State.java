@@ -89,7 +89,7 @@ public final class State {
     journal = new CompletionLog(store, image.getTotals().getEnded() - image.getUnlisted());
     pruner = new CompletionLogPruner(store, journal, image.getPruning());
     checkpoints = new Checkpoints(store, now, batches.started());
-    attempts = new Attempts(store);
+    attempts = new Attempts(store, now);
     provisionalResults = new ProvisionalResults(store);
     outbox = new NoticeOutbox(store, now, queues, image.getOutbox());
     losses = new SweepLosses(store, now);

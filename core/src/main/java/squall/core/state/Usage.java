@@ -21,6 +21,7 @@ public final class Usage {
 
   private long longestAttemptMs;
   private long lastResultMs;
+  private int timed;
   private int finallyFailed;
   private int finallyFailedIndex;
   private int leftProcesses;
@@ -33,6 +34,7 @@ public final class Usage {
     attemptMs = stored.getAttemptMs().isEmpty() ? null : Codecs.histogram(stored.getAttemptMs());
     longestAttemptMs = stored.getLongestAttemptMs();
     lastResultMs = stored.getLastResultMs();
+    timed = stored.getTimed();
     finallyFailed = stored.getFinallyFailed();
     finallyFailedIndex = stored.getFinallyFailedIndex();
     leftProcesses = stored.getLeftProcesses();
@@ -40,7 +42,8 @@ public final class Usage {
   }
 
   /** Takes a running job that has its result, and how long it has held slots in all. */
-  void add(Started job, long heldMs, Verdict verdict, long wallMs) {
+  void add(Started job, long heldMs, boolean byWorker, Verdict verdict, long wallMs) {
+    timed += byWorker ? 1 : 0;
     long tookMs = heldMs - job.heldBeforeMs();
     // Results from before version 0.2.0 are known only by the histogram.
     longestAttemptMs = Math.max(tookMs, lastResultMs == 0 ? runMs.getMaxValue() : longestAttemptMs);
@@ -64,6 +67,14 @@ public final class Usage {
     }
   }
 
+  long lastResultMs() {
+    return lastResultMs;
+  }
+
+  int finallyFailed() {
+    return finallyFailed;
+  }
+
   public static void record(Histogram histogram, long value) {
     histogram.recordValue(Math.clamp(value, 0, MAX_VALUE));
   }
@@ -76,6 +87,7 @@ public final class Usage {
         .setAttemptMs(attemptMs == null ? ByteString.EMPTY : Codecs.encode(attemptMs))
         .setLongestAttemptMs(longestAttemptMs)
         .setLastResultMs(lastResultMs)
+        .setTimed(timed)
         .setFinallyFailed(finallyFailed)
         .setFinallyFailedIndex(finallyFailedIndex)
         .setLeftProcesses(leftProcesses)

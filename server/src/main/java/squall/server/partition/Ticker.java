@@ -22,9 +22,6 @@ final class Ticker {
 
   private static final int TICKS_IN_CHECK = 5;
 
-  /** The partition is told when this much time has gone uncounted, as jobs ran on meanwhile. */
-  private static final int STALL_MS = 1_000;
-
   private final Partition partition;
   private final Leadership leadership;
   private final Loop loop;
@@ -36,10 +33,6 @@ final class Ticker {
   private long tickedAtMs;
   private long countedMs;
   private int unansweredMs;
-  private long uncountedMs;
-
-  /** Its last tick moved nothing, and only told of a stall. */
-  private boolean stalled;
 
   Ticker(Partition partition, Leadership leadership, Loop loop, String server, int leaseMs) {
     this.partition = partition;
@@ -64,7 +57,6 @@ final class Ticker {
   void wake() {
     if (!running && partition.hasTimers()) {
       running = true;
-      uncountedMs = 0;
       tickedAtMs = loop.nowMs();
       countedMs = leadership.majorityMs();
       loop.schedule(Partition.TICK_MS, this::beat);
@@ -94,15 +86,10 @@ final class Ticker {
     long majorityMs = leadership.majorityMs();
     int elapsedMs = (int) Math.min(maxUnansweredMs - unansweredMs, majorityMs - countedMs);
     countedMs = majorityMs;
-    uncountedMs = Math.max(0, uncountedMs + loop.nowMs() - tickedAtMs - elapsedMs);
     tickedAtMs = loop.nowMs();
-    boolean stoodStill = uncountedMs > STALL_MS;
-    if (running && !stopped && (elapsedMs > 0 || (stoodStill && !stalled))) {
-      stalled = elapsedMs == 0;
-      uncountedMs = stoodStill ? 0 : uncountedMs;
+    if (running && !stopped && elapsedMs > 0) {
       unansweredMs += elapsedMs;
       Commands.Builder tick = Commands.newBuilder().setWallMs(loop.wallMs()).setTickMs(elapsedMs);
-      tick.setStoodStill(stoodStill);
       if (++ticks % TICKS_IN_CHECK == 0) {
         tick.setCheck(partition.nextCheck().setSeed(loop.random().nextLong()).setLeader(server));
       }

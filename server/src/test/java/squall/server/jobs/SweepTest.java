@@ -48,11 +48,14 @@ class SweepTest {
     Sweep first = atFirstServer(sweep);
 
     desk.end(leases.subList(500, 600), _ -> "");
-    desk.act(Verb.VERB_HOLD, id(sweep));
     Sweep soon = atFirstServer(sweep);
     assertThat(soon.getSucceeded()).isEqualTo(600);
-    assertThat(soon.getNotes(0)).contains("held");
     assertThat(soon.getForecast()).isEqualTo(first.getForecast());
+    desk.act(Verb.VERB_HOLD, id(sweep));
+    Sweep held = atFirstServer(sweep);
+    assertThat(held.getNotes(0)).contains("held");
+    assertThat(held.hasForecast()).isFalse();
+    desk.act(Verb.VERB_RELEASE, id(sweep));
 
     desk.cluster.advance(1_000);
     assertThat(atFirstServer(sweep).getForecast().getFinishMs())

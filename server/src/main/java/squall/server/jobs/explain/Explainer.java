@@ -3,7 +3,6 @@ package squall.server.jobs.explain;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
-import static squall.server.jobs.explain.Obstacles.because;
 import static squall.server.jobs.input.Checks.count;
 import static squall.server.jobs.input.Checks.quote;
 
@@ -23,6 +22,7 @@ import squall.api.FitReply;
 import squall.api.Job;
 import squall.api.JobSpec;
 import squall.api.Outcome;
+import squall.api.RunTime;
 import squall.core.filter.Fold;
 import squall.core.model.BatchIds;
 import squall.core.model.JobId;
@@ -85,12 +85,16 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
     };
   }
 
+  private static ExplainReply because(String reason, String text) {
+    return ExplainReply.newBuilder().setReason(reason).setText(text).build();
+  }
+
   private ExplainReply running(Job job) {
     Attempt attempt = job.getAttemptsList().getLast();
-    long forMs = Math.max(0, parts.loop().wallMs() - attempt.getStartedMs());
+    long forMs = RunTime.of(attempt).ms();
     return because(
         "running",
-        "It is not waiting: it has run on %s for %s."
+        "It is not waiting: it has run on %s for at least %s."
                 .formatted(quote(attempt.getWorker()), Durations.format(Duration.ofMillis(forMs)))
             + (job.getSpec().getPreempt()
                 ? " If it preempts jobs there, its command starts once they have made way."
@@ -115,7 +119,8 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
                         held,
                         place.getBlocked(),
                         place.getAwaiting() ? 1 : 0,
-                        capped)))
+                        capped,
+                        /* othersRun= */ capped)))
         .thenCompose(
             found -> found.isEmpty() ? unhindered(job, place) : hindered(job.getSpec(), found));
   }
@@ -242,11 +247,11 @@ public record Explainer(FrontParts parts, Finder finder, Obstacles obstacles) {
         + " Add workers, or move it up with `squall prioritize`.";
   }
 
-  private CompletableFuture<ExplainReply> hindered(JobSpec spec, List<ExplainReply> found) {
-    String text = found.stream().map(ExplainReply::getText).collect(joining("\n"));
-    boolean waitsForOthers = found.stream().anyMatch(it -> it.getReason().equals("after"));
+  private CompletableFuture<ExplainReply> hindered(JobSpec spec, List<Obstacle> found) {
+    String text = found.stream().map(Obstacle::text).collect(joining("\n"));
+    boolean waitsForOthers = found.stream().anyMatch(it -> it.reason().equals("after"));
     return (waitsForOthers ? lossAmongPrerequisites(spec) : completedFuture(""))
-        .thenApply(loss -> because(found.getFirst().getReason(), text + loss));
+        .thenApply(loss -> because(found.getFirst().reason(), text + loss));
   }
 
   /** A line on the first that may lack runs. It is empty too if their partitions do not answer. */

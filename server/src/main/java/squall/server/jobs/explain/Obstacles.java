@@ -2,6 +2,8 @@ package squall.server.jobs.explain;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static squall.server.jobs.explain.Obstacle.block;
+import static squall.server.jobs.explain.Obstacle.limit;
 import static squall.server.jobs.input.Checks.count;
 import static squall.server.jobs.input.Checks.quote;
 
@@ -13,7 +15,6 @@ import java.util.stream.Stream;
 import squall.api.After;
 import squall.api.CountedThings;
 import squall.api.Counts;
-import squall.api.ExplainReply;
 import squall.api.FitReply;
 import squall.api.JobSpec;
 import squall.api.RowSetting;
@@ -44,6 +45,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
    * @param blocked they wait for their {@code after}, or for room for their lanes
    * @param awaiting how many of them wait for their own job in their {@code after_each}
    * @param atCap their sweep runs as many as it may
+   * @param othersRun jobs of their sweep are known to be running
    */
   record Waiting(
       String id,
@@ -52,9 +54,10 @@ public record Obstacles(FrontParts parts, Machines machines) {
       long held,
       boolean blocked,
       long awaiting,
-      boolean atCap) {}
+      boolean atCap,
+      boolean othersRun) {}
 
-  public CompletableFuture<List<ExplainReply>> of(Standing sweep) {
+  public CompletableFuture<List<Obstacle>> of(Standing sweep) {
     Counts counts = sweep.counts();
     if (counts.getQueued() == 0) {
       return completedFuture(List.of());
@@ -69,22 +72,21 @@ public record Obstacles(FrontParts parts, Machines machines) {
             counts.getHeld(),
             sweep.home().getBlocked(),
             sweep.parts().stream().mapToLong(Part::getAwaiting).sum(),
-            isAtCap(sweep)));
+            isAtCap(sweep),
+            counts.getRunning() > 0));
   }
 
   /** All that apply, with the one to deal with first at the front. */
-  CompletableFuture<List<ExplainReply>> of(Waiting jobs) {
+  CompletableFuture<List<Obstacle>> of(Waiting jobs) {
     return Calls.all(jobs.shapes.stream().map(this::fit).toList())
         .thenApply(
             fits -> {
-              List<ExplainReply> found = new ArrayList<>();
+              List<Obstacle> found = new ArrayList<>();
               addHolds(jobs, found);
               fits.stream()
                   .filter(fit -> fit.getFitting() == 0 && !fit.getLack().isEmpty())
                   .findFirst()
-                  .ifPresent(
-                      fit ->
-                          found.add(noFit(fit, jobs.shapes.equals(List.of(Shapes.of(jobs.spec))))));
+                  .ifPresent(fit -> found.add(noFit(fit, jobs)));
               addCaps(jobs, found);
               addCountedThings(jobs.spec, fits, found);
               return found;
@@ -112,26 +114,21 @@ public record Obstacles(FrontParts parts, Machines machines) {
     return cap > 0 && sweep.counts().getRunning() >= cap;
   }
 
-  static ExplainReply because(String reason, String text) {
-    return ExplainReply.newBuilder().setReason(reason).setText(text).build();
-  }
-
-  private void addHolds(Waiting jobs, List<ExplainReply> found) {
+  private void addHolds(Waiting jobs, List<Obstacle> found) {
     QueueView queue = parts.board().queue(jobs.spec.getQueue());
     if (queue != null && queue.policy().getHeld()) {
       found.add(
-          because(
+          block(
               "held",
               "Its queue %s is held. `squall release --queue NAME` lets it go on."
                   .formatted(quote(queue.name()))));
     } else if (jobs.held > 0) {
       String which = jobs.held == 1 ? "1 job is" : count(jobs.held, "job") + " are";
-      found.add(
-          because("held", "%s held. `squall release %s` ends that.".formatted(which, jobs.id)));
+      found.add(block("held", "%s held. `squall release %s` ends that.".formatted(which, jobs.id)));
     }
     if (jobs.blocked && parts.memory().laneRoom() != LaneRoom.LANE_ROOM_FOR_ALL) {
       found.add(
-          because(
+          block(
               "server_memory",
               "A server is short of memory for so many queues, priorities, needs and setups. Jobs"
                   + " that are freed or released may wait until some have run or are cancelled."));
@@ -139,25 +136,24 @@ public record Obstacles(FrontParts parts, Machines machines) {
     addDependencies(jobs, found);
     String shortage = parts.memory().startedShortage();
     if (shortage != null) {
-      found.add(because("server_memory", shortage));
+      found.add(block("server_memory", shortage));
     }
     String diskShortage = parts.board().diskShortage();
     if (diskShortage != null) {
-      found.add(because("server_disk", diskShortage));
+      found.add(block("server_disk", diskShortage));
     }
     if (parts.board().braked()) {
       found.add(
-          because(
-              "braked", "The brake is on, so no job starts. `squall fleet brake off` lifts it."));
+          block("braked", "The brake is on, so no job starts. `squall fleet brake off` lifts it."));
     }
   }
 
-  private static void addDependencies(Waiting jobs, List<ExplainReply> found) {
+  private static void addDependencies(Waiting jobs, List<Obstacle> found) {
     for (boolean anyEnd : new boolean[] {false, true}) {
       List<String> ids = After.ids(jobs.spec, anyEnd);
       if (jobs.blocked && !ids.isEmpty()) {
         found.add(
-            because(
+            block(
                 "after",
                 "It waits for %s to %s. `squall status %s` shows how that is going."
                     .formatted(
@@ -169,7 +165,7 @@ public record Obstacles(FrontParts parts, Machines machines) {
     if (jobs.awaiting > 0) {
       String which = jobs.awaiting == 1 ? "1 job waits" : count(jobs.awaiting, "job") + " wait";
       found.add(
-          because(
+          block(
               "after",
               ("%s for the job with the same index in %s. `squall status %2$s --with-reruns` shows"
                       + " how that is going.")
@@ -177,34 +173,33 @@ public record Obstacles(FrontParts parts, Machines machines) {
     }
   }
 
-  private void addCaps(Waiting jobs, List<ExplainReply> found) {
+  private void addCaps(Waiting jobs, List<Obstacle> found) {
     if (jobs.atCap) {
-      found.add(
-          because("capped", "The sweep runs as many jobs at once as its max-running allows."));
+      found.add(limit("capped", "The sweep runs as many jobs at once as its max-running allows."));
     }
     QueueView queue = parts.board().queue(jobs.spec.getQueue());
     int cap = queue == null ? 0 : queue.policy().getMaxRunning();
     if (queue != null && cap > 0 && queue.running() >= cap) {
       found.add(
-          because(
+          limit(
               "capped",
               "Its queue %s is at its cap of %s. `squall queue` can change that."
                   .formatted(quote(queue.name()), count(cap, "running job"))));
     }
   }
 
-  private void addCountedThings(JobSpec spec, List<FitReply> fits, List<ExplainReply> found) {
+  private void addCountedThings(JobSpec spec, List<FitReply> fits, List<Obstacle> found) {
     QueueView pool = parts.board().pool(spec.getPool());
     int size = pool == null ? 0 : pool.policy().getMaxRunning();
     if (!spec.getPool().isEmpty() && size == 0) {
       found.add(
-          because(
+          block(
               "pool",
               "Its pool %s does not exist. `squall pool NAME --size N` makes it."
                   .formatted(quote(spec.getPool()))));
     } else if (pool != null && pool.room() == 0) {
       found.add(
-          because(
+          limit(
               "pool",
               "It waits for the pool %s, which has a size of %d and %s. `squall pool` can change that."
                   .formatted(quote(spec.getPool()), size, count(pool.running(), "running job"))));
@@ -212,17 +207,22 @@ public record Obstacles(FrontParts parts, Machines machines) {
     if (fits.stream()
         .allMatch(fit -> fit.getFitting() > 0 && fit.getShortOfResources() == fit.getFitting())) {
       found.add(
-          because(
+          limit(
               "resource",
               "It waits for the resource %s, which other jobs hold on every machine that could run it."
                   .formatted(CountedThings.describe(spec.getUseMap()))));
     }
   }
 
-  private static ExplainReply noFit(FitReply fit, boolean forAll) {
+  /**
+   * Workers that make single calls are never connected, and show only in the jobs that they run.
+   */
+  private static Obstacle noFit(FitReply fit, Waiting jobs) {
+    boolean forAll = jobs.shapes.equals(List.of(Shapes.of(jobs.spec)));
     return fit.getMachines() == 0
-        ? because("no_fit", "No worker is connected. `squall worker` starts one.")
-        : because(
+        ? new Obstacle(
+            "no_fit", "No worker is connected. `squall worker` starts one.", !jobs.othersRun)
+        : block(
             "no_fit",
             "No connected machine can run "
                 + (forAll ? "it: " : "its largest jobs: ")

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import squall.api.Forecast;
 import squall.api.ListSweepsReply;
 import squall.api.ListSweepsRequest;
 import squall.api.Sweep;
@@ -98,16 +97,27 @@ public final class SweepListing {
   private CompletableFuture<List<Sweep>> describeFirst(
       int count, ListSweepsRequest request, List<Standing> found, SweepIndex index) {
     List<Standing> wanted = found.stream().filter(sweep -> isWanted(request, sweep)).toList();
-    int taken = Math.min(count, wanted.size());
-    index.giveBack(wanted.stream().skip(taken).map(Standing::batch).toList());
-    List<CompletableFuture<Sweep>> described = new ArrayList<>();
-    for (Standing sweep : wanted.subList(0, taken)) {
-      described.add(
-          request.getDetail()
-              ? sweeps.describe(sweep, sweeps.outlook(sweep, 0))
-              : completedFuture(SweepReads.summary(sweep).build()));
-    }
-    return Calls.all(described);
+    // Only its description shows whether a sweep is late.
+    int read = request.getLateOnly() ? wanted.size() : Math.min(count, wanted.size());
+    return Calls.all(wanted.stream().limit(read).map(sweep -> describe(request, sweep)).toList())
+        .thenApply(
+            described -> {
+              List<Sweep> taken = new ArrayList<>();
+              int seen = 0;
+              for (; seen < read && taken.size() < count; seen++) {
+                if (!request.getLateOnly() || Outlooks.isAtRisk(described.get(seen))) {
+                  taken.add(described.get(seen));
+                }
+              }
+              index.giveBack(wanted.stream().skip(seen).map(Standing::batch).toList());
+              return taken;
+            });
+  }
+
+  private CompletableFuture<Sweep> describe(ListSweepsRequest request, Standing sweep) {
+    return request.getDetail()
+        ? sweeps.describe(sweep, sweeps.outlook(sweep, 0), 0)
+        : completedFuture(SweepReads.summary(sweep).build());
   }
 
   private boolean isWanted(ListSweepsRequest request, Standing sweep) {
@@ -118,18 +128,9 @@ public final class SweepListing {
       noteEnded(sweep.batch());
       return false;
     }
-    return !request.getLateOnly() || isLate(sweep);
-  }
-
-  private boolean isLate(Standing sweep) {
-    if (sweep.header().getSweep().getOptions().getDeadlineMs() < loop.wallMs()) {
-      return true;
-    }
-    if (sweep.counts().getRunning() == 0) {
-      return false;
-    }
-    Forecast forecast = sweeps.outlook(sweep, 0).getForecast();
-    return forecast.getFinishMs() != 0 && !forecast.getOnTrack();
+    return !request.getLateOnly()
+        || sweep.counts().getRunning() > 0
+        || sweep.header().getSweep().getOptions().getDeadlineMs() < loop.wallMs();
   }
 
   private void noteEnded(long sweep) {

@@ -1,15 +1,16 @@
 package squall.server.jobs.read;
 
 import static java.lang.Math.toIntExact;
+import static java.util.Comparator.comparingLong;
 import static squall.server.call.Refusal.Kind.NOT_FOUND;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import squall.api.Counts;
-import squall.api.ExplainReply;
 import squall.api.GetSweepRequest;
 import squall.api.Spread;
 import squall.api.Sweep;
@@ -73,7 +74,7 @@ public final class SweepReads {
         .thenCompose(
             standing ->
                 RecentOutlooks.isBusy(toIntExact(standing.counts().getRunning()))
-                    ? describe(standing, recent)
+                    ? describe(standing, recent, question.deadlineMs)
                     : details.get(question));
   }
 
@@ -84,12 +85,12 @@ public final class SweepReads {
             standing -> {
               Sweep outlook = outlook(standing, question.deadlineMs);
               outlooks.keep(question, toIntExact(standing.counts().getRunning()), outlook);
-              return describe(standing, outlook);
+              return describe(standing, outlook, question.deadlineMs);
             });
   }
 
   /** Notes may need a question to every server, so they come only with the detail. */
-  CompletableFuture<Sweep> describe(Standing standing, Sweep outlook) {
+  CompletableFuture<Sweep> describe(Standing standing, Sweep outlook, long otherDeadlineMs) {
     Sweep.Builder sweep = summary(standing).mergeFrom(outlook);
     if (standing.mayLackRuns()) {
       sweep.addNotes(Fold.whyNoPass(sweep.getId()));
@@ -97,7 +98,15 @@ public final class SweepReads {
     return obstacles
         .of(standing)
         .thenApply(
-            found -> sweep.addAllNotes(found.stream().map(ExplainReply::getText).toList()).build());
+            found -> {
+              found.forEach(obstacle -> sweep.addNotes(obstacle.text()));
+              long deadlineMs = deadlineMs(standing, otherDeadlineMs);
+              return Outlooks.judge(sweep, standing.parts(), found, deadlineMs, loop.wallMs());
+            });
+  }
+
+  private static long deadlineMs(Standing standing, long otherMs) {
+    return otherMs != 0 ? otherMs : standing.header().getSweep().getOptions().getDeadlineMs();
   }
 
   /** Its usage and forecast alone, from a standing with detail. */
@@ -108,7 +117,7 @@ public final class SweepReads {
     if (runMs.getTotalCount() > 0) {
       outlook.setUsage(usage(standing, runMs));
     }
-    long deadlineMs = otherDeadlineMs != 0 ? otherDeadlineMs : sweep.getOptions().getDeadlineMs();
+    long deadlineMs = deadlineMs(standing, otherDeadlineMs);
     Histogram startedMs = standing.histogram(Part::getStartedMs);
     List<LengthCounts> lengths =
         standing.parts().stream().flatMap(part -> part.getLengthsList().stream()).toList();
@@ -138,6 +147,10 @@ public final class SweepReads {
         .setSkipped(toIntExact(counts.getSkipped()))
         .setWaived(toIntExact(counts.getWaived()))
         .setMayLackRuns(standing.mayLackRuns())
+        .setCancelReason(
+            Collections.max(
+                    standing.parts(), comparingLong(part -> part.getCounts().getCancelled()))
+                .getCancelReason())
         .setJob(header.getSpec())
         .setOptions(header.getSweep().getOptions())
         .addAllColumns(header.getSweep().getColumnsList())
@@ -153,6 +166,8 @@ public final class SweepReads {
     long longestMs =
         standing.parts().stream().mapToLong(part -> longestMs(part.getUsage())).max().orElse(0);
     Usage.Builder usage = Usage.newBuilder().setRunMs(spread(attemptMs, longestMs));
+    long timed = standing.parts().stream().mapToLong(part -> part.getUsage().getTimed()).sum();
+    usage.setRoughTimes(timed < heldMs.getTotalCount());
     if (!heldMs.equals(attemptMs)) {
       usage.setHeldMs(spread(heldMs));
     }

@@ -1,0 +1,83 @@
+package squall.core.state;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import squall.api.Durations;
+import squall.core.proto.Verdict;
+
+/**
+ * Times the attempt that a running job has in hand. Its worker's figure counts. Without one, the
+ * lease clock gives a lower bound. Wall clocks may be stepped, so they only say when things were
+ * recorded. See journal/run-times.md.
+ */
+final class AttemptClock {
+  private static final long LONGEST_MS = Durations.LONGEST.toMillis();
+
+  /**
+   * @param endedMs and {@code leastRunMs} are as in {@link squall.api.Attempt}
+   */
+  record Reading(long endedMs, OptionalLong leastRunMs) {}
+
+  private final ApplyContext now;
+
+  AttemptClock(ApplyContext now) {
+    this.now = now;
+  }
+
+  /** For an attempt that ends now, on its worker's report or without one. */
+  Reading end(Started job, @Nullable Verdict report) {
+    if (now.format < 8) {
+      long tookMs =
+          tookMsBeforeFormat8(job, report == null ? Verdict.getDefaultInstance() : report);
+      return new Reading(job.startedWallMs() + tookMs, OptionalLong.empty());
+    }
+    if (report != null && isTimed(report)) {
+      return new Reading(job.startedWallMs() + report.getRanMs(), OptionalLong.empty());
+    }
+    long withheldMs = report == null ? 0 : withheldMs(job, report);
+    // A silent worker may have died just after its last renewal.
+    long renewedMs = Math.min(now.clockMs, job.deadlineMs() - now.leaseMs - ApplyContext.TICK_MS);
+    return new Reading(
+        Math.max(job.startedWallMs(), now.wallMs - withheldMs),
+        OptionalLong.of(leastMs(job, report == null ? renewedMs : now.clockMs - withheldMs)));
+  }
+
+  /** For one that goes on. */
+  long leastSoFarMs(Started job) {
+    return leastMs(job, now.clockMs);
+  }
+
+  /** How long the job has taken up slots over all its attempts, as of a report that ends one. */
+  long heldMs(Started job, Verdict report) {
+    return isTimed(report)
+        ? Math.min(LONGEST_MS, job.heldBeforeMs() + report.getRanMs())
+        : job.heldMs(now.clockMs) - withheldMs(job, report);
+  }
+
+  boolean isTimed(Verdict report) {
+    return now.format >= 8 && report.getRanMs() > 0 && report.getRanMs() <= LONGEST_MS;
+  }
+
+  /** The lease clock may have been a tick behind when the attempt began. */
+  private static long leastMs(Started job, long untilClockMs) {
+    return Math.max(0, untilClockMs - job.startedClockMs() - ApplyContext.TICK_MS);
+  }
+
+  /** The time between an attempt's end and its report, which is at most the whole attempt. */
+  private long withheldMs(Started job, Verdict report) {
+    long wholeMs =
+        now.format < 8
+            ? now.elapsedSince(job.startedWallMs(), job.startedClockMs())
+            : now.clockMs - job.startedClockMs();
+    return Math.clamp(wholeMs, 0, Integer.toUnsignedLong(report.getWithheldMs()));
+  }
+
+  private long tookMsBeforeFormat8(Started job, Verdict report) {
+    long withheldMs = withheldMs(job, report);
+    long byServers = now.elapsedSince(job.startedWallMs(), job.startedClockMs()) - withheldMs;
+    long sureMs = Math.max(report.getRanMs(), now.clockMs - job.startedClockMs() - withheldMs);
+    return report.getRanMs() > 0 && byServers - ApplyContext.CLOCKS_AGREE_MS > sureMs
+        ? sureMs
+        : byServers;
+  }
+}

@@ -1,0 +1,134 @@
+package squall.server.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static squall.server.jobs.Desk.array;
+import static squall.server.jobs.Desk.id;
+import static squall.server.jobs.Desk.job;
+import static squall.server.jobs.Desk.queue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import squall.api.ListSweepsRequest;
+import squall.api.Pace;
+import squall.api.SetFleetRequest;
+import squall.api.SubmitSweepRequest;
+import squall.api.Sweep;
+import squall.api.Verb;
+
+final class OutlookTest {
+  private static final int DUE_IN_MS = 100_000;
+
+  private final Desk desk = new Desk();
+
+  @ParameterizedTest
+  @CsvSource({"job, held", "queue, held", "brake, braked"})
+  void aSweepIsNotOnTrackWhileAJobCannotStart(String what, String reason) {
+    String sweep = underWay(array("1-8"));
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_ON_TRACK);
+    assertThat(late()).isEmpty();
+
+    switch (what) {
+      case "job" -> desk.act(Verb.VERB_HOLD, id(sweep).setIndexes("8"));
+      case "queue" -> desk.act(Verb.VERB_HOLD, queue("default"));
+      default ->
+          desk.cluster.call(
+              desk.cluster.front(0).fleets()::setFleet,
+              SetFleetRequest.newBuilder().setBraked(true).build());
+    }
+    desk.cluster.advance(1_000);
+
+    Sweep blocked = desk.sweep(sweep);
+    assertThat(blocked.getOutlook().getPace()).isEqualTo(Pace.PACE_BLOCKED);
+    assertThat(blocked.getOutlook().getBlockedBy()).isEqualTo(reason);
+    assertThat(blocked.hasForecast()).isFalse();
+    assertThat(late()).containsExactly(sweep);
+  }
+
+  @Test
+  void aCapOnlySlowsIt() {
+    SubmitSweepRequest.Builder capped = array("1-8");
+    capped.getOptionsBuilder().setMaxRunning(2);
+
+    Sweep sweep = desk.sweep(underWay(capped));
+
+    assertThat(sweep.getNotesList()).anyMatch(note -> note.contains("max-running"));
+    assertThat(sweep.getOutlook().getPace()).isEqualTo(Pace.PACE_ON_TRACK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1-3, 2", "1-1100, 65"})
+  void aSweepThatARerunMendsAfterItsDeadlineIsLate(String indexes, int failing) {
+    String sweep = submit(array(indexes));
+    desk.run(index -> index == failing ? 1 : 0);
+    String rerun = desk.rerun(id(sweep));
+    desk.run(_ -> 1);
+    desk.rerun(id(rerun));
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_UNSPECIFIED);
+
+    desk.cluster.advance(DUE_IN_MS + 20_000);
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_OVERDUE);
+
+    desk.run(_ -> 0);
+    desk.cluster.advance(60_000);
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_ENDED_LATE);
+    assertThat(desk.sweep(sweep).getOutlook().getLateMs()).isBetween(20_000L, 40_000L);
+  }
+
+  @Test
+  void oneThatPassedInTimeIsNotMadeLateByARerun() {
+    String sweep = submit(array("1"));
+    desk.run(_ -> 0);
+    desk.cluster.advance(2 * DUE_IN_MS);
+
+    desk.rerun(id(sweep).putWhere("state", "succeeded"));
+    desk.run(_ -> 0);
+
+    assertThat(pace(sweep)).isEqualTo(Pace.PACE_UNSPECIFIED);
+  }
+
+  @Test
+  void aLaterStageThatWaitsIsNotListedAsLate() {
+    String first = desk.submit(array("1-2"));
+    desk.end(desk.lease(2).subList(0, 1), _ -> "");
+
+    String second = submit(array("1-2").setJob(job("next").setAfterEach(first)));
+    desk.cluster.advance(2_000);
+    assertThat(desk.lease(1)).hasSize(1);
+
+    assertThat(desk.sweep(second).getOutlook().getBlockedBy()).isEqualTo("after");
+    assertThat(late()).isEmpty();
+  }
+
+  @Test
+  void aFleetWithNoMachineBlocksIt() {
+    assertThat(desk.sweep(submit(array("1"))).getOutlook().getBlockedBy()).isEqualTo("no_fit");
+  }
+
+  private String submit(SubmitSweepRequest.Builder request) {
+    long nowMs = desk.get(desk.submit(job("probe").putRequire("rack", "none"))).getSubmittedMs();
+    request.getOptionsBuilder().setDeadlineMs(nowMs + DUE_IN_MS);
+    return desk.submit(request);
+  }
+
+  private String underWay(SubmitSweepRequest.Builder request) {
+    String sweep = submit(request);
+    var first = desk.lease(2);
+    desk.cluster.advance(1_000);
+    desk.end(first, _ -> "");
+    desk.lease(2);
+    return sweep;
+  }
+
+  private Pace pace(String sweep) {
+    return desk.sweep(sweep).getOutlook().getPace();
+  }
+
+  private List<String> late() {
+    var request = ListSweepsRequest.newBuilder().setLateOnly(true).build();
+    return desk.call(JobsService::listSweeps, request).getSweepsList().stream()
+        .map(Sweep::getId)
+        .toList();
+  }
+}
