@@ -32,3 +32,21 @@ workers took all five cores. Collector pauses in such bursts took 20 to 80 ms. A
 meet the aim once the servers are warm, and miss it in the first spell.
 
 Counts could be answered from a second-old copy too, which would hide any burst. But a call must see every call that was answered before it.
+
+## The dashboard under load
+
+It stays quick under load. With 3.2 million jobs, 75,000 of them running, and a hundred viewers on one server, a page
+opened in 0.4 s. The slowest of its calls took 26 ms at the median and 313 ms at the 99th percentile. That is one run of
+`squall rig run` over TLS, with three servers sharing six AMD EPYC cores; 99 of the viewers were a script that made the
+pages' calls.
+
+Finding things takes little, with 200,000 unfinished sweeps in 20,000 queues. These are medians of 21 calls with `curl`, on a busy
+machine that three servers shared:
+
+| Call | Takes |
+|---|---|
+| A page of 25 sweeps | 18 ms |
+| A search that reads every name | 33 ms, and 0.15 s of CPU on all servers together |
+| The one late sweep, behind 1,000 with deadlines | 12 ms |
+| A page of queues | 14 ms |
+| Jobs outside sweeps, when there are none | 0.15 s |

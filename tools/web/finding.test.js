@@ -88,13 +88,15 @@ test("a sweep's jobs are listed with the command's filters", async () => {
   await sees(page.locator(".alert"), "no column or tag");
 });
 
-test("jobs outside sweeps are listed", async () => {
-  usbSweep();
+test("the jobs of sweeps are listed too, unless they are left out", async () => {
+  const sweep = usbSweep();
   const job = cluster.run("exit 4", "--name=build");
   await signIn();
 
   await follow("Jobs");
   await page.getByLabel("State").selectOption("failed");
+  await sees(page.locator("main"), `${sweep}:17`);
+  await page.getByLabel("Show").selectOption("outside sweeps");
 
   await lists([job]);
 });

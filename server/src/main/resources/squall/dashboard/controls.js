@@ -6,6 +6,9 @@ import { anchor, element, muted } from "./dom.js";
 /** @typedef {Record<string, string>} Choices */
 /** @typedef {HTMLInputElement | HTMLSelectElement} Field */
 
+const QUICK_MS = 250;
+const MOST_PERIODS = 12;
+
 /** Which page came before each that was reached by "Next". @type {Map<string, string>} */
 const previous = new Map();
 
@@ -35,10 +38,31 @@ export function filters(choices, action, fields) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const chosen = Object.values(fields).map((field) => [field.name, field.value.trim()]);
+    const before = location.hash;
     location.hash = here({ ...choices, ...Object.fromEntries(chosen), page: "" });
     history.replaceState({ scrollY }, "");
+    if (location.hash === before) {
+      dispatchEvent(new HashChangeEvent("hashchange"));
+    }
   };
   return form;
+}
+
+/**
+ * A filter may read every job or sweep, so a list that takes long is repeated less often.
+ * @param {() => Promise<void>} update
+ */
+export function paced(update) {
+  let lastTookMs = 0;
+  return async () => {
+    const beganMs = performance.now();
+    await update();
+    // One slow call may be the server's doing, and not the filter's.
+    const tookMs = performance.now() - beganMs;
+    const periods = Math.min(MOST_PERIODS, Math.max(1, Math.min(tookMs, lastTookMs) / QUICK_MS));
+    lastTookMs = tookMs;
+    return periods;
+  };
 }
 
 /** @param {Choices} choices @param {string} next The next page's token. @param {string} [note] */

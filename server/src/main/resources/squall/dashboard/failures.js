@@ -2,6 +2,7 @@ import { call } from "./api.js";
 import { choiceField, filters, textField } from "./controls.js";
 import { badge, card, element, fill, link, muted, showRefusal, table } from "./dom.js";
 import { count, number, percent, word } from "./format.js";
+import { standing } from "./outlook.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { FailureGroup, Sweep } from "./types.js" */
@@ -21,7 +22,7 @@ export class Failures {
   constructor(id, choices) {
     const { state = "failed", pattern, field } = choices;
     this.flaky = state === "flaky";
-    this.request = { selector: { id, where: { state } }, pattern, field };
+    this.request = { selector: { id, where: { state }, withReruns: false }, pattern, field };
     const form = filters(choices, "Group", {
       Of: choiceField("state", { "": "failed jobs", flaky: "flaky jobs" }),
       "By a pattern": textField("pattern", "error (E\\d+)"),
@@ -35,11 +36,15 @@ export class Failures {
 
   /** Takes the counts that the page shows, so as never to contradict them. @param {Sweep} sweep */
   count(sweep) {
-    this.failed = number(this.flaky ? sweep.flaky : sweep.failed);
-    this.counted = this.failed ? `${this.failed} ${sweep.waived}` : "";
+    const counts = standing(sweep);
+    this.request.selector.withReruns = Boolean(sweep.withReruns);
+    this.failed = number(this.flaky ? counts.flaky : counts.failed);
+    const ended = sweep.withReruns && JSON.stringify(counts);
+    this.counted = this.failed ? `${this.failed} ${counts.waived} ${ended}` : "";
     if (!this.grouped) {
       const none = this.flaky ? "No job is flaky." : "No job has failed.";
-      const apart = sweep.reruns?.length ? " Its reruns have their own pages." : "";
+      const apart =
+        sweep.reruns?.length && !sweep.withReruns ? " Its reruns have their own pages." : "";
       fill(this.groups, element("p.muted", this.failed ? "Grouping them…" : none + apart));
     }
   }

@@ -2,7 +2,7 @@ import { call } from "./api.js";
 import { Chart, usual } from "./chart.js";
 import { now } from "./clock.js";
 import { alerts, element, fill, tile } from "./dom.js";
-import { compact, count, hours, number, percent } from "./format.js";
+import { compact, count, counted, hours, number, percent } from "./format.js";
 
 /** @import { Sample } from "./types.js" */
 
@@ -80,9 +80,9 @@ export class History {
     const lost = this.lastMinute("losses");
     const peak = Math.max(...this.recent().map((sample) => number(sample.machines)));
     const text =
-      `${count(lost)} machines were lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
-      `${count(this.lastMinute("requeues"))} jobs went back in the queue. A lost machine fails no job.`;
-    fill(this.warnings, ...alerts(lost > Math.max(1, MASS_LOSS * peak) ? [text] : []));
+      `${counted(lost, "machine")} ${lost === 1 ? "was" : "were"} lost in the last minute, and ${count(this.lastMinute("joins"))} joined. ` +
+      `${counted(this.lastMinute("requeues"), "job")} went back in the queue. A lost machine fails no job.`;
+    fill(this.warnings, ...alerts(lost > MASS_LOSS * peak ? [text] : []));
   }
 
   showTiles() {

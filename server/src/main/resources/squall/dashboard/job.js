@@ -1,5 +1,4 @@
 import { call } from "./api.js";
-import { now } from "./clock.js";
 import { badge, card, element, fill, link, muted, table } from "./dom.js";
 import { commandLine, count, duration, number, time, word } from "./format.js";
 import { plain } from "./terminal.js";
@@ -31,8 +30,21 @@ export const stateBadges = (job) => [
 ];
 
 /** @param {Attempt} attempt */
-export const took = (attempt) =>
-  duration((number(attempt.endedMs) || now()) - number(attempt.startedMs));
+const runMs = ({ leastRunMs, startedMs, endedMs }) =>
+  Math.max(0, number(leastRunMs ?? number(endedMs) - number(startedMs)));
+
+/** @param {Attempt} attempt */
+const isBound = ({ leastRunMs }) => leastRunMs !== undefined;
+
+/** @param {Attempt} attempt */
+export const took = (attempt) => (isBound(attempt) ? "at least " : "") + duration(runMs(attempt));
+
+/** The time of all its attempts together. @param {Job} job */
+export function ran({ attempts = [] }) {
+  const ms = attempts.reduce((sum, one) => sum + runMs(one) + number(one.unlistedRunMs), 0);
+  const atLeast = attempts.some((one) => isBound(one) || number(one.unlistedRunMs));
+  return attempts.length ? (atLeast ? "at least " : "") + duration(ms) : "";
+}
 
 /** @param {string} id @returns {Page} */
 export function jobPage(id) {
@@ -46,6 +58,9 @@ export function jobPage(id) {
     fill(summary, ...describe(job, why.text ?? job.cancelReason ?? ""));
     /** @type {{ output?: string, live?: boolean }} */
     const logs = await call(`${path}/logs`);
+    if (isSelected(output)) {
+      return;
+    }
     if (word(job.state) === "running" && !logs.live) {
       fill(output, muted("Its worker does not answer, or has yet to start it."));
     } else {
@@ -56,6 +71,12 @@ export function jobPage(id) {
     elements: [summary, card("The end of its output", tail(output))],
     updates: [[3000, update]],
   };
+}
+
+/** Output stands still while the reader has some of it selected. @param {HTMLElement} output */
+function isSelected(output) {
+  const selection = getSelection();
+  return selection?.type === "Range" && selection.containsNode(output, true);
 }
 
 /** It scrolls, so the keyboard must reach it. @param {HTMLElement} output */

@@ -1,19 +1,15 @@
 // A sweep's jobs, or a queue's, with the filters of `squall list`.
 
 import { call, Refused, readPage } from "./api.js";
-import { choiceField, filters, pager, textField } from "./controls.js";
+import { choiceField, filters, paced, pager, textField } from "./controls.js";
 import { element, fill, link, listing, showRefusal, table } from "./dom.js";
 import { commandLine, count, counted, number, time } from "./format.js";
-import { stateBadges, took } from "./job.js";
+import { ran, stateBadges } from "./job.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Counts, Job, Page } from "./types.js" */
 
 const PAGE_SIZE = 25;
-
-/** A filter may read every job. A list that takes longer than this is repeated less often. */
-const QUICK_MS = 250;
-const MOST_PERIODS = 12;
 
 const STATES = /** @type {const} */ ([
   "queued",
@@ -25,6 +21,7 @@ const STATES = /** @type {const} */ ([
   "failed",
   "waived",
   "cancelled",
+  "finally_failed",
 ]);
 
 /** @param {Choices} choices @returns {Page} */
@@ -41,14 +38,12 @@ export function jobsPage(choices) {
         }
       : {
           Queue: textField("queue", "any"),
-          Show: choiceField("show", { "": "outside sweeps", all: "in sweeps too" }),
+          Show: choiceField("show", { "": "all", single: "outside sweeps" }),
         }),
   });
-  let lastTookMs = 0;
   async function update() {
-    const beganMs = performance.now();
     const selector = selectorOf(choices);
-    const request = { selector, outsideSweeps: !id && !show };
+    const request = { selector, outsideSweeps: show === "single" };
     const { items, next } = await readPage(PAGE_SIZE, page, async (pageSize, pageToken) => {
       /** @type {{ jobs?: Job[], nextPageToken?: string }} */
       const reply = await call("query/list", { ...request, pageSize, pageToken });
@@ -58,15 +53,10 @@ export function jobsPage(choices) {
     if (id) {
       fill(counts, tally(await call("query/count", selector)));
     }
-    // One slow call may be the server's doing, and not the filter's.
-    const tookMs = performance.now() - beganMs;
-    const periods = Math.min(MOST_PERIODS, Math.max(1, Math.min(tookMs, lastTookMs) / QUICK_MS));
-    lastTookMs = tookMs;
-    return periods;
   }
   return {
     elements: listing(id ? element("span", "Jobs of ", link(id)) : "Jobs", form, counts, found),
-    updates: [[5000, showRefusal(found, update)]],
+    updates: [[5000, showRefusal(found, paced(update))]],
   };
 }
 
@@ -119,7 +109,7 @@ const jobTable = (jobs, ifEmpty) =>
     What: (job) => element("code.clipped", title(job)),
     "<Machine": (job) => job.attempts?.at(-1)?.worker ?? "",
     "<Submitted": (job) => time(job.submittedMs, "short"),
-    ">Ran": ({ attempts = [] }) => attempts.slice(-1).map(took).join(""),
+    ">Ran": ran,
     ">Exit code": (job) => String(job.result?.exitCode || ""),
   });
 

@@ -1,23 +1,42 @@
 // How a sweep stands, at a glance.
 
 import { call } from "./api.js";
-import { now } from "./clock.js";
-import { badge, bar, element, muted } from "./dom.js";
+import { badge, bar, element, listAddress, muted } from "./dom.js";
 import { count, duration, number, time } from "./format.js";
 
 /** @import { Sweep } from "./types.js" */
 
+/** @type {Record<string, string>} */
+const BLOCKS = {
+  held: "held",
+  after: "waits for other jobs",
+  no_fit: "no machine fits",
+  pool: "no such pool",
+  braked: "the brake is on",
+  server_memory: "a server lacks memory",
+  server_disk: "a server lacks disk",
+};
+
+/** The counts by which its verdict goes. @param {Sweep} sweep */
+export const standing = (sweep) => sweep.withReruns ?? sweep;
+
+/** The list of the jobs that `standing` counts. @param {Sweep} sweep @param {string} [state] */
+export const jobsAddress = ({ id, withReruns }, state) =>
+  listAddress("jobs", { id, state, show: withReruns && "reruns" });
+
 /** @param {Sweep} sweep */
-export const progress = (sweep) =>
-  bar(
-    sweep.total,
-    ["good", number(sweep.succeeded) - number(sweep.skipped)],
-    ["plain", sweep.skipped],
-    ["bad", number(sweep.failed) - number(sweep.waived)],
-    ["warn", sweep.waived],
-    ["plain", sweep.cancelled],
-    ["busy", sweep.running],
+export function progress(sweep) {
+  const counts = standing(sweep);
+  return bar(
+    counts.total,
+    ["good", number(counts.succeeded) - number(counts.skipped)],
+    ["plain", counts.skipped],
+    ["bad", number(counts.failed) - number(counts.waived)],
+    ["warn", counts.waived],
+    ["plain", counts.cancelled],
+    ["busy", counts.running],
   );
+}
 
 /** Adds what `outlook` needs to know of its reruns. @param {Sweep} sweep @returns {Promise<Sweep>} */
 export const judged = async (sweep) =>
@@ -34,19 +53,21 @@ function verdict(sweep) {
   if (sweep.mayLackRuns) {
     return [badge("may have lost runs", "warn")];
   }
-  const counts = sweep.withReruns ?? sweep;
+  const counts = standing(sweep);
   const [skipped, waived] = [number(counts.skipped), number(counts.waived)];
   const [failed, cancelled] = [number(counts.failed) - waived, number(counts.cancelled)];
   const unfinished = number(counts.queued) + number(counts.running);
-  const deadlineMs = number(sweep.options?.deadlineMs);
-  const lateMs = deadlineMs ? number(sweep.usage?.lastResultMs) - deadlineMs : 0;
+  const lateMs = number(sweep.outlook?.lateMs);
+  const late =
+    sweep.outlook?.pace === "PACE_OVERDUE" ? "overdue" : `ended ${duration(lateMs)} late`;
   const passed = !failed && !waived && !cancelled && !unfinished && skipped < number(counts.total);
   return [
-    lateMs > 0 ? badge(`ended ${duration(lateMs)} late`, "bad") : "",
+    lateMs > 0 ? badge(late, "bad") : "",
     passed ? badge(skipped ? "passed" : "all passed", lateMs > 0 ? "plain" : "good") : "",
     failed ? badge(`${count(failed)} failed`, "bad") : "",
     waived ? badge(`${count(waived)} failed and waived`, "warn") : "",
     cancelled ? badge(`${count(cancelled)} cancelled`, "plain") : "",
+    cancelled && sweep.cancelReason ? muted(sweep.cancelReason) : "",
     skipped ? badge(`${count(skipped)} skipped`, "plain") : "",
     unfinished ? badge(`${count(unfinished)} being rerun`, "plain") : "",
     sweep.withReruns ? muted("counting its reruns") : "",
@@ -56,16 +77,19 @@ function verdict(sweep) {
 /** @param {Sweep} sweep */
 function prospect(sweep) {
   const { forecast } = sweep;
+  const { pace, blockedBy } = sweep.outlook ?? {};
   const deadlineMs = number(sweep.options?.deadlineMs);
   const sooner = forecast?.fleetGrowing ? ", or sooner as the fleet grows" : "";
   const finish = forecast?.finishMs
     ? element("span", `ends about ${time(forecast.finishMs, "short")}${sooner}`)
-    : muted(sweep.running ? "too early to tell" : "waiting");
+    : blockedBy
+      ? badge(BLOCKS[blockedBy] ?? "blocked", blockedBy === "after" ? "plain" : "warn")
+      : muted(sweep.running ? "too early to tell" : "waiting");
   if (!deadlineMs) {
     return [finish];
   }
   const due = muted(`due ${time(deadlineMs, "short")}`);
-  if (deadlineMs < now()) {
+  if (pace === "PACE_OVERDUE") {
     return [badge("overdue", "bad"), finish, due];
   }
   if (!forecast?.finishMs) {
@@ -75,7 +99,7 @@ function prospect(sweep) {
   const open = number(forecast.earliestMs) <= deadlineMs && deadlineMs < number(forecast.latestMs);
   const doubt = open ? "probably " : "";
   return [
-    forecast.onTrack ? badge(`${doubt}on track`, "good") : badge(doubt + short, "bad"),
+    pace === "PACE_ON_TRACK" ? badge(`${doubt}on track`, "good") : badge(doubt + short, "bad"),
     finish,
     due,
   ];

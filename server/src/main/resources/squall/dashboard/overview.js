@@ -133,9 +133,15 @@ function showFleet(fleet, slot, problems) {
     .map(
       (machine) => `${machine.hello?.worker} has taken itself out: ${machine.status?.quarantine}`,
     );
+  const draining = number(fleet.total?.draining);
+  const drained = `${counted(draining, "machine")} ${draining === 1 ? "is" : "are"} drained, and no job starts there. See \`squall fleet\`.`;
   fill(
     problems,
-    ...alerts([...(fleet.braked ? ["The brake is on: no job starts."] : []), ...quarantined]),
+    ...alerts([
+      ...(fleet.braked ? ["The brake is on: no job starts."] : []),
+      ...(draining ? [drained] : []),
+      ...quarantined,
+    ]),
   );
   const labels = Object.entries(fleet.byLabel ?? {}).sort(([a], [b]) => a.localeCompare(b));
   const groups = fleet.total?.machines

@@ -14,7 +14,8 @@ import {
 } from "./dom.js";
 import { Failures } from "./failures.js";
 import { commandLine, count, counted, duration, number, time } from "./format.js";
-import { judged, outlook, progress } from "./outlook.js";
+import { took } from "./job.js";
+import { jobsAddress, judged, outlook, progress, standing } from "./outlook.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Counts, Job, Numeric, Page, Spread, Sweep } from "./types.js" */
@@ -56,6 +57,7 @@ export function sweepPage(id, choices) {
 /** @param {Sweep} sweep */
 function describe(sweep) {
   const { id, job } = sweep;
+  const counts = standing(sweep);
   const origin = muted(`${id} · submitted ${time(sweep.submittedMs)} by ${sweep.submittedBy}`);
   const queue = anchor(listAddress("sweeps", { queue: job?.queue }), `queue ${job?.queue}`);
   const original = sweep.rerunOf ? link(sweep.rerunOf, `a rerun of ${sweep.rerunOf}`) : "";
@@ -63,11 +65,11 @@ function describe(sweep) {
   /** @param {string} label @param {keyof Counts} state @param {(keyof Counts)[]} parts */
   const jobs = (label, state, ...parts) =>
     tile(
-      anchor(listAddress("jobs", { id, state: state !== "total" && state }), label),
-      sweep[state],
+      anchor(jobsAddress(sweep, state === "total" ? "" : state), label),
+      counts[state],
       parts
-        .filter((part) => sweep[part])
-        .map((part) => `${count(sweep[part])} ${part}`)
+        .filter((part) => counts[part])
+        .map((part) => `${count(counts[part])} ${part}`)
         .join(", "),
     );
   return [
@@ -99,13 +101,14 @@ const killedWork = ({ usage }) =>
     : "";
 
 /** @param {Sweep} sweep */
-const failedFinally = ({ usage }) =>
+const failedFinally = ({ id, usage }) =>
   usage?.finallyFailed
     ? element(
         "div.card.alert",
         `The finally script failed for ${counted(usage.finallyFailed, "job")}, such as `,
         link(usage.finallyFailedExample ?? ""),
-        ".",
+        ". To run them again: ",
+        element("code", `squall rerun ${id} --state finally_failed`),
       )
     : "";
 
@@ -114,17 +117,18 @@ const oldestTable = ({ jobs }) =>
   table(jobs, "No job is running.", {
     Job: (job) => link(job.id),
     "<Machine": (job) => job.attempts?.at(-1)?.worker ?? "",
-    ">Running for": (job) => duration(now() - number(job.attempts?.at(-1)?.startedMs)),
+    ">Running for": (job) => took(job.attempts?.at(-1) ?? {}),
     ">Last checkpoint": (job) =>
       job.checkpoint ? `${duration(now() - number(job.checkpoint.savedMs))} ago` : "none",
   });
 
 /** @param {Sweep} sweep */
 function usageTable({ usage }) {
+  const rough = usage?.roughTimes ? ", roughly" : "";
   /** @type {{ name: string, spread: Spread | undefined, show: (value: Numeric) => string }[]} */
   const rows = [
-    { name: "Time", spread: usage?.runMs, show: duration },
-    { name: "Time in all attempts", spread: usage?.heldMs, show: duration },
+    { name: `Time${rough}`, spread: usage?.heldMs ?? usage?.runMs, show: duration },
+    { name: `Last attempt${rough}`, spread: usage?.heldMs && usage.runMs, show: duration },
     { name: "CPU time", spread: usage?.cpuMs, show: duration },
     { name: "Peak memory", spread: usage?.peakMemoryMib, show: (mib) => `${count(mib)} MiB` },
   ];

@@ -1,5 +1,5 @@
 import { call, readPage, withQuery } from "./api.js";
-import { choiceField, filters, pager, textField } from "./controls.js";
+import { choiceField, filters, paced, pager, textField } from "./controls.js";
 import {
   anchor,
   element,
@@ -11,8 +11,8 @@ import {
   showRefusal,
   table,
 } from "./dom.js";
-import { count, time } from "./format.js";
-import { judged, outlook, progress } from "./outlook.js";
+import { count, number, time } from "./format.js";
+import { jobsAddress, judged, outlook, progress, standing } from "./outlook.js";
 
 /** @import { Choices } from "./controls.js" */
 /** @import { Page, Sweep } from "./types.js" */
@@ -37,7 +37,7 @@ export function sweepsPage(choices) {
       unfinishedOnly: show === "unfinished",
       lateOnly: show === "late",
     };
-    const { items, next, calls } = await readSweeps(fields, PAGE_SIZE, page);
+    const { items, next } = await readSweeps(fields, PAGE_SIZE, page);
     const none =
       search || queue || show ? `No sweep matches${search ? ` ${search}` : ""}.` : NO_SWEEPS;
     fill(
@@ -45,12 +45,10 @@ export function sweepsPage(choices) {
       sweepTable(items, next ? "None so far." : none),
       pager(choices, next, "Newest first."),
     );
-    // A search reads every sweep's name, so it is repeated less often.
-    return calls * (search ? 6 : 1);
   }
   return {
     elements: listing("Sweeps", form, found),
-    updates: [[5000, showRefusal(found, update)]],
+    updates: [[5000, showRefusal(found, paced(update))]],
   };
 }
 
@@ -75,9 +73,11 @@ export const sweepTable = (sweeps, ifEmpty) =>
     Progress: progress,
     "<Queue": ({ job }) => anchor(listAddress("sweeps", { queue: job?.queue }), job?.queue ?? ""),
     "<Submitted": (sweep) => time(sweep.submittedMs, "short"),
-    ">Jobs": (sweep) => count(sweep.total),
-    ">Running": (sweep) => count(sweep.running),
-    ">Succeeded": (sweep) => count(sweep.succeeded),
-    ">Failed": ({ id, failed }) =>
-      failed ? anchor(listAddress("jobs", { id, state: "failed" }), count(failed)) : "0",
+    ">Jobs": (sweep) => count(standing(sweep).total),
+    ">Running": (sweep) => count(standing(sweep).running),
+    ">Succeeded": (sweep) => count(standing(sweep).succeeded),
+    ">Failed": (sweep) => {
+      const { failed } = standing(sweep);
+      return number(failed) ? anchor(jobsAddress(sweep, "failed"), count(failed)) : "0";
+    },
   });

@@ -53,6 +53,7 @@ export interface Usage extends Numbers<"lastResultMs" | "finallyFailed" | "leftP
   peakMemoryMib?: Spread;
   finallyFailedExample?: string;
   leftProcessesExample?: string;
+  roughTimes?: boolean;
 }
 
 export interface Sweep extends Counts, Numbers<"submittedMs"> {
@@ -64,10 +65,11 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
   withReruns?: Counts;
   options?: Numbers<"deadlineMs">;
   forecast?: Numbers<"finishMs" | "earliestMs" | "latestMs" | "slotsShort"> & {
-    onTrack?: boolean;
     fleetGrowing?: boolean;
   };
   usage?: Usage;
+  outlook?: { pace?: string; blockedBy?: string; lateMs?: Numeric };
+  cancelReason?: string;
   notes?: string[];
   rerunOf?: string;
   reruns?: string[];
@@ -75,6 +77,8 @@ export interface Sweep extends Counts, Numbers<"submittedMs"> {
 
 export interface Attempt
   extends Numbers<"epoch" | "startedMs" | "endedMs" | "exitCode" | "cpuMs" | "peakMemoryMib"> {
+  leastRunMs?: Numeric;
+  unlistedRunMs?: Numeric;
   worker?: string;
   outcome?: string;
   detail?: string;

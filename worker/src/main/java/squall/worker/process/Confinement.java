@@ -102,8 +102,8 @@ final class Confinement {
     if (isWanted && !isInForce() && jobsCanRead(tokenFile)) {
       throw new IOException(
           ("This system refuses the worker namespaces, so its jobs could read its token in %s. To"
-               + " accept that, give 'squall up' or 'squall worker' --no-confine. Or start the"
-               + " worker as root with --job-user USER. See Confinement in docs/security.md.")
+                  + " accept that, give 'squall up' or 'squall worker' --no-confine. Or start the"
+                  + " worker as root with --job-user USER. See Confinement in docs/security.md.")
               .formatted(tokenFile));
     }
   }
