@@ -86,6 +86,8 @@ within one mount, and a mount is what hides a job's neighbours. None of these wa
 | A short link as `TMPDIR`, into the job's folder | Jobs that share a lock file in the temporary folder would silently stop sharing it |
 | A fixed tree of folders, in which each job covers the siblings on its own path | It would work, at about a dozen more mounts for each job, and all workers would have to share the tree |
 
+Jobs were later given [a `TMPDIR` of their own](job-folders.md) after all.
+
 ## The certificate authority
 
 The manual told people to give `ca.pem` to their browser, and it could sign for any site. We first only removed the advice, in the belief

@@ -20,3 +20,5 @@ That was not tried, as the bug was found after the last fixes. `aFreshLinkToAnOl
 **Cost.** One more system call for each look, and a link, a folder and a file beside each job that has any.
 
 **Left out.** Pipes and sockets have no twin. Nor does the checkpoint's file count, as the server has what it holds.
+
+**Closed** by [moving work out of temporary folders](../job-folders.md). The twins and their tests are gone.

@@ -47,3 +47,5 @@ A failure, a request to save, a stop or the end of that time sends them on. See 
 
 **Open** for a robbed suite that runs on for longer, or is interrupted (`suchASaveCountsIf…`). A wait with no end would cost a sound job hours at each visit of a nightly cleaner.
 Only fanotify says who removed a file, and only to root outside a container.
+
+**Closed** by [moving work out of temporary folders](../job-folders.md). The planted files and their tests are gone.

@@ -1,6 +1,6 @@
 # A confined worker without `SYS_PTRACE` starts no job
 
-Open. Found by two testers, models, after the last fixes. No fix was tried. No verdict is wrong.
+Found by two testers, models, after the last fixes. No verdict is wrong.
 
 **How it shows.** Root may make namespaces but lacks `SYS_PTRACE`, as with `docker --cap-add SYS_ADMIN`. With `--job-user`, every job stays queued, and the log says "openat: No such file or directory". That is in f32f5017 too.
 Without that option, the same follows one job that changes its user. That form is new, and by reading comes from 0d8722b2.
@@ -11,4 +11,6 @@ Without that option, the same follows one job that changes its user. That form i
 
 **A likely fix.** Open the namespace once, before any change of user.
 
-**Test.** `faults/test_worker_rights.py` is expected to fail, and shows the first form.
+**Test.** `faults/test_worker_rights.py` shows the first form.
+
+**Closed.** One namespace cannot serve all jobs, as they could then read each other. Instead the child that makes each one shares our descriptors and opens it itself, which any process may. The test now passes.

@@ -15,3 +15,5 @@ The token was denied. So was a file that the job itself had just written in the 
 
 **Open** for the cluster of `squall up`, whose workers still start. Its token reaches only that machine, and an unconfined job there runs as the user who owns the servers and their data.
 To refuse would end the quick start on those systems, and keep nothing from a job once its user had added the option. `ConfinementTest.withoutNamespacesAJobOfALocalCluster…` is expected to fail.
+
+**Closed.** A default should not give a token away, so `up` refuses too, and takes `--no-confine`. So does a worker that finds a local cluster's token by itself. See `faults/test_work_folders.py`.

@@ -9,3 +9,5 @@ Found by a tester, a model, who read the fix that passes over programs which onl
 **Fix.** The child first asks `faccessat` about the file itself, and only that answer moves the search on. It costs one system call for each start.
 
 **Test.** `TroubleTest.aProgramWhoseInterpreterIsMissing…`.
+
+The job's output used to say only "No such file or directory", of a script that was there. It now names the interpreter, or the Windows line end after it (`StartTest`).

@@ -20,3 +20,5 @@ The kernel keeps a process's count of collected children across an exec, and has
 A command that led no group would mend this. That takes a second process for each job, and was not tried.
 
 A later tester, a model, saw two more, once each: `setsid "true"; exec bash w.sh` now fails though `w.sh` uses `-w`, and `/bin/true && setsid -f false` still passes.
+
+**Closed.** [No command leads its group](../job-folders.md#no-command-leads-its-group), and nothing reads its words. `StartTest` replaces `SetsidTest`. `setsid -f` passes, as it does at a desk, and its program is named as killed work.

@@ -13,3 +13,15 @@ Found by a tester, a model, whose mock store cut one download short.
 **Test.** `SetupRecipeTest` in `tools/tests/test_manual.py`.
 
 **Cost.** The archive takes room beside its files until it is unpacked.
+
+## By rule
+
+A recipe does not protect those who write their own pipe. `ScriptsTest.aSetupFailsIfAPipe…` shows the fault, and setups now run with `pipefail`.
+
+| Option | |
+|---|---|
+| Refuse a setup with a `\|` at submission | It guesses from text, and refuses sound scripts |
+| Always use bash | Dash's `echo` turns `\n` into a new line and bash's does not, so a generated test could silently become a comment |
+| **`sh -o pipefail`; where `sh` lacks it, as on Debian 12, bash with `xpg_echo`** | Chosen. The launcher needs bash anyway |
+
+**Cost.** `yes | head` now fails a setup, with the mend in its output. That fails no job. A script file that the setup calls needs its own `pipefail`.

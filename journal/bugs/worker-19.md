@@ -22,3 +22,5 @@ job's output now says what to do, and `faults/test_worker_saves.py` has the fail
 
 A rename needs a path to the job's folder that crosses no mount. Each folder on that path is then the real one, and shows whatever is made in it later. Only folders that are all made in advance, and shared by
 all of a machine's workers, would avoid that: see [confinement.md](../confinement.md). `--no-confine` allows the rename.
+
+**Closed** for `tempfile` and `mktemp`: each job has [a `TMPDIR` of its own](../job-folders.md), on the mount of its checkpoint. A literal `/tmp` still cannot be renamed from.

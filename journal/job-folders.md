@@ -1,0 +1,53 @@
+# Where and how a job starts
+
+Several wrong answers came from the place that a job was given. Most had been patched by watching the job, and each patch left a gap. These changes alter the place instead.
+
+## Work lies outside temporary folders
+
+A cleaner of `/tmp` took a suite's tests, and the suite passed. We planted files of the same age as the job's, to see what a cleaner would take.
+[Each version](bugs/cleaners-and-passes.md) was wrong for [some other cleaner](bugs/cleaner-takes-links.md). The default is now a folder that nothing cleans, and the planting is gone.
+
+| For a folder that the user names under `/tmp` | |
+|---|---|
+| Refuse it | That ends every trial in a `mktemp -d`, and a disk mounted below `/tmp` is often chosen on purpose |
+| Work elsewhere | Chosen for `up --dir`, which names a place for the cluster and not for its jobs |
+| Obey, and say so | Chosen for `--work-dir`. The lock keeps `systemd-tmpfiles` out, and shipped and setup files are still checked. A job's own files are no longer guarded there |
+
+## A `TMPDIR` for each job
+
+We had [rejected this](confinement.md#checkpoints-that-come-from-tmp), since jobs that share a lock there silently stop sharing it. But telling a copy from a write in place was one more guess,
+so a draft must be renamed, and that needs one mount. The worker's `--pass-env TMPDIR` restores the old way.
+
+A socket's path has 107 bytes. Under a work folder of 36, that of Python's multiprocessing took 117 with our old names, and about 90 with the new.
+A short link in `/tmp` would serve any work folder, but a cleaner could take it.
+
+## Containers that mount only the job's folder
+
+The checkpoint lay directly beside that folder. A container makes up the folders above its mounts, so saves succeeded there, and vanished.
+The obvious mend is to move the files inside, as `.squall/checkpoint`. We tried three ordinary commands in such a folder:
+
+| Command | Result |
+|---|---|
+| `git clone URL .` | Exits with 128, as the folder is not empty |
+| `git clean -fdx` | Removes the checkpoint |
+| `tar -czf "$SQUALL_CHECKPOINT.new" .` | Packs the last checkpoint and its own draft into the next |
+
+Each would harm a sound job that uses no container. So the files lie one folder further down, beside the job's, and a container that lacks them gets an error from every write.
+If the job prints that error, a line says what to mount. A job that ignores failed writes, or makes the folder itself, still loses its saves.
+
+## No command leads its group
+
+`setsid` forks if it leads its process group, and then [exits with 0 at once](bugs/setsid-passes-at-once.md).
+
+| Option | |
+|---|---|
+| A `cat` that leads the group | One more program to start for each job, and the jobs would share the worker's session and terminal |
+| A shell above the command | It would take signals that are meant for the command |
+| **The process that makes the session hands over to a copy, and ends** | Chosen. With `CLONE_PARENT` the copy is still the worker's child |
+
+That takes one more `clone`, which copies no memory, and three more instructions in [the loop that walks the steps](confinement.md#running-code-between-clone-and-exec).
+The AArch64 ones were run under QEMU, on a table with a clone and two failures. The cost is that `kill -- -$$` in a job finds no group.
+
+## Work that outlives the command
+
+It cannot fail the job, since many jobs leave a server on purpose, and an idle server looks like a test that sleeps. So it is named in the result and counted for the sweep.
